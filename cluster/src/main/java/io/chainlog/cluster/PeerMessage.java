@@ -1,0 +1,99 @@
+package io.chainlog.cluster;
+
+import io.chainlog.protocol.RecordBatch;
+import java.util.List;
+
+/**
+ * A message between two replicas of a log. The connection's handshake has established the cluster
+ * id and both identities. Loss, duplication and reordering cost time but not safety.
+ */
+public sealed interface PeerMessage {
+  /** In place of an offset: this epoch's marker is not covered yet. */
+  long NO_OFFSET = -1;
+
+  int logId();
+
+  long epoch();
+
+  /** A message of a copy. It uses a separate connection, so that it never delays an append. */
+  sealed interface CopyMessage extends PeerMessage {}
+
+  /** Asks the predecessor, or a learner's source, to stream what the sender's log lacks. */
+  record Follow(int logId, long epoch, long streamId, EpochHistory history, long endOffset)
+      implements PeerMessage {}
+
+  /**
+   * Starts a stream. The follower truncates what differs from {@code headHistory}.
+   *
+   * @param joinOffset a committed offset at which the stream starts, so that the follower must copy
+   *     the range before it; or {@link #NO_OFFSET} if it starts at the end of the common prefix
+   */
+  record FollowReply(
+      int logId, long epoch, long streamId, EpochHistory headHistory, long joinOffset)
+      implements PeerMessage {}
+
+  /** The record that follows the position {@code (previousEpoch, batch.getFirstOffset())}. */
+  record Replicate(int logId, long epoch, long previousEpoch, RecordBatch batch)
+      implements PeerMessage {}
+
+  /**
+   * The state of a stream.
+   *
+   * @param sentPosition the end of the last record sent, from which a follower detects a loss
+   * @param durableOffset the sender and all its predecessors have synced the marker and all below
+   */
+  record Progress(
+      int logId, long epoch, LogPosition sentPosition, long durableOffset, long commitOffset)
+      implements PeerMessage {}
+
+  /**
+   * From the tail: every member has synced this epoch's marker and all entries below the offset.
+   */
+  record Commit(int logId, long epoch, long commitOffset) implements PeerMessage {}
+
+  /**
+   * Serves the read barrier, the head's lease and failure detection.
+   *
+   * @param leaseMs from the head, the duration of the lease that it asks for; otherwise 0
+   * @param syncDelayMs the age of the oldest write that the sender's disk has not synced
+   */
+  record Heartbeat(
+      int logId, long epoch, long sequence, int leaseMs, int syncDelayMs, boolean diskFull)
+      implements PeerMessage {}
+
+  /** The sender is still in this epoch. {@code commitOffset} is {@link #NO_OFFSET} until active. */
+  record HeartbeatReply(int logId, long epoch, long sequence, long commitOffset)
+      implements PeerMessage {}
+
+  /** The sender will never again act as head in this epoch or a lower one. */
+  record LeaseRelease(int logId, long epoch) implements PeerMessage {}
+
+  /** Asks any holder for its batches in a range. The requester checks them against its history. */
+  record Fetch(int logId, long epoch, long fetchId, long fromOffset, long toOffset, int maxBytes)
+      implements CopyMessage {}
+
+  /**
+   * Consecutive batches, the first of which contains the requested offset; none if it is not held.
+   *
+   * @param startOffset the offset below which the sender has trimmed
+   * @param congested whether appends on the sender currently wait longer than usual for its disk
+   */
+  record FetchReply(
+      int logId,
+      long epoch,
+      long fetchId,
+      long startOffset,
+      boolean congested,
+      List<RecordBatch> batches)
+      implements CopyMessage {}
+
+  /** Asks for a page of the state that replaces trimmed entries. */
+  record FetchTrimState(int logId, long epoch, long fetchId, int pageIndex)
+      implements CopyMessage {}
+
+  /** One of {@code pageCount} pages of the trim state at {@code startOffset}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record TrimStatePage(
+      int logId, long epoch, long fetchId, long startOffset, int pageCount, byte[] page)
+      implements CopyMessage {}
+}

@@ -1,0 +1,23 @@
+package io.chainlog.cluster;
+
+import java.util.List;
+
+/**
+ * A node's whole state, sent to the controller leader every 100 ms and at once after a change that
+ * needs a decision. The first poll of an incarnation registers it.
+ *
+ * @param clusterId the cluster that the data directory belongs to, or 0 for a new directory
+ * @param sequence increases with every poll of an incarnation
+ * @param tableVersion the version of the node's copy of the table, or 0
+ * @param stopping whether the process waits to leave its chains so that it can exit
+ * @param replicas a report for every replica on the node's disk
+ */
+public record Poll(
+    long clusterId,
+    NodeDescriptor node,
+    long sequence,
+    long tableVersion,
+    boolean stopping,
+    boolean diskFull,
+    long freeDiskBytes,
+    List<ReplicaReport> replicas) {}

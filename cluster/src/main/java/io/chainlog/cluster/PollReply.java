@@ -1,0 +1,23 @@
+package io.chainlog.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/** A message from a controller to a node. */
+public sealed interface PollReply {
+  /**
+   * The leader's answer to each poll, also sent unasked when the table changes. An incarnation gets
+   * no {@code update} before its registration has committed.
+   *
+   * @param confirmedSequence the highest poll of this incarnation that arrived before the leader
+   *     submitted an entry that has since committed, or 0
+   */
+  record Accepted(
+      long clusterId, long incarnation, long confirmedSequence, @Nullable TableUpdate update)
+      implements PollReply {}
+
+  /** The controller does not lead. {@code leaderAddress} is empty if it knows no leader. */
+  record NotLeader(String leaderAddress) implements PollReply {}
+
+  /** The process must exit: it is of another cluster, was removed, or its node id is in use. */
+  record Rejected(long incarnation, String reason) implements PollReply {}
+}

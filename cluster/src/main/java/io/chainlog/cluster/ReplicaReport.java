@@ -1,0 +1,49 @@
+package io.chainlog.cluster;
+
+import java.util.List;
+
+/**
+ * The state of one replica, whether or not it is in the chain.
+ *
+ * @param epoch the highest epoch that the replica has learned; it no longer acts in a lower one
+ * @param durablePosition the last marker and the end offset that its own disk has synced
+ * @param missingRanges the first committed ranges that it has not copied or found damaged; empty
+ *     only if it holds every entry from {@code startOffset} on
+ * @param complete whether its deduplication state covers the whole log and all that it copied is
+ *     synced; a range that is damaged later leaves this true until it restarts
+ * @param damagedSuffix whether recovery discarded entries that may have been committed
+ * @param retentionOffset from a head: the offset to which the topic's retention would trim
+ */
+public record ReplicaReport(
+    int logId,
+    long epoch,
+    Status status,
+    LogPosition durablePosition,
+    long startOffset,
+    long commitOffset,
+    List<OffsetRange> missingRanges,
+    boolean complete,
+    boolean damagedSuffix,
+    long storedBytes,
+    long retentionOffset,
+    long appendBytesPerSecond,
+    long appendsPerSecond,
+    CopyProgress copy,
+    List<Suspicion> suspicions) {
+
+  /** What the replica does in {@code epoch}. */
+  public enum Status {
+    /** Neither a member of a running chain nor a learner. */
+    IDLE,
+    /** A learner that is not yet within a small lag of its source. */
+    LEARNING,
+    /** A learner within a small lag of its source, with a disk that keeps up. */
+    READY_TO_JOIN,
+    /** A member that has not seen this epoch's marker commit. */
+    ACTIVATING,
+    /** A member that has seen this epoch's marker commit. */
+    ACTIVE,
+    /** Was told to truncate below its commit offset. It stays stopped until it is deleted. */
+    DIVERGED
+  }
+}

@@ -1,0 +1,20 @@
+package io.chainlog.cluster;
+
+import java.util.List;
+
+/**
+ * Everything in the chain table that changed after {@code baseVersion}, as committed at {@code
+ * version}. It applies to any copy whose version is in {@code [baseVersion, version)}.
+ *
+ * @param baseVersion 0 for the whole table
+ * @param controllerAddresses the addresses at which the current controllers take polls
+ * @param copyLimitBytesPerSecond the cap on each replica's copy rate, or 0 for none
+ */
+public record TableUpdate(
+    long baseVersion,
+    long version,
+    List<NodeDescriptor> nodes,
+    List<TopicDescriptor> topics,
+    List<ChainConfiguration> chains,
+    List<String> controllerAddresses,
+    long copyLimitBytesPerSecond) {}

@@ -1,0 +1,50 @@
+package io.chainlog.protocol;
+
+/** Why a node refused a request. A refused attempt changed nothing. */
+public enum ErrorCode {
+  MALFORMED_FRAME(1, false),
+  UNSUPPORTED_VERSION(2, false),
+  UNAUTHENTICATED(3, false),
+  PERMISSION_DENIED(4, false),
+  UNKNOWN_TOPIC(5, false),
+  UNKNOWN_LOG(6, false),
+  PAYLOAD_TOO_LARGE(7, false),
+  CHECKSUM_MISMATCH(8, false),
+  /** The log holds this client id and request id with another payload. */
+  REQUEST_ID_REUSED(9, false),
+  /** The request id is not in the log, and is at or below the client's highest trimmed id. */
+  REQUEST_EXPIRED(10, false),
+  /** The offset is past the end of the log. The message names the valid range. */
+  OFFSET_OUT_OF_RANGE(11, false),
+  /** The offset is before the start of the log. The message names the valid range. */
+  OFFSET_TRIMMED(12, false),
+  INVALID_ARGUMENT(13, false),
+  /** The node is not the head. The response carries the route that the node knows. */
+  NOT_HEAD(20, true),
+  /** The node cannot answer reads of this log. The response carries the route that it knows. */
+  NOT_SERVING(21, true),
+  /** The append's {@code previousRequestId} is not in the log. */
+  PREDECESSOR_MISSING(22, true),
+  /** A bounded queue is full. The client sends less and retries. */
+  OVERLOADED(23, true),
+  DISK_FULL(24, true),
+  /** The node has no current chain table, or the chain cannot answer now. */
+  UNAVAILABLE(25, true),
+  TOO_MANY_CONNECTIONS(26, true);
+
+  private final int wireValue;
+  private final boolean retryable;
+
+  ErrorCode(int wireValue, boolean retryable) {
+    this.wireValue = wireValue;
+    this.retryable = retryable;
+  }
+
+  public int getWireValue() {
+    return wireValue;
+  }
+
+  public boolean isRetryable() {
+    return retryable;
+  }
+}

@@ -1,0 +1,12 @@
+package io.chainlog.protocol;
+
+import java.util.List;
+
+/**
+ * Where a log is served. A route with a higher epoch replaces one with a lower epoch.
+ *
+ * @param logId the cluster-wide id that requests use; never reused
+ * @param addresses client addresses ({@code host:port}) of the serving members, head first; empty
+ *     while the log recovers
+ */
+public record LogRoute(int logId, long epoch, List<String> addresses) {}

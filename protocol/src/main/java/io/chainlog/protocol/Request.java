@@ -1,0 +1,72 @@
+package io.chainlog.protocol;
+
+/** A message from a client to a node. Each response repeats the request's correlation id. */
+public sealed interface Request {
+  /** In place of a request id: there is none. */
+  long NO_REQUEST_ID = -1;
+
+  int correlationId();
+
+  /** A request about one log. */
+  sealed interface LogRequest extends Request {
+    int logId();
+  }
+
+  /** The first request on a connection, answered by {@link Response.Welcome}. */
+  record Hello(int correlationId, int protocolVersion, String credential) implements Request {}
+
+  /** Answered by {@link Response.Pong} from the thread that runs the replicas. */
+  record Ping(int correlationId) implements Request {}
+
+  /** Answered by {@link Response.Topic} from the node's copy of the chain table. */
+  record GetTopic(int correlationId, String name) implements Request {}
+
+  /** Answered by {@link Response.Route} from the node's copy of the chain table. */
+  record GetRoute(int correlationId, int logId) implements LogRequest {}
+
+  /**
+   * Answered by {@link Response.Acknowledged} or {@link Response.Refused}. A head that loses its
+   * role answers its uncommitted appends with {@link Response.OutcomeUnknown}.
+   *
+   * @param previousRequestId the same client's request that must be in the log before this one, or
+   *     {@link #NO_REQUEST_ID}
+   * @param entry see {@link EntryFormat}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Append(int correlationId, int logId, long previousRequestId, byte[] entry)
+      implements LogRequest {}
+
+  /** Answered by one {@link Response.Entries}, which may stop early after {@code maxBytes}. */
+  record Read(int correlationId, int logId, long fromOffset, int maxEntries, int maxBytes)
+      implements LogRequest {}
+
+  /** Answered by {@link Response.OffsetRange}. */
+  record GetOffsetRange(int correlationId, int logId) implements LogRequest {}
+
+  /** Answered by the first offset with this timestamp or a later one, else the latest offset. */
+  record FindTimestamp(int correlationId, int logId, long timestampMs) implements LogRequest {}
+
+  /** Answered by the client's highest committed request id, or -1. */
+  record GetHighestRequestId(int correlationId, int logId, String clientId) implements LogRequest {}
+
+  /** Answered by the committed offset of the request, or -1. */
+  record FindRequest(int correlationId, int logId, String clientId, long requestId)
+      implements LogRequest {}
+
+  /**
+   * Answered by a stream of {@link Response.Entries} while credit is positive, which ends with
+   * {@link Response.Refused}. Each batch costs its byte count. A subscription that has been sent
+   * nothing for 50 ms gets a response without batches after a read barrier, whatever its credit.
+   */
+  record Subscribe(int correlationId, int logId, long fromOffset, int creditBytes)
+      implements LogRequest {}
+
+  /** Adds credit to the subscription with this correlation id. It has no response. */
+  record GrantCredit(int correlationId, int logId, int creditBytes) implements LogRequest {}
+
+  /** Ends the subscription with this correlation id. It has no response. */
+  record Unsubscribe(int correlationId, int logId) implements LogRequest {}
+
+  /** An operator's request, which the node relays to the controller leader. */
+  record Admin(int correlationId, String json) implements Request {}
+}

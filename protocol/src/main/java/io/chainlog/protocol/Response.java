@@ -1,0 +1,46 @@
+package io.chainlog.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message from a node to a client. Responses may arrive in any order. */
+public sealed interface Response {
+  int correlationId();
+
+  record Welcome(int correlationId, long clusterId, String nodeId, int maxPayloadBytes)
+      implements Response {}
+
+  record Pong(int correlationId) implements Response {}
+
+  /** The routes of a topic, by log index. */
+  record Topic(int correlationId, String name, List<LogRoute> logs) implements Response {}
+
+  record Route(int correlationId, LogRoute route) implements Response {}
+
+  /** Every member has synced the entry at {@code offset}. */
+  record Acknowledged(int correlationId, long requestId, long offset) implements Response {}
+
+  /** This attempt changed nothing. It says nothing about other attempts of the same append. */
+  record Refused(int correlationId, ErrorCode code, String message, @Nullable LogRoute route)
+      implements Response {}
+
+  /** The append may still commit. The client sends it again to the head in {@code route}. */
+  record OutcomeUnknown(int correlationId, LogRoute route) implements Response {}
+
+  /**
+   * Whole consecutive committed batches. The first and the last may hold entries outside the
+   * requested range, which the client skips.
+   *
+   * @param latestOffset the end of the log as a read barrier confirmed it, or -1
+   */
+  record Entries(int correlationId, List<RecordBatch> batches, long latestOffset)
+      implements Response {}
+
+  /** The log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive). */
+  record OffsetRange(int correlationId, long startOffset, long latestOffset) implements Response {}
+
+  /** The answer to a query for one offset or one request id. */
+  record QueryResult(int correlationId, long value) implements Response {}
+
+  record Admin(int correlationId, String json) implements Response {}
+}

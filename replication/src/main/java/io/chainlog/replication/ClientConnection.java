@@ -1,0 +1,17 @@
+package io.chainlog.replication;
+
+import io.chainlog.protocol.Response;
+
+/**
+ * A client's connection as the replicas see it; compared by identity. Sends are queued until the
+ * driver has called {@link NodeCore#flushOutput}, and are dropped once the connection has closed.
+ */
+public interface ClientConnection {
+  void sendResponse(Response response);
+
+  /** Sends {@link Response.Acknowledged} without an allocation. */
+  void sendAcknowledgement(int correlationId, long requestId, long offset);
+
+  /** Returns whether the unsent responses are below their byte limit. */
+  boolean isWritable();
+}

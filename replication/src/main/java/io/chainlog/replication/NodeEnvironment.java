@@ -1,0 +1,25 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
+
+/** The outputs of a {@link NodeCore}. No method blocks or calls back into it. */
+public interface NodeEnvironment {
+  /**
+   * Queues a message for the process {@code target}, and connects if needed. The message is dropped
+   * if another process has that address, the connection fails, or its queue is past a hard limit.
+   */
+  void sendToPeer(NodeDescriptor target, PeerMessage message);
+
+  /**
+   * Returns whether the queue of messages other than copies for the node is below its soft limit.
+   */
+  boolean isPeerWritable(String nodeId);
+
+  /** Sends a poll, and connects if needed. It may be dropped. */
+  void sendPoll(String controllerAddress, Poll poll);
+
+  /** Ends the process with an error: its disk failed or the controller rejected it. */
+  void stopWithError(String reason);
+}

@@ -1,0 +1,140 @@
+package io.chainlog.storage;
+
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.RecordBatch;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's log, under the threading rules of {@link NodeStore}. Changes are visible at once
+ * and durable later, in order.
+ *
+ * <p>Invariants: {@code startOffset <= commitOffset <= endOffset}, and all three and the bounds of
+ * missing ranges are batch boundaries. Missing ranges lie below the commit offset. All batches from
+ * the commit offset on are in memory, also after a restart. Deduplication state covers committed
+ * entries only, so a truncation has none to roll back.
+ */
+public interface LogStore {
+  int getLogId();
+
+  /** Returns the offset below which entries were trimmed. */
+  long getStartOffset();
+
+  /** Returns the commit offset. After a restart it may be lower than it was. */
+  long getCommitOffset();
+
+  long getEndOffset();
+
+  EpochHistory getEpochHistory();
+
+  /** Returns the last marker and the end offset. */
+  default LogPosition getEndPosition() {
+    return new LogPosition(getEpochHistory().getLastEpoch(), getEndOffset());
+  }
+
+  /** Returns the end of the prefix of the present log that would survive a power loss. */
+  LogPosition getDurablePosition();
+
+  /** Returns the bytes of all batches held. */
+  long getStoredBytes();
+
+  /** Returns the bytes of the batches from the commit offset on. */
+  long getUncommittedBytes();
+
+  /** Appends a marker of a higher epoch, or a batch of the last epoch, at the end offset. */
+  void appendBatch(RecordBatch batch);
+
+  /**
+   * Removes all markers and entries after {@code position}, which is not below the commit offset.
+   * The durable position falls to it at once, and syncs in flight do not raise it again.
+   */
+  void truncateAfter(LogPosition position);
+
+  /**
+   * Extends the log to the committed offset {@code joinOffset} without entries. All present entries
+   * become committed, and the range after them becomes missing.
+   *
+   * @param history the present markers, followed by the markers below {@code joinOffset}
+   */
+  void skipTo(EpochHistory history, long joinOffset);
+
+  /**
+   * Raises the commit offset, possibly above the durable position, and adds the entries to the
+   * deduplication state. It is stored with a later write, within about a second on an idle log.
+   */
+  void commitTo(long commitOffset);
+
+  /** Returns the batch that contains {@code offset} if it is uncommitted or still cached. */
+  @Nullable RecordBatch findCachedBatch(long offset);
+
+  /**
+   * Reads verified consecutive batches, committed or not, from the one that contains {@code
+   * fromOffset} until one reaches {@code toOffset} or they total {@code maxBytes}. The result stops
+   * before a batch that is not held, so it may be empty. A damaged batch becomes a missing range.
+   */
+  void readBatches(
+      long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback);
+
+  /** Returns the sorted, disjoint ranges that were skipped or found damaged. */
+  List<OffsetRange> getMissingRanges();
+
+  /**
+   * Stores consecutive committed batches, outside the ordered stream. Those that are not missing
+   * are ignored. The callback runs once the rest are readable and no longer missing; after a crash
+   * the last few seconds of them may be missing again.
+   */
+  void fillBatches(List<RecordBatch> batches, Runnable callback);
+
+  /**
+   * Returns whether the deduplication state covers every committed entry and every filled batch is
+   * durable. Damage to an entry that the state already covers does not change it.
+   */
+  boolean isComplete();
+
+  /** Returns whether recovery discarded a damaged suffix that may have been synced. */
+  boolean hasDamagedSuffix();
+
+  /** Records that the log again holds all committed entries that the damaged suffix held. */
+  void clearDamagedSuffix();
+
+  /**
+   * Returns the highest committed request id, trimmed ones included, of the client id in the given
+   * bytes, or -1. It reads no disk and allocates nothing. It is exact if {@link #isComplete}.
+   */
+  long getHighestRequestId(byte[] buffer, int clientIdIndex, int clientIdLength);
+
+  /** Searches the committed entries. The result is {@code Undetermined} unless it is exact. */
+  void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback);
+
+  /**
+   * Finds the first committed batch with {@code timestampMs} or a later time. The callback gets its
+   * first offset, the commit offset if there is none, or -1 if missing data prevents an answer.
+   */
+  void findTimestamp(long timestampMs, LongConsumer callback);
+
+  /** Returns the timestamp of the last batch, or 0. The head never assigns a lower one. */
+  long getLastTimestampMs();
+
+  /** Finds the highest batch boundary after which at least {@code byteCount} bytes are held. */
+  void findSizeBoundary(long byteCount, LongConsumer callback);
+
+  /**
+   * Trims, in the background, the committed batches that end at or below {@code trimOffset}, and
+   * keeps each client's highest trimmed request id. It stops at a missing range. Repeated calls
+   * with the same offset are cheap and continue the work.
+   */
+  void trimTo(long trimOffset);
+
+  /** Returns each client's highest trimmed request id at the start offset, as one or more pages. */
+  List<byte[]> exportTrimState();
+
+  /**
+   * Trims to {@code startOffset}, across missing ranges, with the pages that another replica has
+   * exported at that offset. It is ignored unless it lies between the start and commit offsets.
+   */
+  void importTrimState(long startOffset, List<byte[]> pages);
+}
