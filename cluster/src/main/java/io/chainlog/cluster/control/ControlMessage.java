@@ -1,0 +1,25 @@
+package io.chainlog.cluster.control;
+
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+
+/** A message on a connection to a controller's poll address. Connections have no handshake. */
+public sealed interface ControlMessage {
+  /** From a node. */
+  record PollRequest(Poll poll) implements ControlMessage {}
+
+  /** To a node, in answer to a poll or unasked. */
+  record PollResponse(PollReply reply) implements ControlMessage {}
+
+  /** An operator's request, answered by {@link AdminResponse} or {@link AdminRedirect}. */
+  record AdminRequest(long correlationId, String json) implements ControlMessage {}
+
+  record AdminResponse(long correlationId, String json) implements ControlMessage {}
+
+  /**
+   * The controller does not lead and did not run the request, so it is safe to send it again.
+   *
+   * @param leaderAddress the leader's poll address, or empty if the controller knows no leader
+   */
+  record AdminRedirect(long correlationId, String leaderAddress) implements ControlMessage {}
+}

@@ -1,0 +1,128 @@
+package io.chainlog.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.MalformedDataException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ControlCodecTest {
+  private static final NodeIdentity IDENTITY = new NodeIdentity("n1", Long.MIN_VALUE, -7);
+  private static final NodeDescriptor NODE =
+      new NodeDescriptor(IDENTITY, "a:1", "a:2", "", "host", "räck");
+  private static final ReplicaReport REPORT =
+      new ReplicaReport(
+          3,
+          4,
+          ReplicaReport.Status.ACTIVE,
+          new LogPosition(4, 90),
+          0,
+          80,
+          List.of(new OffsetRange(1, 5)),
+          true,
+          false,
+          1000,
+          0,
+          10,
+          1,
+          CopyProgress.NONE,
+          List.of(new Suspicion("n2", Suspicion.Reason.SILENT)));
+  private static final ChainConfiguration CHAIN =
+      new ChainConfiguration(
+          3,
+          4,
+          ChainConfiguration.Mode.RUNNING,
+          List.of(new ChainMember(IDENTITY, ChainMember.State.SERVING)),
+          List.of(IDENTITY),
+          List.of("n1"),
+          false,
+          0,
+          List.of(5L));
+  private static final TableUpdate UPDATE =
+      new TableUpdate(
+          0,
+          9,
+          List.of(NODE),
+          List.of(new TopicDescriptor("t", List.of(3), 3, 2, 0, 0)),
+          List.of(CHAIN),
+          List.of("c:1"),
+          0);
+  private static final List<ControlMessage> MESSAGES =
+      List.of(
+          new ControlMessage.PollRequest(new Poll(1, NODE, 2, 3, false, true, 4, List.of(REPORT))),
+          new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, UPDATE)),
+          new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, null)),
+          new ControlMessage.PollResponse(new PollReply.NotLeader("")),
+          new ControlMessage.PollResponse(new PollReply.Rejected(2, "removed")),
+          new ControlMessage.AdminRequest(7, "{}"),
+          new ControlMessage.AdminResponse(7, "{}"),
+          new ControlMessage.AdminRedirect(7, "c:1"));
+
+  @Test
+  void decodesEveryEncodedMessage() {
+    for (ControlMessage message : MESSAGES) {
+      assertThat(ControlCodec.decodeMessage(ControlCodec.encodeMessage(message)))
+          .isEqualTo(message);
+    }
+  }
+
+  @Test
+  void rejectsUnknownVersion() {
+    byte[] frame = ControlCodec.encodeMessage(MESSAGES.getFirst());
+    frame[0] = 9;
+    assertThatThrownBy(() -> ControlCodec.decodeMessage(frame)).hasMessageContaining("version=9");
+  }
+
+  @Test
+  void rejectsNullField() {
+    byte[] frame = ControlCodec.encodeMessage(new ControlMessage.AdminRequest(1, null));
+    assertThatThrownBy(() -> ControlCodec.decodeMessage(frame))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void rejectsEveryTruncatedFrame() {
+    for (ControlMessage message : MESSAGES) {
+      byte[] frame = ControlCodec.encodeMessage(message);
+      for (int length = 0; length < frame.length; length++) {
+        byte[] prefix = Arrays.copyOf(frame, length);
+        assertThatThrownBy(() -> ControlCodec.decodeMessage(prefix))
+            .isInstanceOf(MalformedDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void throwsOnlyMalformedDataExceptionForMutatedFrames() {
+    var random = new Random(1);
+    int rejectedCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      byte[] frame = ControlCodec.encodeMessage(MESSAGES.get(round % MESSAGES.size()));
+      for (int flipCount = 1 + random.nextInt(3); flipCount > 0; flipCount--) {
+        frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+      }
+      try {
+        ControlCodec.decodeMessage(frame);
+      } catch (MalformedDataException e) {
+        rejectedCount++;
+      }
+    }
+    assertThat(rejectedCount).isPositive();
+  }
+}
