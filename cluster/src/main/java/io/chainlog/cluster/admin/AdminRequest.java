@@ -1,0 +1,76 @@
+package io.chainlog.cluster.admin;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/**
+ * An operator's request to the controller leader. Any request may be answered by {@link
+ * AdminResponse.Failure}. With {@code preview} set, a request changes nothing and its {@link
+ * AdminResponse.Result} lists the effects that it would have.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface AdminRequest {
+  /**
+   * Answered by {@link AdminResponse.Status}.
+   *
+   * @param afterChangeSequence only changes with a higher sequence are listed; 0 for all retained
+   */
+  record GetStatus(long afterChangeSequence) implements AdminRequest {}
+
+  /** Answered by {@link AdminResponse.Topics}. */
+  record ListTopics() implements AdminRequest {}
+
+  /** Succeeds without a change if the topic exists with the same settings. */
+  record CreateTopic(
+      String topic,
+      int logCount,
+      int chainLength,
+      int minChainLength,
+      long retentionBytes,
+      long retentionMs)
+      implements AdminRequest {}
+
+  /** A limit of 0 turns that kind of retention off. */
+  record SetRetention(String topic, long retentionBytes, long retentionMs, boolean preview)
+      implements AdminRequest {}
+
+  /** Deletes the entries below {@code offset}. */
+  record TrimLog(String topic, int log, long offset, boolean preview) implements AdminRequest {}
+
+  /** Caps each replica's copy rate. 0 removes the cap. */
+  record SetCopyLimit(long bytesPerSecond) implements AdminRequest {}
+
+  /** Moves every replica off the node, and places no new one on it. */
+  record DrainNode(String node, boolean preview) implements AdminRequest {}
+
+  /** Reverts {@link DrainNode}. */
+  record UndrainNode(String node) implements AdminRequest {}
+
+  /** Refuses the node's data directory for good. No log may still depend on it. */
+  record RemoveNode(String node, boolean preview) implements AdminRequest {}
+
+  /** Answered by {@link AdminResponse.StopSafety}. */
+  record CheckSafeToStop(String node) implements AdminRequest {}
+
+  /** States that the node's disk will not return, so that no recovery waits for it. */
+  record DeclareNodeLost(String node, boolean preview) implements AdminRequest {}
+
+  /** Resumes a waiting log from its longest reachable replica, whatever that replica lacks. */
+  record AcceptDataLoss(String topic, int log, boolean preview) implements AdminRequest {}
+
+  /** Deletes a diverged replica, so that its node can hold the log again. */
+  record DeleteReplica(String topic, int log, String node, boolean preview)
+      implements AdminRequest {}
+
+  /** Moves replicas from the fullest nodes to the emptiest ones. */
+  record Rebalance(boolean preview) implements AdminRequest {}
+
+  /**
+   * Replaces one member of the Raft group. The controller server executes it.
+   *
+   * @param raftAddress the new controller's address for other controllers
+   * @param pollAddress the new controller's address for nodes
+   */
+  record ReplaceController(
+      String oldId, String newId, String raftAddress, String pollAddress, boolean preview)
+      implements AdminRequest {}
+}

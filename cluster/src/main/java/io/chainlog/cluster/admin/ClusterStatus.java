@@ -1,0 +1,35 @@
+package io.chainlog.cluster.admin;
+
+import java.util.List;
+
+/**
+ * The controller leader's view of the cluster.
+ *
+ * @param whole whether every log is {@link LogStatus.State#WHOLE}
+ * @param halt why the leader has stopped deciding, or empty
+ * @param changes the most recent reconfigurations, oldest first
+ */
+public record ClusterStatus(
+    long clusterId,
+    long tableVersion,
+    boolean whole,
+    String halt,
+    long copyLimitBytesPerSecond,
+    List<NodeStatus> nodes,
+    List<ControllerStatus> controllers,
+    List<LogStatus> logs,
+    List<Reconfiguration> changes,
+    Counters counters) {
+
+  /**
+   * Totals.
+   *
+   * @param polls handled by this controller process, so it restarts with a new leader
+   * @param adminRequests handled by this controller process
+   * @param commands applied since the cluster was created
+   * @param reconfigurations new epochs since the cluster was created, without each log's first
+   * @param removals members removed for a fault since the cluster was created
+   */
+  public record Counters(
+      long polls, long adminRequests, long commands, long reconfigurations, long removals) {}
+}

@@ -1,0 +1,37 @@
+package io.chainlog.cluster.admin;
+
+/**
+ * A registered node.
+ *
+ * @param address the address for clients
+ * @param lastPollAgeMs -1 if this leader has had no poll from it
+ * @param replicaCount the chains that list it as a member
+ */
+public record NodeStatus(
+    String id,
+    String address,
+    State state,
+    String httpAddress,
+    String host,
+    String rack,
+    long lastPollAgeMs,
+    int replicaCount,
+    int headCount,
+    long storedBytes,
+    long freeDiskBytes,
+    boolean diskFull) {
+
+  /** The first state in this order that applies. */
+  public enum State {
+    /** Declared lost by an operator. */
+    LOST,
+    DOWN,
+    STOPPING,
+    /** Marked for draining, and no log depends on it any longer. */
+    DRAINED,
+    DRAINING,
+    /** Was removed from chains repeatedly, and joins none until its backoff ends. */
+    BACKOFF,
+    UP
+  }
+}

@@ -1,0 +1,20 @@
+package io.chainlog.controller;
+
+import io.chainlog.cluster.admin.ControllerStatus;
+import java.util.List;
+
+/** What {@link ControllerCore} needs from the consensus log. No method calls back into the core. */
+public interface ControllerEnvironment {
+  /**
+   * Appends a command to the consensus log if this controller leads. If it commits, every
+   * controller gets it through {@link ControllerCore#applyCommand}. It may be dropped, delayed or
+   * reordered: the core submits one command at a time and submits it again after a timeout.
+   */
+  void submitCommand(byte[] command);
+
+  /** Returns the group's members in a stable order, with the leader marked if one is known. */
+  List<ControllerStatus> getControllers();
+
+  /** Returns a random value, from which the cluster id and the id of a leadership are made. */
+  long generateRandomLong();
+}
