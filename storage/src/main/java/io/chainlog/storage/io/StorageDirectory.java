@@ -1,0 +1,39 @@
+package io.chainlog.storage.io;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A flat directory of files. Every method may block, and any thread may call it. An operation on a
+ * file that does not exist throws {@link java.nio.file.NoSuchFileException}.
+ *
+ * <p>A write is durable after {@link #syncFile}. A creation or deletion is durable after {@link
+ * #syncDirectory}. A power loss leaves each byte of an unsynced write with its old or new value.
+ */
+public interface StorageDirectory {
+  /** Returns the names of all files in ascending order. */
+  List<String> listFiles() throws IOException;
+
+  /**
+   * Creates a file of {@code allocatedBytes} zeros, with disk space for them. An existing file of
+   * that name is emptied first.
+   */
+  void createFile(String name, long allocatedBytes) throws IOException;
+
+  /** Deletes a file if it exists. */
+  void deleteFile(String name) throws IOException;
+
+  long getFileSize(String name) throws IOException;
+
+  /** Fills {@code buffer} from {@code position}, and returns fewer bytes only at the file's end. */
+  int readFile(String name, long position, byte[] buffer) throws IOException;
+
+  /** Writes the concatenation of {@code parts} at {@code position}. */
+  void writeFile(String name, long position, List<byte[]> parts) throws IOException;
+
+  void syncFile(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+
+  long getFreeBytes() throws IOException;
+}

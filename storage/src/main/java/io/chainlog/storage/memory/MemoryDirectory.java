@@ -1,0 +1,134 @@
+package io.chainlog.storage.memory;
+
+import io.chainlog.storage.io.DiskFullException;
+import io.chainlog.storage.io.StorageDirectory;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/** A directory in memory with injectable faults, for simulation and tests. Not thread-safe. */
+public final class MemoryDirectory implements StorageDirectory {
+  private TreeMap<String, MemoryFile> files = new TreeMap<>();
+  private TreeMap<String, MemoryFile> syncedFiles = new TreeMap<>();
+  private long capacityBytes = 1L << 40;
+  private boolean failingSyncs;
+
+  /** Keeps a random subset of the unsynced sectors, creations and deletions. */
+  public void losePower(RandomGenerator random) {
+    var names = new TreeSet<>(files.keySet());
+    names.addAll(syncedFiles.keySet());
+    var survivors = new TreeMap<String, MemoryFile>();
+    for (String name : names) {
+      MemoryFile file = (random.nextBoolean() ? files : syncedFiles).get(name);
+      if (file != null) {
+        file.losePower(random);
+        survivors.put(name, file);
+      }
+    }
+    files = survivors;
+    syncDirectory();
+  }
+
+  /** Returns an independent copy of the synced state, which is what a rolled-back disk holds. */
+  public MemoryDirectory copySyncedState() {
+    var copy = new MemoryDirectory();
+    syncedFiles.forEach((name, file) -> copy.files.put(name, file.copySyncedState()));
+    copy.capacityBytes = capacityBytes;
+    copy.syncDirectory();
+    return copy;
+  }
+
+  /** Inverts one random bit that was written to a file, if there is one. */
+  public void corruptFile(String name, RandomGenerator random) throws IOException {
+    MemoryFile file = getFile(name);
+    if (file.getWrittenBytes() > 0) {
+      file.invertBit(random.nextInt(file.getWrittenBytes()), random.nextInt(Byte.SIZE));
+    }
+  }
+
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  public void setFailingSyncs(boolean failingSyncs) {
+    this.failingSyncs = failingSyncs;
+  }
+
+  public long getUsedBytes() {
+    long usedBytes = 0;
+    for (MemoryFile file : files.values()) {
+      usedBytes += file.getSize();
+    }
+    return usedBytes;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public void createFile(String name, long allocatedBytes) throws IOException {
+    if (allocatedBytes > getFreeBytes()) {
+      throw new DiskFullException(name);
+    }
+    files.put(name, new MemoryFile(allocatedBytes));
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public long getFileSize(String name) throws IOException {
+    return getFile(name).getSize();
+  }
+
+  @Override
+  public int readFile(String name, long position, byte[] buffer) throws IOException {
+    return getFile(name).readBytes(position, buffer);
+  }
+
+  @Override
+  public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
+    MemoryFile file = getFile(name);
+    long growthBytes = position - file.getSize();
+    for (byte[] part : parts) {
+      growthBytes += part.length;
+    }
+    if (growthBytes > 0 && growthBytes > getFreeBytes()) {
+      throw new DiskFullException(name);
+    }
+    file.writeBytes(Math.toIntExact(position), parts);
+  }
+
+  @Override
+  public void syncFile(String name) throws IOException {
+    if (failingSyncs) {
+      throw new IOException("injected sync failure for file=" + name);
+    }
+    getFile(name).syncBytes();
+  }
+
+  @Override
+  public void syncDirectory() {
+    syncedFiles = new TreeMap<>(files);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  private MemoryFile getFile(String name) throws NoSuchFileException {
+    MemoryFile file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+}
