@@ -1,0 +1,22 @@
+package io.chainlog.protocol;
+
+import java.nio.charset.StandardCharsets;
+
+/** The one mapping from a key to a log: the key's unsigned CRC32C modulo the topic's log count. */
+public final class KeyHash {
+  private KeyHash() {}
+
+  /** Returns the CRC32C of {@code key}, from 0 to 2^32 - 1. */
+  public static long computeHash(byte[] key) {
+    return Integer.toUnsignedLong(BigEndian.computeCrc32c(key, 0, key.length));
+  }
+
+  public static int selectLogIndex(byte[] key, int logCount) {
+    return (int) (computeHash(key) % logCount);
+  }
+
+  /** A text key stands for its UTF-8 bytes, without normalization. */
+  public static int selectLogIndex(String key, int logCount) {
+    return selectLogIndex(key.getBytes(StandardCharsets.UTF_8), logCount);
+  }
+}

@@ -1,0 +1,161 @@
+package io.chainlog.protocol;
+
+import static io.chainlog.protocol.Fields.readList;
+import static io.chainlog.protocol.Fields.readString;
+import static io.chainlog.protocol.Fields.writeString;
+import static io.chainlog.protocol.FrameFormat.beginFrame;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** The frames of {@link Response}, as {@code docs/wire-protocol.md} specifies them. */
+public final class ResponseCodec {
+  public static final int ACKNOWLEDGED_FRAME_BYTES = FrameFormat.HEADER_BYTES + 16;
+
+  private static final int WELCOME = 65;
+  private static final int PONG = 66;
+  private static final int TOPIC = 67;
+  private static final int ROUTE = 68;
+  private static final int ACKNOWLEDGED = 69;
+  private static final int REFUSED = 70;
+  private static final int OUTCOME_UNKNOWN = 71;
+  private static final int ENTRIES = 72;
+  private static final int OFFSET_RANGE = 73;
+  private static final int QUERY_RESULT = 74;
+  private static final int ADMIN = 75;
+
+  private ResponseCodec() {}
+
+  /** Appends the frame of {@link Response.Acknowledged} without an allocation. */
+  public static void encodeAcknowledgement(
+      int correlationId, long requestId, long offset, ByteBuf output) {
+    int frameIndex = output.writerIndex();
+    beginFrame(output, ACKNOWLEDGED, correlationId).writeLong(requestId).writeLong(offset);
+    FrameFormat.finishFrame(output, frameIndex);
+  }
+
+  /**
+   * Appends the start of the frame of {@code entries}. The bytes of its batches, in order, complete
+   * the frame, so a node can send them without a copy into {@code output}.
+   */
+  public static void encodeEntriesHeader(Response.Entries entries, ByteBuf output) {
+    int frameIndex = output.writerIndex();
+    beginFrame(output, ENTRIES, entries.correlationId())
+        .writeLong(entries.latestOffset())
+        .writeInt(entries.batches().size());
+    int length = output.writerIndex() - frameIndex - FrameFormat.LENGTH_BYTES;
+    for (RecordBatch batch : entries.batches()) {
+      length += batch.getByteCount();
+    }
+    output.setInt(frameIndex, length);
+  }
+
+  /** Appends one whole frame to {@code output}. */
+  public static void encodeResponse(Response response, ByteBuf output) {
+    int frameIndex = output.writerIndex();
+    int correlationId = response.correlationId();
+    if (response instanceof Response.Acknowledged acknowledged) {
+      encodeAcknowledgement(correlationId, acknowledged.requestId(), acknowledged.offset(), output);
+    } else if (response instanceof Response.Entries entries) {
+      encodeEntriesHeader(entries, output);
+      entries.batches().forEach(batch -> output.writeBytes(batch.getBytes()));
+    } else if (response instanceof Response.Welcome welcome) {
+      beginFrame(output, WELCOME, correlationId).writeLong(welcome.clusterId());
+      writeString(output, welcome.nodeId());
+      output.writeInt(welcome.maxPayloadBytes());
+    } else if (response instanceof Response.Pong) {
+      beginFrame(output, PONG, correlationId);
+    } else if (response instanceof Response.Topic topic) {
+      writeString(beginFrame(output, TOPIC, correlationId), topic.name());
+      output.writeInt(topic.logs().size());
+      topic.logs().forEach(route -> writeRoute(output, route));
+    } else if (response instanceof Response.Route route) {
+      writeRoute(beginFrame(output, ROUTE, correlationId), route.route());
+    } else if (response instanceof Response.Refused refused) {
+      beginFrame(output, REFUSED, correlationId).writeShort(refused.code().getWireValue());
+      writeString(output, refused.message());
+      writeOptionalRoute(output, refused.route());
+    } else if (response instanceof Response.OutcomeUnknown unknown) {
+      writeRoute(beginFrame(output, OUTCOME_UNKNOWN, correlationId), unknown.route());
+    } else if (response instanceof Response.OffsetRange range) {
+      beginFrame(output, OFFSET_RANGE, correlationId)
+          .writeLong(range.startOffset())
+          .writeLong(range.latestOffset());
+    } else if (response instanceof Response.QueryResult result) {
+      beginFrame(output, QUERY_RESULT, correlationId).writeLong(result.value());
+    } else {
+      writeString(beginFrame(output, ADMIN, correlationId), ((Response.Admin) response).json());
+    }
+    FrameFormat.finishFrame(output, frameIndex);
+  }
+
+  /**
+   * Consumes one frame, and verifies the checksum of each batch in it.
+   *
+   * @param frameBytes the result of {@link FrameFormat#findFrameBytes}
+   * @throws MalformedDataException if the frame is not exactly one response
+   */
+  public static Response decodeResponse(ByteBuf input, int frameBytes) {
+    return Fields.readFrame(input, frameBytes, ResponseCodec::readResponse);
+  }
+
+  private static Response readResponse(ByteBuf frame) {
+    int type = frame.readUnsignedByte();
+    int id = frame.readInt();
+    return switch (type) {
+      case WELCOME ->
+          new Response.Welcome(id, frame.readLong(), readString(frame), frame.readInt());
+      case PONG -> new Response.Pong(id);
+      case TOPIC ->
+          new Response.Topic(id, readString(frame), readList(frame, ResponseCodec::readRoute));
+      case ROUTE -> new Response.Route(id, readRoute(frame));
+      case ACKNOWLEDGED -> new Response.Acknowledged(id, frame.readLong(), frame.readLong());
+      case REFUSED ->
+          new Response.Refused(
+              id, readErrorCode(frame), readString(frame), readOptionalRoute(frame));
+      case OUTCOME_UNKNOWN -> new Response.OutcomeUnknown(id, readRoute(frame));
+      case ENTRIES -> {
+        long latestOffset = frame.readLong();
+        yield new Response.Entries(id, readList(frame, ResponseCodec::readBatch), latestOffset);
+      }
+      case OFFSET_RANGE -> new Response.OffsetRange(id, frame.readLong(), frame.readLong());
+      case QUERY_RESULT -> new Response.QueryResult(id, frame.readLong());
+      case ADMIN -> new Response.Admin(id, readString(frame));
+      default -> throw new MalformedDataException("unknown response type=" + type);
+    };
+  }
+
+  private static void writeRoute(ByteBuf output, LogRoute route) {
+    output.writeInt(route.logId()).writeLong(route.epoch()).writeInt(route.addresses().size());
+    route.addresses().forEach(address -> writeString(output, address));
+  }
+
+  private static LogRoute readRoute(ByteBuf frame) {
+    return new LogRoute(frame.readInt(), frame.readLong(), readList(frame, Fields::readString));
+  }
+
+  private static void writeOptionalRoute(ByteBuf output, @Nullable LogRoute route) {
+    output.writeBoolean(route != null);
+    if (route != null) {
+      writeRoute(output, route);
+    }
+  }
+
+  private static @Nullable LogRoute readOptionalRoute(ByteBuf frame) {
+    return frame.readBoolean() ? readRoute(frame) : null;
+  }
+
+  private static RecordBatch readBatch(ByteBuf frame) {
+    return RecordBatch.parseBatch(Fields.readBytes(frame, frame.getInt(frame.readerIndex())));
+  }
+
+  private static ErrorCode readErrorCode(ByteBuf frame) {
+    int wireValue = frame.readUnsignedShort();
+    for (ErrorCode code : ErrorCode.values()) {
+      if (code.getWireValue() == wireValue) {
+        return code;
+      }
+    }
+    throw new MalformedDataException("unknown error code=" + wireValue);
+  }
+}
