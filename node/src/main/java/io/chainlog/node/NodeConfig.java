@@ -1,0 +1,68 @@
+package io.chainlog.node;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.transport.HostPort;
+import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.security.SecurityConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a node process.
+ *
+ * @param controllerAddresses where the controllers take polls; at least one must be current
+ * @param httpAddress null turns off the HTTP API
+ * @param host a placement label, or empty
+ * @param rack a placement label, or empty
+ * @param clientThreadCount the number of event loops for client sockets
+ */
+public record NodeConfig(
+    String nodeId,
+    Path dataDirectory,
+    List<String> controllerAddresses,
+    ListenAddress clientAddress,
+    ListenAddress peerAddress,
+    @Nullable ListenAddress httpAddress,
+    String host,
+    String rack,
+    SecurityConfig security,
+    int maxPayloadBytes,
+    int clientThreadCount) {
+
+  public static final int DEFAULT_MAX_PAYLOAD_BYTES = 1 << 20;
+
+  private static final int MAX_CLIENT_THREAD_COUNT = 64;
+  private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  public NodeConfig {
+    if (!NODE_ID.matcher(nodeId).matches()) {
+      throw new IllegalArgumentException(
+          "node id must match " + NODE_ID + ", got '" + nodeId + "'");
+    }
+    if (controllerAddresses.isEmpty()) {
+      throw new IllegalArgumentException("a node needs at least one controller address");
+    }
+    controllerAddresses =
+        controllerAddresses.stream().map(HostPort::parseAddress).map(HostPort::toString).toList();
+    checkRange("max payload bytes", maxPayloadBytes, EntryFormat.MAX_PAYLOAD_BYTES);
+    checkRange("client thread count", clientThreadCount, MAX_CLIENT_THREAD_COUNT);
+    clientAddress.checkExposure(security);
+    peerAddress.checkExposure(security);
+    if (httpAddress != null) {
+      httpAddress.checkExposure(security);
+    }
+  }
+
+  public static int getDefaultClientThreadCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
+  }
+
+  private static void checkRange(String name, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be 1 to %d, got %d".formatted(name, maximum, value));
+    }
+  }
+}

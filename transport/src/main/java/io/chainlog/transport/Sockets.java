@@ -1,0 +1,116 @@
+package io.chainlog.transport;
+
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** TCP listeners and connections. TLS is in each pipeline before its initializer runs. */
+public final class Sockets {
+  private static final int CONNECT_TIMEOUT_MS = 1000;
+
+  /** Linux lowers this to {@code net.core.somaxconn}. */
+  private static final int ACCEPT_BACKLOG = 65_535;
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+
+  private final SecurityContext security;
+
+  public Sockets(SecurityContext security) {
+    this.security = security;
+  }
+
+  public SecurityContext getSecurity() {
+    return security;
+  }
+
+  /** Listens for nodes and controllers, which must present a certificate of the cluster. */
+  public Channel listenForMembers(
+      ListenAddress address, EventLoopGroup group, Consumer<Channel> initializer)
+      throws IOException {
+    return bindListener(address, group, group, security::addMemberServerTls, initializer);
+  }
+
+  /** Listens for clients, which authenticate with a credential after the TLS handshake. */
+  public Channel listenForClients(
+      ListenAddress address,
+      EventLoopGroup acceptGroup,
+      EventLoopGroup workerGroup,
+      Consumer<Channel> initializer)
+      throws IOException {
+    return bindListener(
+        address, acceptGroup, workerGroup, security::addPublicServerTls, initializer);
+  }
+
+  /** Connects to a node or controller. It never blocks {@code loop}, even to resolve a name. */
+  public ChannelFuture connectToMember(
+      HostPort address, EventLoop loop, Consumer<Channel> initializer) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .resolver(NonBlockingResolverGroup.INSTANCE)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .handler(createInitializer(security::addMemberClientTls, initializer))
+        .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
+  }
+
+  private Channel bindListener(
+      ListenAddress address,
+      EventLoopGroup acceptGroup,
+      EventLoopGroup workerGroup,
+      Consumer<Channel> tlsInitializer,
+      Consumer<Channel> initializer)
+      throws IOException {
+    address.checkExposure(security.getConfig());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(acceptGroup, workerGroup)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(tlsInitializer, initializer))
+            .bind(address.bind().resolveHost(), address.bind().port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address.bind() + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    return bound.channel();
+  }
+
+  private static ChannelHandler createInitializer(
+      Consumer<Channel> tlsInitializer, Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+        // Keepalive frees the descriptor of a remote host that disappeared without a FIN.
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (Epoll.isAvailable()) {
+          channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+          channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+        }
+        tlsInitializer.accept(channel);
+        initializer.accept(channel);
+      }
+    };
+  }
+}

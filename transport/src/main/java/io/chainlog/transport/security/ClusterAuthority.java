@@ -1,0 +1,216 @@
+package io.chainlog.transport.security;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** An authority directory, which issues member certificates and client credentials. */
+public final class ClusterAuthority {
+  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+  private static final Duration CLOCK_SKEW = Duration.ofHours(1);
+  private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9.-]{1,253}");
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path directory;
+
+  /** A signed credential. {@code token} is the secret that the client presents. */
+  public record IssuedCredential(Credential claims, String token) {}
+
+  private ClusterAuthority(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Opens the authority in {@code directory}, and creates it if the directory has none. */
+  public static ClusterAuthority createOrOpenAuthority(Path directory) throws IOException {
+    if (Files.exists(directory.resolve(SecurityFiles.CA_CERTIFICATE))) {
+      return openAuthority(directory);
+    }
+    Files.createDirectories(directory);
+    byte[] credentialKey = new byte[SecurityFiles.CREDENTIAL_KEY_BYTES];
+    RANDOM.nextBytes(credentialKey);
+    writeFile(
+        directory.resolve(SecurityFiles.CREDENTIAL_KEYS),
+        Base64.getEncoder().encodeToString(credentialKey) + "\n");
+    try {
+      KeyPair keys = generateKeyPair();
+      var name = new X500Principal("CN=chainlog authority " + UUID.randomUUID());
+      var builder =
+          startCertificate(name, name, keys.getPublic(), AUTHORITY_VALIDITY)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      writeKey(directory.resolve(SecurityFiles.CA_KEY), keys.getPrivate());
+      // Written last, because it marks the authority as complete.
+      writeCertificate(directory.resolve(SecurityFiles.CA_CERTIFICATE), builder, keys.getPrivate());
+    } catch (GeneralSecurityException | OperatorCreationException exception) {
+      throw new IOException("cannot create the authority: " + exception, exception);
+    }
+    return new ClusterAuthority(directory);
+  }
+
+  public static ClusterAuthority openAuthority(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(SecurityFiles.CA_KEY))) {
+      throw new IOException(
+          directory + " is not an authority directory: it has no " + SecurityFiles.CA_KEY);
+    }
+    return new ClusterAuthority(directory);
+  }
+
+  /** Returns the file that clients need to verify nodes. It is not secret. */
+  public Path getCaCertificateFile() {
+    return directory.resolve(SecurityFiles.CA_CERTIFICATE);
+  }
+
+  /**
+   * Writes or renews the directory that nodes and controllers take as their security directory.
+   *
+   * @param hosts the names and IP addresses at which clients reach the nodes that use it
+   */
+  public void writeMemberDirectory(Path memberDirectory, List<String> hosts, Duration validity)
+      throws IOException {
+    if (hosts.isEmpty()) {
+      throw new IllegalArgumentException("a member certificate needs at least one host");
+    }
+    var hostNames =
+        new GeneralNames(
+            hosts.stream().map(ClusterAuthority::parseHost).toArray(GeneralName[]::new));
+    X509Certificate authority = SecurityFiles.readCertificates(getCaCertificateFile()).getFirst();
+    PrivateKey authorityKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.CA_KEY));
+    try {
+      KeyPair keys = generateKeyPair();
+      var purposes =
+          new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+      var name = new X500Principal("CN=chainlog member");
+      var builder =
+          startCertificate(authority.getSubjectX500Principal(), name, keys.getPublic(), validity)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+              .addExtension(Extension.subjectAlternativeName, false, hostNames)
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(authority.getPublicKey()));
+      Files.createDirectories(memberDirectory);
+      for (String file : List.of(SecurityFiles.CA_CERTIFICATE, SecurityFiles.CREDENTIAL_KEYS)) {
+        writeFile(memberDirectory.resolve(file), Files.readString(directory.resolve(file)));
+      }
+      writeKey(memberDirectory.resolve(SecurityFiles.MEMBER_KEY), keys.getPrivate());
+      writeCertificate(
+          memberDirectory.resolve(SecurityFiles.MEMBER_CERTIFICATE), builder, authorityKey);
+    } catch (GeneralSecurityException | OperatorCreationException exception) {
+      throw new IOException("cannot create a member certificate: " + exception, exception);
+    }
+  }
+
+  public IssuedCredential issueCredential(Permissions permissions, Duration validity)
+      throws IOException {
+    var claims = new Credential(UUID.randomUUID().toString(), permissions, computeExpiry(validity));
+    Path keysFile = directory.resolve(SecurityFiles.CREDENTIAL_KEYS);
+    return new IssuedCredential(
+        claims, claims.signToken(SecurityFiles.readCredentialKeys(keysFile).getFirst()));
+  }
+
+  private static Instant computeExpiry(Duration validity) {
+    if (!validity.isPositive() || validity.compareTo(AUTHORITY_VALIDITY) > 0) {
+      throw new IllegalArgumentException(
+          "validity must be positive and at most %d days, got %s"
+              .formatted(AUTHORITY_VALIDITY.toDays(), validity));
+    }
+    return Instant.now().plus(validity).truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  private static GeneralName parseHost(String host) {
+    if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+      return new GeneralName(GeneralName.iPAddress, host);
+    }
+    if (!HOST_NAME.matcher(host).matches()) {
+      throw new IllegalArgumentException(
+          "host must be a DNS name or an IP address without a port, got '" + host + "'");
+    }
+    return new GeneralName(GeneralName.dNSName, host);
+  }
+
+  private static KeyPair generateKeyPair() throws GeneralSecurityException {
+    var generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static X509v3CertificateBuilder startCertificate(
+      X500Principal issuer, X500Principal subject, PublicKey key, Duration validity)
+      throws IOException, GeneralSecurityException {
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, RANDOM),
+            Date.from(Instant.now().minus(CLOCK_SKEW)),
+            Date.from(computeExpiry(validity)),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private static void writeCertificate(
+      Path file, X509v3CertificateBuilder builder, PrivateKey signingKey)
+      throws IOException, OperatorCreationException {
+    writePem(file, builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
+  }
+
+  private static void writeKey(Path file, PrivateKey key) throws IOException {
+    writePem(file, new JcaPKCS8Generator(key, null));
+  }
+
+  private static void writePem(Path file, Object value) throws IOException {
+    var text = new StringWriter();
+    try (var writer = new JcaPEMWriter(text)) {
+      writer.writeObject(value);
+    }
+    writeFile(file, text.toString());
+  }
+
+  /** Replaces {@code file} atomically. A temporary file is readable by its owner only. */
+  private static void writeFile(Path file, String text) throws IOException {
+    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
+    Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,96 @@
+package io.chainlog.transport.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.chainlog.transport.security.Permissions.Action;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * The claims of a client's credential, which is a JSON Web Token signed with HMAC-SHA256.
+ *
+ * @param id the name by which the credential is revoked
+ */
+public record Credential(String id, Permissions permissions, Instant expiresAt) {
+  /** Stands for every client when security is off. */
+  public static final Credential UNRESTRICTED =
+      new Credential("", Permissions.UNRESTRICTED, Instant.MAX);
+
+  private static final int MAX_TOKEN_LENGTH = 8192;
+
+  String signToken(byte[] key) {
+    var claims =
+        new JWTClaimsSet.Builder()
+            .jwtID(id)
+            .expirationTime(Date.from(expiresAt))
+            .claim(
+                "actions",
+                permissions.actions().stream()
+                    .sorted()
+                    .map(action -> action.name().toLowerCase(Locale.ROOT))
+                    .toList())
+            .claim("topics", permissions.topicPatterns())
+            .claim("client_id", permissions.clientIdPattern())
+            .build();
+    var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+    try {
+      jwt.sign(new MACSigner(key));
+    } catch (JOSEException exception) {
+      throw new IllegalArgumentException("unusable credential key: " + exception, exception);
+    }
+    String token = jwt.serialize();
+    if (token.length() > MAX_TOKEN_LENGTH) {
+      throw new IllegalArgumentException(
+          "credential length=%d exceeds %d; use a topic prefix"
+              .formatted(token.length(), MAX_TOKEN_LENGTH));
+    }
+    return token;
+  }
+
+  /** Checks the signature against each of {@code keys}. The caller checks expiry and revocation. */
+  static Credential verifyToken(String token, List<byte[]> keys) throws AuthenticationException {
+    if (token.isEmpty()) {
+      throw new AuthenticationException("this cluster requires a credential");
+    }
+    if (token.length() > MAX_TOKEN_LENGTH) {
+      throw new AuthenticationException("credential is longer than " + MAX_TOKEN_LENGTH);
+    }
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      for (byte[] key : keys) {
+        if (jwt.verify(new MACVerifier(key))) {
+          return parseClaims(jwt.getJWTClaimsSet());
+        }
+      }
+    } catch (ParseException | JOSEException | RuntimeException _) {
+      throw new AuthenticationException("credential is malformed");
+    }
+    throw new AuthenticationException("credential was not issued by this cluster");
+  }
+
+  private static Credential parseClaims(JWTClaimsSet claims) throws ParseException {
+    var actions =
+        claims.getStringListClaim("actions").stream()
+            .map(name -> Action.valueOf(name.toUpperCase(Locale.ROOT)))
+            .collect(Collectors.toSet());
+    var permissions =
+        new Permissions(
+            actions,
+            claims.getStringListClaim("topics"),
+            Objects.requireNonNullElse(claims.getStringClaim("client_id"), ""));
+    return new Credential(
+        Objects.requireNonNull(claims.getJWTID()),
+        permissions,
+        claims.getExpirationTime().toInstant());
+  }
+}

@@ -1,0 +1,60 @@
+package io.chainlog.transport.security;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a credential grants. A pattern is an exact name, or a prefix followed by {@code *}.
+ *
+ * @param topicPatterns the topics on which the actions are allowed
+ * @param clientIdPattern the client ids that may be appended under; empty without {@code APPEND}
+ */
+public record Permissions(Set<Action> actions, List<String> topicPatterns, String clientIdPattern) {
+  /** What every connection has when security is off. */
+  public static final Permissions UNRESTRICTED =
+      new Permissions(Set.of(Action.values()), List.of("*"), "*");
+
+  /** No action implies another. */
+  public enum Action {
+    APPEND,
+    READ,
+    ADMIN
+  }
+
+  public Permissions {
+    actions = Set.copyOf(actions);
+    topicPatterns = List.copyOf(topicPatterns);
+    if (actions.isEmpty() || topicPatterns.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a credential needs an action and a topic, got actions=%s topics=%s"
+              .formatted(actions, topicPatterns));
+    }
+    if (actions.contains(Action.APPEND) && clientIdPattern.isEmpty()) {
+      throw new IllegalArgumentException("an append credential needs a client id or a prefix");
+    }
+  }
+
+  public boolean allowsAction(Action action, String topic) {
+    return actions.contains(action) && coversTopic(topic);
+  }
+
+  /** Returns whether the action is allowed on every topic, as changes to the cluster require. */
+  public boolean allowsActionOnAllTopics(Action action) {
+    return actions.contains(action) && topicPatterns.contains("*");
+  }
+
+  /** Returns whether any action is allowed on {@code topic}. */
+  public boolean coversTopic(String topic) {
+    return topicPatterns.stream().anyMatch(pattern -> matchesPattern(pattern, topic));
+  }
+
+  public boolean coversClientId(String clientId) {
+    return matchesPattern(clientIdPattern, clientId);
+  }
+
+  private static boolean matchesPattern(String pattern, String name) {
+    return pattern.endsWith("*")
+        ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
+        : name.equals(pattern);
+  }
+}

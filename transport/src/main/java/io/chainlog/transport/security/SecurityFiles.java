@@ -1,0 +1,94 @@
+package io.chainlog.transport.security;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+
+/** The names and formats of the files in an authority directory and a member directory. */
+public final class SecurityFiles {
+  /** PEM certificates of the trusted authorities. Clients get a copy of this file. */
+  public static final String CA_CERTIFICATE = "ca.crt";
+
+  static final String CA_KEY = "ca.key";
+  static final String MEMBER_CERTIFICATE = "member.crt";
+  static final String MEMBER_KEY = "member.key";
+
+  /** One Base64 key a line. The first signs credentials, and each one verifies them. */
+  static final String CREDENTIAL_KEYS = "credential.keys";
+
+  /** Optional. One credential id a line. */
+  static final String REVOKED_CREDENTIALS = "revoked-credentials";
+
+  static final int CREDENTIAL_KEY_BYTES = 32;
+
+  private SecurityFiles() {}
+
+  static List<X509Certificate> readCertificates(Path file) throws IOException {
+    var input = new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.UTF_8));
+    try {
+      var certificates = CertificateFactory.getInstance("X.509").generateCertificates(input);
+      if (certificates.isEmpty()) {
+        throw new IOException(file + " holds no certificate");
+      }
+      return certificates.stream().map(X509Certificate.class::cast).toList();
+    } catch (CertificateException exception) {
+      throw new IOException(file + " is not a PEM certificate file: " + exception, exception);
+    }
+  }
+
+  static PrivateKey readPrivateKey(Path file) throws IOException {
+    String text = readText(file);
+    try (var parser = new PEMParser(new StringReader(text))) {
+      return new JcaPEMKeyConverter()
+          .getPrivateKey(
+              switch (parser.readObject()) {
+                case PrivateKeyInfo key -> key;
+                case PEMKeyPair pair -> pair.getPrivateKeyInfo();
+                case null, default -> throw new IOException("no key found");
+              });
+    } catch (IOException | IllegalStateException exception) {
+      throw new IOException(file + " is not an unencrypted PEM private key", exception);
+    }
+  }
+
+  static List<byte[]> readCredentialKeys(Path file) throws IOException {
+    String error =
+        "%s must hold one Base64 key of at least %d bytes on each line"
+            .formatted(file, CREDENTIAL_KEY_BYTES);
+    try {
+      List<byte[]> keys = readLines(file).stream().map(Base64.getDecoder()::decode).toList();
+      if (keys.isEmpty() || keys.stream().anyMatch(key -> key.length < CREDENTIAL_KEY_BYTES)) {
+        throw new IOException(error);
+      }
+      return keys;
+    } catch (IllegalArgumentException exception) {
+      throw new IOException(error, exception);
+    }
+  }
+
+  static List<String> readLines(Path file) throws IOException {
+    return readText(file).lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+  }
+
+  private static String readText(Path file) throws IOException {
+    try {
+      return Files.readString(file).replace("\uFEFF", "").strip() + "\n";
+    } catch (NoSuchFileException exception) {
+      throw new IOException("security file " + file + " does not exist", exception);
+    }
+  }
+}
