@@ -1,0 +1,119 @@
+package io.chainlog.launcher;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of a local cluster, stored in its directory. Each process has three consecutive ports.
+ * The controllers come first, so that nodes can be added without moving any port.
+ */
+record ClusterLayout(
+    int nodeCount, int controllerCount, int logCount, int chainLength, int basePort) {
+  static final int PORTS_PER_PROCESS = 3;
+  private static final int MAX_NODE_COUNT = 1000;
+  private static final int MAX_LOG_COUNT = 4096;
+  private static final int MAX_CONTROLLER_COUNT = 7;
+  private static final String FILE_NAME = "cluster.properties";
+
+  ClusterLayout {
+    checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
+    checkRange("controllers", controllerCount, 1, MAX_CONTROLLER_COUNT);
+    checkRange("logs", logCount, 1, MAX_LOG_COUNT);
+    checkRange("chain-length", chainLength, 1, nodeCount);
+    checkRange("base-port", basePort, 1, 65536 - countPorts(nodeCount, controllerCount));
+  }
+
+  /** Returns the layout in the options' directory, or a new one if the directory has none. */
+  static ClusterLayout resolveLayout(LocalClusterOptions options) {
+    if (isStored(options.directory())) {
+      return readLayout(options.directory()).resumeLayout(options);
+    }
+    int nodeCount = requireNonNullElse(options.nodeCount(), 4);
+    int controllerCount = requireNonNullElse(options.controllerCount(), 3);
+    checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
+    checkRange("controllers", controllerCount, 1, MAX_CONTROLLER_COUNT);
+    return new ClusterLayout(
+        nodeCount,
+        controllerCount,
+        requireNonNullElse(options.logCount(), 4),
+        requireNonNullElse(options.chainLength(), Math.min(3, nodeCount)),
+        requireNonNullElseGet(
+            options.basePort(), () -> Ports.findFreeRange(countPorts(nodeCount, controllerCount))));
+  }
+
+  static boolean isStored(Path directory) {
+    return Files.exists(directory.resolve(FILE_NAME));
+  }
+
+  static ClusterLayout readLayout(Path directory) {
+    if (!isStored(directory)) {
+      throw new LauncherException("directory " + directory + " holds no local cluster");
+    }
+    Path file = directory.resolve(FILE_NAME);
+    Properties properties = PropertiesFiles.readProperties(file);
+    return new ClusterLayout(
+        PropertiesFiles.getInt(properties, "nodes", file),
+        PropertiesFiles.getInt(properties, "controllers", file),
+        PropertiesFiles.getInt(properties, "logs", file),
+        PropertiesFiles.getInt(properties, "chain-length", file),
+        PropertiesFiles.getInt(properties, "base-port", file));
+  }
+
+  void writeLayout(Path directory) {
+    PropertiesFiles.writeProperties(
+        directory.resolve(FILE_NAME),
+        Map.of(
+            "nodes", Integer.toString(nodeCount),
+            "controllers", Integer.toString(controllerCount),
+            "logs", Integer.toString(logCount),
+            "chain-length", Integer.toString(chainLength),
+            "base-port", Integer.toString(basePort)));
+  }
+
+  int getControllerPort(int index) {
+    return basePort + index * PORTS_PER_PROCESS;
+  }
+
+  int getNodePort(int index) {
+    return basePort + (controllerCount + index) * PORTS_PER_PROCESS;
+  }
+
+  private ClusterLayout resumeLayout(LocalClusterOptions options) {
+    Path directory = options.directory();
+    checkUnchanged(directory, "controllers", controllerCount, options.controllerCount());
+    checkUnchanged(directory, "logs", logCount, options.logCount());
+    checkUnchanged(directory, "chain-length", chainLength, options.chainLength());
+    checkUnchanged(directory, "base-port", basePort, options.basePort());
+    int requestedNodeCount = requireNonNullElse(options.nodeCount(), nodeCount);
+    if (requestedNodeCount < nodeCount) {
+      checkUnchanged(directory, "nodes", nodeCount, requestedNodeCount);
+    }
+    return new ClusterLayout(requestedNodeCount, controllerCount, logCount, chainLength, basePort);
+  }
+
+  private static int countPorts(int nodeCount, int controllerCount) {
+    return (nodeCount + controllerCount) * PORTS_PER_PROCESS;
+  }
+
+  private static void checkUnchanged(
+      Path directory, String name, int stored, @Nullable Integer requested) {
+    if (requested != null && requested != stored) {
+      throw new LauncherException(
+          "the cluster in %s has %s=%d, which cannot change to %d; omit it or use another directory"
+              .formatted(directory, name, stored, requested));
+    }
+  }
+
+  private static void checkRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new LauncherException(
+          "%s=%d is not between %d and %d".formatted(name, value, minimum, maximum));
+    }
+  }
+}

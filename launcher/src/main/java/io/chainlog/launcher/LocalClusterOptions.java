@@ -1,0 +1,153 @@
+package io.chainlog.launcher;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to start a {@link LocalCluster}. A null count or port means the value stored in {@code
+ * directory}, or the default for a new cluster.
+ *
+ * @param detached whether the processes run in their own session, and so ignore the terminal
+ */
+public record LocalClusterOptions(
+    Path directory,
+    @Nullable Integer nodeCount,
+    @Nullable Integer controllerCount,
+    @Nullable Integer logCount,
+    @Nullable Integer chainLength,
+    @Nullable Integer basePort,
+    ProcessOptions node,
+    ProcessOptions controller,
+    boolean detached,
+    Duration startTimeout) {
+
+  /**
+   * How to start the processes of one role.
+   *
+   * @param mainClass a replacement for the role's main class, taken from this JVM's class path. Its
+   *     only argument is the path of the configuration file.
+   * @param settings additional keys of the configuration file
+   */
+  public record ProcessOptions(
+      @Nullable String mainClass, Map<String, String> settings, List<String> jvmOptions) {}
+
+  public static Builder createBuilder(Path directory) {
+    return new Builder(directory);
+  }
+
+  /** Builds {@link LocalClusterOptions}. */
+  public static final class Builder {
+    private final Path directory;
+    private final Map<String, String> nodeSettings = new TreeMap<>();
+    private final Map<String, String> controllerSettings = new TreeMap<>();
+    private final List<String> nodeJvmOptions = new ArrayList<>();
+    private final List<String> controllerJvmOptions = new ArrayList<>();
+    private @Nullable Integer nodeCount;
+    private @Nullable Integer controllerCount;
+    private @Nullable Integer logCount;
+    private @Nullable Integer chainLength;
+    private @Nullable Integer basePort;
+    private @Nullable String nodeMainClass;
+    private @Nullable String controllerMainClass;
+    private boolean detached;
+    private Duration startTimeout = Duration.ofMinutes(2);
+
+    private Builder(Path directory) {
+      this.directory = directory;
+    }
+
+    /** Sets the number of nodes; 4 by default. A resumed cluster may gain nodes. */
+    public Builder setNodeCount(@Nullable Integer count) {
+      nodeCount = count;
+      return this;
+    }
+
+    /** Sets the number of controllers; 3 by default. */
+    public Builder setControllerCount(@Nullable Integer count) {
+      controllerCount = count;
+      return this;
+    }
+
+    /** Sets the number of logs of the topic {@code default}; 4 by default. */
+    public Builder setLogCount(@Nullable Integer count) {
+      logCount = count;
+      return this;
+    }
+
+    /** Sets the chain length of the topic {@code default}; 3 by default, or the node count. */
+    public Builder setChainLength(@Nullable Integer length) {
+      chainLength = length;
+      return this;
+    }
+
+    /** Sets the first of three consecutive ports per process; a free range by default. */
+    public Builder setBasePort(@Nullable Integer port) {
+      basePort = port;
+      return this;
+    }
+
+    public Builder setNodeMainClass(String className) {
+      nodeMainClass = className;
+      return this;
+    }
+
+    public Builder setControllerMainClass(String className) {
+      controllerMainClass = className;
+      return this;
+    }
+
+    public Builder putNodeSetting(String key, String value) {
+      nodeSettings.put(key, value);
+      return this;
+    }
+
+    public Builder putControllerSetting(String key, String value) {
+      controllerSettings.put(key, value);
+      return this;
+    }
+
+    /** Adds a JVM option after the launcher's own, so that it overrides them. */
+    public Builder addNodeJvmOption(String option) {
+      nodeJvmOptions.add(option);
+      return this;
+    }
+
+    /** Adds a JVM option after the launcher's own, so that it overrides them. */
+    public Builder addControllerJvmOption(String option) {
+      controllerJvmOptions.add(option);
+      return this;
+    }
+
+    public Builder setDetached(boolean value) {
+      detached = value;
+      return this;
+    }
+
+    public Builder setStartTimeout(Duration timeout) {
+      startTimeout = timeout;
+      return this;
+    }
+
+    public LocalClusterOptions build() {
+      return new LocalClusterOptions(
+          directory.toAbsolutePath().normalize(),
+          nodeCount,
+          controllerCount,
+          logCount,
+          chainLength,
+          basePort,
+          new ProcessOptions(nodeMainClass, Map.copyOf(nodeSettings), List.copyOf(nodeJvmOptions)),
+          new ProcessOptions(
+              controllerMainClass,
+              Map.copyOf(controllerSettings),
+              List.copyOf(controllerJvmOptions)),
+          detached,
+          startTimeout);
+    }
+  }
+}
