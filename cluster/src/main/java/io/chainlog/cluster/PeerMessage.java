@@ -19,7 +19,7 @@ public sealed interface PeerMessage {
   sealed interface CopyMessage extends PeerMessage {}
 
   /** Asks the predecessor, or a learner's source, to stream what the sender's log lacks. */
-  record Follow(int logId, long epoch, long streamId, EpochHistory history, long endOffset)
+  record Follow(int logId, long epoch, EpochHistory history, long endOffset)
       implements PeerMessage {}
 
   /**
@@ -28,8 +28,7 @@ public sealed interface PeerMessage {
    * @param joinOffset a committed offset at which the stream starts, so that the follower must copy
    *     the range before it; or {@link #NO_OFFSET} if it starts at the end of the common prefix
    */
-  record FollowReply(
-      int logId, long epoch, long streamId, EpochHistory headHistory, long joinOffset)
+  record FollowReply(int logId, long epoch, EpochHistory headHistory, long joinOffset)
       implements PeerMessage {}
 
   /** The record that follows the position {@code (previousEpoch, batch.getFirstOffset())}. */

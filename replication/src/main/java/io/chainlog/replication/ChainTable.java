@@ -1,0 +1,83 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.LogRoute;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's copy of the controllers' committed table. Its version never decreases. */
+public final class ChainTable {
+  private final Map<String, NodeDescriptor> nodes = new HashMap<>();
+  private final Map<String, TopicDescriptor> topics = new TreeMap<>();
+  private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
+  private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
+  private long version;
+  private long copyLimitBytesPerSecond;
+
+  /** Returns false, and changes nothing, if {@code update} does not continue this version. */
+  boolean applyUpdate(TableUpdate update) {
+    if (update.baseVersion() > version || update.version() <= version) {
+      return false;
+    }
+    version = update.version();
+    copyLimitBytesPerSecond = update.copyLimitBytesPerSecond();
+    update.nodes().forEach(node -> nodes.put(node.identity().nodeId(), node));
+    update.chains().forEach(chain -> chains.put(chain.logId(), chain));
+    for (TopicDescriptor topic : update.topics()) {
+      topics.put(topic.name(), topic);
+      topic.logIds().forEach(logId -> topicsByLogId.put(logId, topic));
+    }
+    return true;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public long getCopyLimitBytesPerSecond() {
+    return copyLimitBytesPerSecond;
+  }
+
+  public List<TopicDescriptor> getTopics() {
+    return List.copyOf(topics.values());
+  }
+
+  public @Nullable TopicDescriptor findTopic(String name) {
+    return topics.get(name);
+  }
+
+  public @Nullable TopicDescriptor findTopicOfLog(int logId) {
+    return topicsByLogId.get(logId);
+  }
+
+  public @Nullable ChainConfiguration findChain(int logId) {
+    return chains.get(logId);
+  }
+
+  public @Nullable NodeDescriptor findNode(String nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public LogRoute createRoute(int logId) {
+    ChainConfiguration chain = chains.get(logId);
+    if (chain == null || chain.mode() == ChainConfiguration.Mode.FENCED) {
+      return new LogRoute(logId, chain == null ? 0 : chain.epoch(), List.of());
+    }
+    var addresses = new ArrayList<String>();
+    for (ChainMember member : chain.members()) {
+      NodeDescriptor node = nodes.get(member.identity().nodeId());
+      if (node != null && (addresses.isEmpty() || member.state() == ChainMember.State.SERVING)) {
+        addresses.add(node.clientAddress());
+      }
+    }
+    return new LogRoute(logId, chain.epoch(), addresses);
+  }
+}

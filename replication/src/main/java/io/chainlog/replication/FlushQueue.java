@@ -1,0 +1,50 @@
+package io.chainlog.replication;
+
+import io.chainlog.protocol.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** The replicas that have output to produce, so that a flush does not visit the idle ones. */
+final class FlushQueue {
+  private static final long CONNECTION_RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private final Scheduler scheduler;
+  private final LinkedHashSet<Replica> ready = new LinkedHashSet<>();
+  private final Set<Replica> waitingForSync = new LinkedHashSet<>();
+  private final Set<Replica> waitingForConnection = new LinkedHashSet<>();
+
+  FlushQueue(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void requestFlush(Replica replica) {
+    ready.add(replica);
+  }
+
+  void handleSync() {
+    ready.addAll(waitingForSync);
+    waitingForSync.clear();
+  }
+
+  void flushReplicas() {
+    while (!ready.isEmpty()) {
+      Replica replica = ready.removeFirst();
+      replica.flushReplica();
+      if (replica.isWaitingForSync()) {
+        waitingForSync.add(replica);
+      }
+      if (replica.isWaitingForConnection()) {
+        if (waitingForConnection.isEmpty()) {
+          scheduler.schedule(CONNECTION_RETRY_NANOS, this::retryBlockedReplicas);
+        }
+        waitingForConnection.add(replica);
+      }
+    }
+  }
+
+  private void retryBlockedReplicas() {
+    ready.addAll(waitingForConnection);
+    waitingForConnection.clear();
+  }
+}

@@ -1,0 +1,94 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.append.AppendBudget;
+import io.chainlog.replication.copy.BulkPacer;
+import io.chainlog.replication.health.NodeHealth;
+import io.chainlog.storage.NodeStore;
+import java.util.concurrent.TimeUnit;
+
+/** What all replicas of a node share. */
+public final class NodeContext {
+  /** The period of heartbeats, retries and timeouts. */
+  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  private final NodeIdentity identity;
+  private final NodeStore store;
+  private final Scheduler scheduler;
+  private final NodeEnvironment environment;
+  private final ControllerPoller poller;
+  private final ChainTable table = new ChainTable();
+  private final AppendBudget appendBudget = new AppendBudget();
+  private final NodeHealth health;
+  private final BulkPacer bulkPacer;
+
+  NodeContext(
+      NodeIdentity identity,
+      NodeStore store,
+      Scheduler scheduler,
+      NodeEnvironment environment,
+      ControllerPoller poller) {
+    this.identity = identity;
+    this.store = store;
+    this.scheduler = scheduler;
+    this.environment = environment;
+    this.poller = poller;
+    this.health = new NodeHealth(scheduler);
+    this.bulkPacer = new BulkPacer(scheduler);
+  }
+
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  public NodeStore getStore() {
+    return store;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
+  public ChainTable getTable() {
+    return table;
+  }
+
+  public AppendBudget getAppendBudget() {
+    return appendBudget;
+  }
+
+  public NodeHealth getHealth() {
+    return health;
+  }
+
+  public BulkPacer getBulkPacer() {
+    return bulkPacer;
+  }
+
+  public boolean hasMajorityContact() {
+    return poller.hasMajorityContact();
+  }
+
+  public void requestUrgentPoll() {
+    poller.requestUrgentPoll();
+  }
+
+  /** Drops the message if the table names another process for the node. */
+  public void sendMessage(NodeIdentity target, PeerMessage message) {
+    NodeDescriptor node = table.findNode(target.nodeId());
+    if (node != null && node.identity().equals(target)) {
+      environment.sendToPeer(node, message);
+    }
+  }
+
+  public boolean isPeerWritable(NodeIdentity target) {
+    return environment.isPeerWritable(target.nodeId());
+  }
+}

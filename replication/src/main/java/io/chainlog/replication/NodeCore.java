@@ -1,0 +1,269 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TableUpdate;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.storage.NodeStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All replicas of a node as one single-threaded state machine without I/O, run by the server and by
+ * the simulator. The driver passes in requests, messages, timers and store callbacks, and calls
+ * {@link #flushOutput} after each group of them, so that the group shares batches, syncs and sends.
+ */
+public final class NodeCore {
+  private static final long IDLE_TICK_NANOS = 4 * NodeContext.TICK_NANOS;
+
+  /**
+   * A chain at its minimum length cannot release a member, so a shutdown does not wait for ever.
+   */
+  private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final NodeDescriptor descriptor;
+  private final NodeStore store;
+  private final Scheduler scheduler;
+  private final NodeEnvironment environment;
+  private final ControllerPoller poller;
+  private final NodeContext context;
+  private final FlushQueue flushQueue;
+  private final RequestRouter router;
+  private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
+  private boolean syncInFlight;
+  private long syncStartNanos;
+  private boolean stopping;
+  private long shutdownStartNanos;
+  private @Nullable Runnable shutdownCallback;
+
+  public NodeCore(
+      NodeDescriptor descriptor,
+      List<String> controllerAddresses,
+      NodeStore store,
+      Scheduler scheduler,
+      NodeEnvironment environment) {
+    this.descriptor = descriptor;
+    this.store = store;
+    this.scheduler = scheduler;
+    this.environment = environment;
+    this.poller =
+        new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
+    this.context = new NodeContext(descriptor.identity(), store, scheduler, environment, poller);
+    this.flushQueue = new FlushQueue(scheduler);
+    this.router = new RequestRouter(context, replicas::get);
+  }
+
+  /** Starts to poll. The stored replicas belong to no chain until the controller says so. */
+  public void startNode() {
+    store.setListener(
+        new NodeStore.Listener() {
+          @Override
+          public void handleSync() {
+            recordSync();
+          }
+
+          @Override
+          public void handleFailure(Throwable cause) {
+            environment.stopWithError("a disk write or sync failed: " + cause);
+          }
+        });
+    store
+        .getLogs()
+        .forEach(log -> replicas.put(log.getLogId(), new Replica(context, log, flushQueue)));
+    handleTick();
+  }
+
+  public void handleAppend(ClientConnection connection, AppendView append) {
+    router.handleAppend(connection, append);
+  }
+
+  /** Handles any request but {@code Hello} and {@code Admin}, which belong to the driver. */
+  public void handleRequest(ClientConnection connection, Request request) {
+    router.handleRequest(connection, request);
+  }
+
+  public void handleClientClose(ClientConnection connection) {
+    router.handleClientClose(connection);
+  }
+
+  public void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
+    context.getHealth().recordMessage(sender);
+    Replica replica = replicas.get(message.logId());
+    if (replica != null) {
+      replica.handlePeerMessage(sender, message);
+    } else if (message instanceof PeerMessage.Fetch fetch) {
+      context.sendMessage(
+          sender,
+          new PeerMessage.FetchReply(
+              fetch.logId(), fetch.epoch(), fetch.fetchId(), 0, false, List.of()));
+    }
+  }
+
+  /** A connection to {@code peer} was closed or refused. */
+  public void handlePeerDisconnect(NodeIdentity peer) {
+    context.getHealth().recordDisconnect(peer);
+    replicas.values().forEach(Replica::handlePeerDisconnect);
+  }
+
+  public void handlePollReply(String controllerAddress, PollReply reply) {
+    long incarnation = descriptor.identity().incarnation();
+    switch (reply) {
+      case PollReply.Accepted accepted when accepted.incarnation() == incarnation ->
+          handleAcceptedPoll(controllerAddress, accepted);
+      case PollReply.Rejected rejected when rejected.incarnation() == incarnation ->
+          environment.stopWithError("the controller rejected this node: " + rejected.reason());
+      case PollReply.NotLeader notLeader -> {
+        poller.handleLeaderHint(notLeader.leaderAddress());
+        poller.handleLeaderLoss(controllerAddress);
+      }
+      default -> {}
+    }
+  }
+
+  public void handleControllerDisconnect(String controllerAddress) {
+    poller.handleLeaderLoss(controllerAddress);
+  }
+
+  /** Produces the output of all inputs since the last call, and starts the next sync. */
+  public void flushOutput() {
+    flushQueue.flushReplicas();
+    store.flushWrites();
+    if (!syncInFlight && store.isWriterBusy()) {
+      syncInFlight = true;
+      syncStartNanos = scheduler.getMonotonicNanos();
+    }
+  }
+
+  /** Asks the controller to move this node's roles, and runs the callback when it should exit. */
+  public void beginShutdown(Runnable whenSafeToExit) {
+    stopping = true;
+    shutdownStartNanos = scheduler.getMonotonicNanos();
+    shutdownCallback = whenSafeToExit;
+    poller.requestUrgentPoll();
+  }
+
+  public ChainTable getTable() {
+    return context.getTable();
+  }
+
+  /** Returns the address of the presumed controller leader. */
+  public String getControllerAddress() {
+    return poller.getLeaderAddress();
+  }
+
+  /** Returns whether the node has a current chain table and is not stopping. */
+  public boolean isReady() {
+    return getTable().getVersion() > 0 && poller.hasMajorityContact() && !stopping;
+  }
+
+  /** Returns whether this node holds the head's lease of a log at this instant. */
+  public boolean isActingHead(int logId) {
+    Replica replica = replicas.get(logId);
+    return replica != null && replica.isActingHead();
+  }
+
+  public List<ReplicaReport> createReports() {
+    return replicas.values().stream().map(Replica::createReport).toList();
+  }
+
+  private Poll createPoll(long sequence) {
+    return new Poll(
+        store.getClusterId(),
+        descriptor,
+        sequence,
+        getTable().getVersion(),
+        stopping,
+        store.isDiskFull(),
+        store.getFreeDiskBytes(),
+        createReports());
+  }
+
+  private void recordSync() {
+    if (syncInFlight) {
+      syncInFlight = false;
+      long durationNanos = scheduler.getMonotonicNanos() - syncStartNanos;
+      context.getHealth().recordSync(durationNanos);
+      context.getBulkPacer().recordSync(durationNanos);
+    }
+    flushQueue.handleSync();
+  }
+
+  private void handleTick() {
+    context.getHealth().handleTick();
+    context.getBulkPacer().handleTick();
+    replicas.values().forEach(Replica::handleTick);
+    poller.handleTick();
+    finishShutdownIfSafe();
+    boolean idle = !stopping && replicas.values().stream().noneMatch(Replica::hasRole);
+    scheduler.schedule(idle ? IDLE_TICK_NANOS : NodeContext.TICK_NANOS, this::handleTick);
+  }
+
+  private void finishShutdownIfSafe() {
+    Runnable callback = shutdownCallback;
+    if (callback != null
+        && (replicas.values().stream().noneMatch(Replica::isMember)
+            || !poller.hasMajorityContact()
+            || scheduler.getMonotonicNanos() - shutdownStartNanos > SHUTDOWN_TIMEOUT_NANOS)) {
+      shutdownCallback = null;
+      // The delay lets the last redirects and lease releases leave the sockets.
+      scheduler.schedule(NodeContext.TICK_NANOS, callback);
+    }
+  }
+
+  private void handleAcceptedPoll(String controllerAddress, PollReply.Accepted reply) {
+    if (store.getClusterId() != 0 && store.getClusterId() != reply.clusterId()) {
+      environment.stopWithError(
+          "the data directory belongs to clusterId=%d, but the controller at %s has clusterId=%d"
+              .formatted(store.getClusterId(), controllerAddress, reply.clusterId()));
+      return;
+    }
+    poller.handleConfirmation(controllerAddress, reply.confirmedSequence());
+    TableUpdate update = reply.update();
+    if (update == null) {
+      return;
+    }
+    if (store.getClusterId() == 0) {
+      store.setClusterId(reply.clusterId());
+    }
+    if (getTable().applyUpdate(update)) {
+      poller.setControllerAddresses(update.controllerAddresses());
+      update.chains().forEach(this::applyConfiguration);
+    } else if (update.version() > getTable().getVersion()) {
+      poller.requestUrgentPoll();
+    }
+  }
+
+  /** Absence from a configuration deletes nothing: only an order to this storage id does. */
+  private void applyConfiguration(ChainConfiguration chain) {
+    NodeIdentity identity = descriptor.identity();
+    boolean listed = chain.findMemberIndex(identity) >= 0 || chain.learners().contains(identity);
+    Replica replica = replicas.get(chain.logId());
+    if (!listed && chain.deletions().contains(identity.storageId())) {
+      if (replica != null) {
+        replica.stopReplica();
+        replicas.remove(chain.logId());
+        store.deleteLog(chain.logId());
+      }
+      return;
+    }
+    boolean mustReport =
+        chain.mode() == ChainConfiguration.Mode.FENCED
+            && chain.holders().contains(identity.nodeId());
+    if (replica == null && (listed || mustReport)) {
+      replica = new Replica(context, store.openLog(chain.logId()), flushQueue);
+      replicas.put(chain.logId(), replica);
+    }
+    if (replica != null) {
+      replica.applyConfiguration(chain);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.replication.append.AppendPipeline;
+import io.chainlog.replication.chain.EpochRole;
+import io.chainlog.replication.chain.LearnerRole;
+import io.chainlog.replication.chain.LeaseGrants;
+import io.chainlog.replication.chain.MemberRole;
+import io.chainlog.replication.chain.ReferenceRole;
+import io.chainlog.replication.copy.CopySource;
+import io.chainlog.replication.copy.RangeCopier;
+import io.chainlog.replication.read.ReadService;
+import io.chainlog.storage.LogStore;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One log on one node. It gives each configuration a role, and routes inputs to the parts that
+ * outlast an epoch: appends, reads, copies and lease grants.
+ */
+final class Replica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final int MAX_EARLY_MESSAGE_COUNT = 16;
+  private static final int MAX_REPORTED_RANGE_COUNT = 16;
+
+  /** A message from a peer that has learned of an epoch before this replica. */
+  private record EarlyMessage(NodeIdentity sender, PeerMessage message) {}
+
+  private final ReplicaContext context;
+  private final NodeContext node;
+  private final LogStore log;
+  private final LeaseGrants leaseGrants = new LeaseGrants();
+  private final ReadService reads;
+  private final RangeCopier copier;
+  private final CopySource copySource;
+  private final RetentionTracker retention;
+  private final ArrayDeque<EarlyMessage> earlyMessages = new ArrayDeque<>();
+  private @Nullable ChainConfiguration configuration;
+  private @Nullable EpochRole role;
+
+  /** Present exactly while {@code role} is the head's. */
+  private @Nullable AppendPipeline appends;
+
+  private boolean diverged;
+
+  Replica(NodeContext node, LogStore log, FlushQueue flushQueue) {
+    this.node = node;
+    this.log = log;
+    this.context = new ReplicaContext(node, log, () -> flushQueue.requestFlush(this));
+    this.reads = new ReadService(context);
+    this.copier = new RangeCopier(context);
+    this.copySource = new CopySource(context);
+    this.retention = new RetentionTracker(context);
+  }
+
+  boolean hasRole() {
+    return role != null;
+  }
+
+  boolean isMember() {
+    return role instanceof MemberRole;
+  }
+
+  boolean isActingHead() {
+    return role instanceof MemberRole member && member.isActingHead();
+  }
+
+  void applyConfiguration(ChainConfiguration next) {
+    boolean newEpoch = next.epoch() != getEpoch();
+    configuration = next;
+    int memberIndex = diverged ? -1 : next.findMemberIndex(node.getIdentity());
+    boolean learner =
+        !diverged && !next.members().isEmpty() && next.learners().contains(node.getIdentity());
+    if (memberIndex >= 0 && next.mode() == ChainConfiguration.Mode.RUNNING) {
+      if (newEpoch) {
+        changeRole(new MemberRole(context, next, leaseGrants));
+      }
+    } else if (memberIndex >= 0) {
+      if (newEpoch || !(role instanceof ReferenceRole)) {
+        changeRole(new ReferenceRole(context, next));
+      }
+    } else if (!learner) {
+      changeRole(null);
+    } else if (newEpoch || !(role instanceof LearnerRole)) {
+      changeRole(new LearnerRole(context, next));
+    }
+    if (role != null) {
+      role.updateLearners(next.learners());
+    }
+    reads.setRole(
+        role instanceof MemberRole member
+                && next.members().get(memberIndex).state() == ChainMember.State.SERVING
+            ? member
+            : null);
+    copier.setConfiguration(role == null ? null : next);
+    if (newEpoch) {
+      replayEarlyMessages();
+      if (next.mode() == ChainConfiguration.Mode.FENCED) {
+        node.requestUrgentPoll();
+      }
+    }
+    context.requestFlush();
+  }
+
+  /** Ends all activity, before the replica is deleted or after it has diverged. */
+  void stopReplica() {
+    changeRole(null);
+    reads.setRole(null);
+    copier.setConfiguration(null);
+  }
+
+  void handleAppend(ClientConnection connection, AppendView append) {
+    if (appends == null) {
+      context.refuseRequest(
+          connection,
+          append.getCorrelationId(),
+          ErrorCode.NOT_HEAD,
+          "node " + node.getIdentity().nodeId() + " is not the head of logId=" + log.getLogId());
+      return;
+    }
+    appends.handleAppend(connection, append);
+    context.requestFlush();
+  }
+
+  void handleReadRequest(ClientConnection connection, Request.LogRequest request) {
+    reads.handleRequest(connection, request);
+    context.requestFlush();
+  }
+
+  void handleClientClose(ClientConnection connection) {
+    reads.handleClientClose(connection);
+  }
+
+  void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Fetch fetch when !diverged -> copySource.handleFetch(sender, fetch);
+      case PeerMessage.FetchTrimState fetch when !diverged ->
+          copySource.handleFetchTrimState(sender, fetch);
+      case PeerMessage.FetchReply reply -> copier.handleFetchReply(sender, reply);
+      case PeerMessage.TrimStatePage page -> copier.handleTrimStatePage(sender, page);
+      case PeerMessage.LeaseRelease release -> leaseGrants.releaseLease(sender, release.epoch());
+      default -> handleEpochMessage(sender, message);
+    }
+    context.requestFlush();
+  }
+
+  void handlePeerDisconnect() {
+    if (role instanceof MemberRole member) {
+      member.getHeartbeats().updateSuspicions();
+    }
+  }
+
+  void handleTick() {
+    if (role == null || configuration == null) {
+      return;
+    }
+    // Subscription heartbeats come first, so that they share the round that the role starts.
+    reads.handleTick();
+    role.handleTick();
+    copier.handleTick();
+    if (appends != null) {
+      appends.handleTick();
+      retention.handleTick();
+    }
+    long trimOffset = Math.min(configuration.trimOffset(), log.getCommitOffset());
+    if (trimOffset > log.getStartOffset()) {
+      log.trimTo(trimOffset);
+    }
+    context.requestFlush();
+  }
+
+  /** Acknowledges, seals, forwards and delivers whatever the last inputs have made ready. */
+  void flushReplica() {
+    if (role == null) {
+      return;
+    }
+    if (appends != null) {
+      appends.flushAppends();
+    }
+    long commitOffset = log.getCommitOffset();
+    ReplicaReport.Status status = role.getStatus();
+    role.flushMessages();
+    // A head that is its own tail has just committed.
+    if (appends != null && (log.getCommitOffset() != commitOffset || role.getStatus() != status)) {
+      context.requestFlush();
+    }
+    reads.flushReads();
+  }
+
+  boolean isWaitingForSync() {
+    return role != null
+        && ((appends != null && appends.hasOpenBatch())
+            || log.getDurablePosition().isBefore(log.getEndPosition()));
+  }
+
+  boolean isWaitingForConnection() {
+    return role != null && role.isBlocked();
+  }
+
+  ReplicaReport createReport() {
+    List<OffsetRange> missingRanges = log.getMissingRanges();
+    ReplicaReport.Status idleStatus =
+        diverged ? ReplicaReport.Status.DIVERGED : ReplicaReport.Status.IDLE;
+    return new ReplicaReport(
+        log.getLogId(),
+        getEpoch(),
+        role == null ? idleStatus : role.getStatus(),
+        log.getDurablePosition(),
+        log.getStartOffset(),
+        log.getCommitOffset(),
+        List.copyOf(
+            missingRanges.subList(0, Math.min(missingRanges.size(), MAX_REPORTED_RANGE_COUNT))),
+        log.isComplete(),
+        log.hasDamagedSuffix(),
+        log.getStoredBytes(),
+        appends == null ? 0 : retention.getRetentionOffset(),
+        context.computeAppendBytesPerSecond(),
+        context.computeAppendsPerSecond(),
+        copier.createProgress(),
+        role instanceof MemberRole member ? member.getHeartbeats().collectSuspicions() : List.of());
+  }
+
+  private long getEpoch() {
+    return configuration == null ? 0 : configuration.epoch();
+  }
+
+  private void changeRole(@Nullable EpochRole nextRole) {
+    EpochRole previousRole = role;
+    role = nextRole;
+    if (nextRole instanceof MemberRole member && member.isHead()) {
+      if (appends == null) {
+        LOGGER.info("logId={} epoch={}: this node is the head", log.getLogId(), getEpoch());
+        appends = new AppendPipeline(context, member);
+      }
+      appends.setRole(member);
+    } else if (appends != null && previousRole instanceof MemberRole formerHead) {
+      formerHead.releaseLease();
+      appends.closePipeline();
+      appends = null;
+    }
+  }
+
+  private void handleEpochMessage(NodeIdentity sender, PeerMessage message) {
+    if (message.epoch() > getEpoch()) {
+      if (earlyMessages.isEmpty()) {
+        node.requestUrgentPoll();
+      } else if (earlyMessages.size() == MAX_EARLY_MESSAGE_COUNT) {
+        earlyMessages.remove();
+      }
+      earlyMessages.add(new EarlyMessage(sender, message));
+    } else if (message.epoch() == getEpoch() && role != null) {
+      role.handleMessage(sender, message);
+      if (role.getStatus() == ReplicaReport.Status.DIVERGED) {
+        diverged = true;
+        stopReplica();
+        node.requestUrgentPoll();
+      }
+    }
+  }
+
+  private void replayEarlyMessages() {
+    List<EarlyMessage> messages = List.copyOf(earlyMessages);
+    earlyMessages.clear();
+    messages.forEach(early -> handleEpochMessage(early.sender(), early.message()));
+  }
+}

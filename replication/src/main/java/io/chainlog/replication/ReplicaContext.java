@@ -1,0 +1,76 @@
+package io.chainlog.replication;
+
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.InvariantViolationError;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Response;
+import io.chainlog.storage.LogStore;
+
+/** What the parts of one replica share. */
+public final class ReplicaContext {
+  private final NodeContext node;
+  private final LogStore log;
+  private final Runnable flushRequester;
+  private final RateMeter appendedBytes;
+  private final RateMeter appendedEntries;
+
+  ReplicaContext(NodeContext node, LogStore log, Runnable flushRequester) {
+    this.node = node;
+    this.log = log;
+    this.flushRequester = flushRequester;
+    this.appendedBytes = new RateMeter(node.getNowNanos());
+    this.appendedEntries = new RateMeter(node.getNowNanos());
+  }
+
+  public NodeContext getNode() {
+    return node;
+  }
+
+  public LogStore getLog() {
+    return log;
+  }
+
+  /** Has the replica flushed after the present group of inputs. */
+  public void requestFlush() {
+    flushRequester.run();
+  }
+
+  public void appendBatch(RecordBatch batch) {
+    log.appendBatch(batch);
+    appendedBytes.addAmount(batch.getByteCount());
+    appendedEntries.addAmount(batch.getEntryCount());
+  }
+
+  /** Raises the commit offset, unless it already covers {@code commitOffset}. */
+  public void raiseCommitOffset(long commitOffset) {
+    if (commitOffset > log.getEndOffset()) {
+      throw new InvariantViolationError(
+          "logId=%d: commitOffset=%d exceeds endOffset=%d"
+              .formatted(log.getLogId(), commitOffset, log.getEndOffset()));
+    }
+    if (commitOffset > log.getCommitOffset()) {
+      log.commitTo(commitOffset);
+    }
+  }
+
+  public LogRoute createRoute() {
+    return node.getTable().createRoute(log.getLogId());
+  }
+
+  /** Refuses a request. A retryable refusal carries the route, so that the client can move. */
+  public void refuseRequest(
+      ClientConnection connection, int correlationId, ErrorCode code, String message) {
+    connection.sendResponse(
+        new Response.Refused(
+            correlationId, code, message, code.isRetryable() ? createRoute() : null));
+  }
+
+  long computeAppendBytesPerSecond() {
+    return appendedBytes.computeRatePerSecond(node.getNowNanos());
+  }
+
+  long computeAppendsPerSecond() {
+    return appendedEntries.computeRatePerSecond(node.getNowNanos());
+  }
+}

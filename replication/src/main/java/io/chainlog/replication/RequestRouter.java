@@ -1,0 +1,138 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the client requests that need only the chain table, and passes on the others. */
+final class RequestRouter {
+  private final NodeContext node;
+  private final ChainTable table;
+  private final IntFunction<@Nullable Replica> replicaFinder;
+
+  /** The replicas to tell when a connection closes. */
+  private final Map<ClientConnection, Set<Integer>> subscribedLogIds = new HashMap<>();
+
+  RequestRouter(NodeContext node, IntFunction<@Nullable Replica> replicaFinder) {
+    this.node = node;
+    this.table = node.getTable();
+    this.replicaFinder = replicaFinder;
+  }
+
+  void handleAppend(ClientConnection connection, AppendView append) {
+    Replica replica = replicaFinder.apply(append.getLogId());
+    if (replica != null) {
+      replica.handleAppend(connection, append);
+    } else {
+      refuseAbsentReplica(
+          connection, append.getCorrelationId(), append.getLogId(), ErrorCode.NOT_HEAD);
+    }
+  }
+
+  void handleRequest(ClientConnection connection, Request request) {
+    int correlationId = request.correlationId();
+    switch (request) {
+      case Request.Ping _ -> connection.sendResponse(new Response.Pong(correlationId));
+      case Request.GetTopic query -> answerTopic(connection, query);
+      case Request.GetRoute query when table.findChain(query.logId()) != null ->
+          connection.sendResponse(
+              new Response.Route(correlationId, table.createRoute(query.logId())));
+      case Request.GetRoute query ->
+          refuseAbsentReplica(connection, correlationId, query.logId(), ErrorCode.NOT_SERVING);
+      case Request.Append append ->
+          handleAppend(
+              connection,
+              new AppendView()
+                  .wrapEntry(
+                      correlationId,
+                      append.logId(),
+                      append.previousRequestId(),
+                      append.entry(),
+                      0));
+      case Request.LogRequest read -> routeRead(connection, read);
+      case Request.Hello _, Request.Admin _ ->
+          connection.sendResponse(
+              new Response.Refused(
+                  correlationId,
+                  ErrorCode.INVALID_ARGUMENT,
+                  "unexpected " + request.getClass().getSimpleName() + " request",
+                  null));
+    }
+  }
+
+  void handleClientClose(ClientConnection connection) {
+    for (int logId :
+        Objects.requireNonNullElse(subscribedLogIds.remove(connection), Set.<Integer>of())) {
+      Replica replica = replicaFinder.apply(logId);
+      if (replica != null) {
+        replica.handleClientClose(connection);
+      }
+    }
+  }
+
+  private void routeRead(ClientConnection connection, Request.LogRequest request) {
+    Replica replica = replicaFinder.apply(request.logId());
+    if (replica != null) {
+      if (request instanceof Request.Subscribe) {
+        subscribedLogIds
+            .computeIfAbsent(connection, _ -> new LinkedHashSet<>())
+            .add(request.logId());
+      }
+      replica.handleReadRequest(connection, request);
+    } else if (!(request instanceof Request.GrantCredit
+        || request instanceof Request.Unsubscribe)) {
+      refuseAbsentReplica(
+          connection, request.correlationId(), request.logId(), ErrorCode.NOT_SERVING);
+    }
+  }
+
+  private void answerTopic(ClientConnection connection, Request.GetTopic query) {
+    TopicDescriptor topic = table.findTopic(query.name());
+    if (topic == null) {
+      refuseUnknown(
+          connection, query.correlationId(), ErrorCode.UNKNOWN_TOPIC, "topic=" + query.name());
+    } else {
+      connection.sendResponse(
+          new Response.Topic(
+              query.correlationId(),
+              topic.name(),
+              topic.logIds().stream().map(table::createRoute).toList()));
+    }
+  }
+
+  private void refuseAbsentReplica(
+      ClientConnection connection, int correlationId, int logId, ErrorCode code) {
+    if (table.findChain(logId) == null) {
+      refuseUnknown(connection, correlationId, ErrorCode.UNKNOWN_LOG, "logId=" + logId);
+    } else {
+      connection.sendResponse(
+          new Response.Refused(
+              correlationId,
+              code,
+              "node " + node.getIdentity().nodeId() + " has no replica of logId=" + logId,
+              table.createRoute(logId)));
+    }
+  }
+
+  /** Only a node in contact with the controllers can tell that something does not exist. */
+  private void refuseUnknown(
+      ClientConnection connection, int correlationId, ErrorCode code, String subject) {
+    boolean tableCurrent = table.getVersion() > 0 && node.hasMajorityContact();
+    connection.sendResponse(
+        tableCurrent
+            ? new Response.Refused(correlationId, code, subject + " does not exist", null)
+            : new Response.Refused(
+                correlationId,
+                ErrorCode.UNAVAILABLE,
+                "node " + node.getIdentity().nodeId() + " has no current chain table",
+                null));
+  }
+}

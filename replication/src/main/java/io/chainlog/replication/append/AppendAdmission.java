@@ -1,0 +1,134 @@
+package io.chainlog.replication.append;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ReplicaContext;
+import io.chainlog.storage.LookupResult;
+import io.chainlog.storage.StoredEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deduplication rule (P2) and the ordering rule (P7) for one append. The log's uncommitted
+ * entries are in the sequencer and its committed entries in the store. An id above the client's
+ * highest committed id needs no disk access; any other id needs an exact lookup.
+ */
+final class AppendAdmission {
+  enum Outcome {
+    /** The append was sequenced, acknowledged or refused. */
+    FINISHED,
+    NEEDS_OWN_LOOKUP,
+    NEEDS_PREDECESSOR_LOOKUP
+  }
+
+  private final ReplicaContext replica;
+  private final AppendSequencer sequencer;
+
+  AppendAdmission(ReplicaContext replica, AppendSequencer sequencer) {
+    this.replica = replica;
+    this.sequencer = sequencer;
+  }
+
+  /**
+   * Decides an append. A lookup result is valid only if no append of the same client was sequenced
+   * since this method asked for it.
+   */
+  Outcome admitAppend(
+      ClientConnection connection,
+      AppendView append,
+      @Nullable LookupResult ownLookup,
+      @Nullable LookupResult predecessorLookup,
+      boolean diskFull) {
+    UncommittedEntries uncommitted = sequencer.getEntries();
+    long originalOffset = uncommitted.findOffset(append, append.getRequestId());
+    if (originalOffset != UncommittedEntries.NOT_FOUND) {
+      if (!uncommitted.isSameEntry(originalOffset, append)) {
+        return refuseReusedId(connection, append, originalOffset);
+      }
+      sequencer.addRetry(connection, append, originalOffset);
+      return Outcome.FINISHED;
+    }
+    long highestRequestId =
+        replica
+            .getLog()
+            .getHighestRequestId(
+                append.getBuffer(),
+                append.getEntryIndex() + EntryFormat.HEADER_BYTES,
+                EntryFormat.getClientIdLength(append.getBuffer(), append.getEntryIndex()));
+    if (append.getRequestId() <= highestRequestId && !(ownLookup instanceof LookupResult.Absent)) {
+      return answerFromLookup(connection, append, ownLookup);
+    }
+    if (diskFull) {
+      return refuseAppend(
+          connection, append, ErrorCode.DISK_FULL, "the disk of a chain member is full");
+    }
+    long previousId = append.getPreviousRequestId();
+    if (previousId != Request.NO_REQUEST_ID
+        && previousId != highestRequestId
+        && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND) {
+      if (previousId > highestRequestId || predecessorLookup instanceof LookupResult.Absent) {
+        return refuseAppend(
+            connection,
+            append,
+            ErrorCode.PREDECESSOR_MISSING,
+            "previousRequestId=" + previousId + " is not in the log");
+      }
+      // An expired predecessor can never be appended later, so it cannot be reordered.
+      if (predecessorLookup == null || predecessorLookup instanceof LookupResult.Undetermined) {
+        return Outcome.NEEDS_PREDECESSOR_LOOKUP;
+      }
+    }
+    sequencer.addAppend(connection, append);
+    return Outcome.FINISHED;
+  }
+
+  private Outcome answerFromLookup(
+      ClientConnection connection, AppendView append, @Nullable LookupResult lookup) {
+    if (lookup instanceof LookupResult.Expired) {
+      return refuseAppend(
+          connection,
+          append,
+          ErrorCode.REQUEST_EXPIRED,
+          "the id is at or below the client's highest trimmed request id");
+    }
+    if (!(lookup instanceof LookupResult.Found(StoredEntry original))) {
+      return Outcome.NEEDS_OWN_LOOKUP;
+    }
+    if (!EntryFormat.isSameEntry(
+        original.batch().getBytes(),
+        original.entryIndex(),
+        append.getBuffer(),
+        append.getEntryIndex())) {
+      return refuseReusedId(connection, append, original.offset());
+    }
+    connection.sendAcknowledgement(
+        append.getCorrelationId(), append.getRequestId(), original.offset());
+    return Outcome.FINISHED;
+  }
+
+  private Outcome refuseReusedId(
+      ClientConnection connection, AppendView append, long originalOffset) {
+    return refuseAppend(
+        connection,
+        append,
+        ErrorCode.REQUEST_ID_REUSED,
+        "offset=" + originalOffset + " has this request id with another payload");
+  }
+
+  private Outcome refuseAppend(
+      ClientConnection connection, AppendView append, ErrorCode code, String cause) {
+    replica.refuseRequest(
+        connection,
+        append.getCorrelationId(),
+        code,
+        "clientId="
+            + EntryFormat.getClientId(append.getBuffer(), append.getEntryIndex())
+            + " requestId="
+            + append.getRequestId()
+            + ": "
+            + cause);
+    return Outcome.FINISHED;
+  }
+}

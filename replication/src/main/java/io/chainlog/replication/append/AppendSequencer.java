@@ -1,0 +1,128 @@
+package io.chainlog.replication.append;
+
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ReplicaContext;
+import io.chainlog.storage.LogStore;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** Gives new appends their offsets, collects them in batches, and acknowledges them on commit. */
+final class AppendSequencer {
+  /** An open batch keeps a buffer of up to this size for the next one. */
+  private static final int RETAINED_BUFFER_BYTES = 64 << 10;
+
+  /** What the memory of an entry's slot adds to its bytes in the budget. */
+  private static final int SLOT_BYTES = 64;
+
+  /** A retry that arrived while its original was uncommitted. */
+  private record WaitingRetry(
+      ClientConnection connection, int correlationId, long requestId, long offset) {}
+
+  private final ReplicaContext replica;
+  private final LogStore log;
+  private final AppendBudget.Account account;
+  private final UncommittedEntries entries;
+  private final PriorityQueue<WaitingRetry> retries =
+      new PriorityQueue<>(Comparator.comparingLong(WaitingRetry::offset));
+  private byte[] openBuffer = new byte[RecordBatch.HEADER_BYTES];
+  private int openByteCount = RecordBatch.HEADER_BYTES;
+
+  /** The log's present entries must be committed before the first append is added. */
+  AppendSequencer(ReplicaContext replica) {
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.account = replica.getNode().getAppendBudget().uncommitted.openAccount();
+    this.entries = new UncommittedEntries(log.getEndOffset());
+  }
+
+  UncommittedEntries getEntries() {
+    return entries;
+  }
+
+  boolean hasRoom() {
+    return account.hasRoom();
+  }
+
+  boolean hasOpenBatch() {
+    return openByteCount > RecordBatch.HEADER_BYTES;
+  }
+
+  void addAppend(ClientConnection connection, AppendView append) {
+    int entryLength = append.getEntryLength();
+    if (openByteCount + entryLength > openBuffer.length) {
+      openBuffer =
+          Arrays.copyOf(openBuffer, Math.max(openByteCount + entryLength, 2 * openByteCount));
+      entries.moveEntries(log.getEndOffset(), openBuffer);
+    }
+    System.arraycopy(
+        append.getBuffer(), append.getEntryIndex(), openBuffer, openByteCount, entryLength);
+    entries.addEntry(connection, append, openBuffer, openByteCount);
+    openByteCount += entryLength;
+    account.addBytes(entryLength + SLOT_BYTES);
+    if (openByteCount >= RecordBatch.TARGET_BYTES) {
+      sealBatch();
+    }
+  }
+
+  /** Acknowledges {@code append} when its original, at {@code offset}, commits. */
+  void addRetry(ClientConnection connection, AppendView append, long offset) {
+    retries.add(
+        new WaitingRetry(connection, append.getCorrelationId(), append.getRequestId(), offset));
+    account.addBytes(SLOT_BYTES);
+  }
+
+  /** Appends the open batch to the log, whose last marker must be this head's. */
+  void sealBatch() {
+    long firstOffset = log.getEndOffset();
+    long timestampMs =
+        Math.max(log.getLastTimestampMs(), replica.getNode().getScheduler().getWallClockMillis());
+    byte[] bytes = Arrays.copyOf(openBuffer, openByteCount);
+    entries.moveEntries(firstOffset, bytes);
+    replica.appendBatch(
+        RecordBatch.sealBatch(
+            bytes,
+            (int) (entries.getEndOffset() - firstOffset),
+            log.getEpochHistory().getLastEpoch(),
+            firstOffset,
+            timestampMs));
+    if (openBuffer.length > Math.max(RETAINED_BUFFER_BYTES, 4 * openByteCount)) {
+      openBuffer = new byte[RETAINED_BUFFER_BYTES];
+    }
+    openByteCount = RecordBatch.HEADER_BYTES;
+  }
+
+  void acknowledgeCommitted() {
+    long commitOffset = log.getCommitOffset();
+    if (commitOffset <= entries.getFirstOffset()) {
+      return;
+    }
+    long slotCount = commitOffset - entries.getFirstOffset();
+    long entryBytes = entries.acknowledgeEntries(commitOffset);
+    for (WaitingRetry retry = retries.peek();
+        retry != null && retry.offset() < commitOffset;
+        retry = retries.peek()) {
+      retries.remove();
+      retry
+          .connection()
+          .sendAcknowledgement(retry.correlationId(), retry.requestId(), retry.offset());
+      slotCount++;
+    }
+    account.addBytes(-entryBytes - slotCount * SLOT_BYTES);
+  }
+
+  /** The next head may commit or truncate the uncommitted entries, so their outcome is unknown. */
+  void abandonAppends() {
+    acknowledgeCommitted();
+    LogRoute route = replica.createRoute();
+    entries.sendUnknownOutcomes(route);
+    for (WaitingRetry retry : retries) {
+      retry.connection().sendResponse(new Response.OutcomeUnknown(retry.correlationId(), route));
+    }
+    account.releaseAll();
+  }
+}

@@ -1,0 +1,25 @@
+package io.chainlog.replication.append;
+
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.storage.LookupResult;
+import org.jspecify.annotations.Nullable;
+
+/** An append that waits in the head, and the results of the lookups made for it. */
+final class HeldAppend {
+  private static final int OVERHEAD_BYTES = 128;
+
+  final ClientConnection connection;
+  final AppendView append;
+  @Nullable LookupResult ownLookup;
+  @Nullable LookupResult predecessorLookup;
+
+  HeldAppend(ClientConnection connection, AppendView append) {
+    this.connection = connection;
+    this.append = append.copyView();
+  }
+
+  int getByteCount() {
+    return append.getEntryLength() + OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,157 @@
+package io.chainlog.replication.append;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ClientConnection;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The head's admitted, uncommitted entries: a ring indexed by offset, and a hash table over it by
+ * client id and request id. A hash chain links to lower offsets and ends at the first one that has
+ * left the ring, so nothing is ever removed from the table and nothing is allocated per entry.
+ */
+final class UncommittedEntries {
+  static final long NOT_FOUND = -1;
+  private static final int INITIAL_CAPACITY = 16;
+  private static final byte[] NO_BUFFER = new byte[0];
+
+  private static final class Slot {
+    @Nullable ClientConnection connection;
+    int correlationId;
+    long requestId;
+    int hash;
+    long chainedOffset;
+    byte[] buffer = NO_BUFFER;
+    int entryIndex;
+    int entryLength;
+  }
+
+  private Slot[] slots = new Slot[INITIAL_CAPACITY];
+  private long[] buckets = new long[INITIAL_CAPACITY];
+  private long firstOffset;
+  private long endOffset;
+
+  UncommittedEntries(long firstOffset) {
+    this.firstOffset = firstOffset;
+    this.endOffset = firstOffset;
+    Arrays.setAll(slots, index -> new Slot());
+    Arrays.fill(buckets, NOT_FOUND);
+  }
+
+  long getFirstOffset() {
+    return firstOffset;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Gives the append the next offset. Its entry was copied to {@code buffer[entryIndex]}. */
+  void addEntry(ClientConnection connection, AppendView append, byte[] buffer, int entryIndex) {
+    if (endOffset - firstOffset == slots.length) {
+      doubleCapacity();
+    }
+    Slot slot = getSlot(endOffset);
+    slot.connection = connection;
+    slot.correlationId = append.getCorrelationId();
+    slot.requestId = append.getRequestId();
+    slot.hash = computeHash(append, slot.requestId);
+    slot.buffer = buffer;
+    slot.entryIndex = entryIndex;
+    slot.entryLength = append.getEntryLength();
+    linkSlot(endOffset++);
+  }
+
+  /** Points the entries from {@code fromOffset} on at a copy of their buffer. */
+  void moveEntries(long fromOffset, byte[] buffer) {
+    for (long offset = fromOffset; offset < endOffset; offset++) {
+      getSlot(offset).buffer = buffer;
+    }
+  }
+
+  /** Returns the offset of {@code requestId} from the client of {@code append}. */
+  long findOffset(AppendView append, long requestId) {
+    if (firstOffset == endOffset) {
+      return NOT_FOUND;
+    }
+    long offset = buckets[computeHash(append, requestId) & (buckets.length - 1)];
+    while (offset >= firstOffset) {
+      Slot slot = getSlot(offset);
+      if (slot.requestId == requestId
+          && EntryFormat.hasSameClientId(
+              slot.buffer, slot.entryIndex, append.getBuffer(), append.getEntryIndex())) {
+        return offset;
+      }
+      offset = slot.chainedOffset;
+    }
+    return NOT_FOUND;
+  }
+
+  boolean isSameEntry(long offset, AppendView append) {
+    Slot slot = getSlot(offset);
+    return EntryFormat.isSameEntry(
+        slot.buffer, slot.entryIndex, append.getBuffer(), append.getEntryIndex());
+  }
+
+  /** Acknowledges and removes the entries below {@code commitOffset}, and returns their bytes. */
+  long acknowledgeEntries(long commitOffset) {
+    long byteCount = 0;
+    for (; firstOffset < commitOffset; firstOffset++) {
+      Slot slot = getSlot(firstOffset);
+      Objects.requireNonNull(slot.connection)
+          .sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
+      byteCount += slot.entryLength;
+      slot.connection = null;
+      slot.buffer = NO_BUFFER;
+    }
+    return byteCount;
+  }
+
+  void sendUnknownOutcomes(LogRoute route) {
+    for (long offset = firstOffset; offset < endOffset; offset++) {
+      Slot slot = getSlot(offset);
+      Objects.requireNonNull(slot.connection)
+          .sendResponse(new Response.OutcomeUnknown(slot.correlationId, route));
+    }
+  }
+
+  private Slot getSlot(long offset) {
+    return slots[(int) offset & (slots.length - 1)];
+  }
+
+  private void linkSlot(long offset) {
+    Slot slot = getSlot(offset);
+    int bucketIndex = slot.hash & (buckets.length - 1);
+    slot.chainedOffset = buckets[bucketIndex];
+    buckets[bucketIndex] = offset;
+  }
+
+  private void doubleCapacity() {
+    var grown = new Slot[2 * slots.length];
+    for (long offset = firstOffset; offset < firstOffset + grown.length; offset++) {
+      grown[(int) offset & (grown.length - 1)] = offset < endOffset ? getSlot(offset) : new Slot();
+    }
+    slots = grown;
+    buckets = new long[grown.length];
+    Arrays.fill(buckets, NOT_FOUND);
+    for (long offset = firstOffset; offset < endOffset; offset++) {
+      linkSlot(offset);
+    }
+  }
+
+  private static int computeHash(AppendView append, long requestId) {
+    byte[] buffer = append.getBuffer();
+    int payloadIndex = EntryFormat.getPayloadIndex(buffer, append.getEntryIndex());
+    long hash = 0;
+    for (int index = append.getEntryIndex() + EntryFormat.HEADER_BYTES;
+        index < payloadIndex;
+        index++) {
+      hash = hash * 0x100000001b3L + buffer[index];
+    }
+    return Long.hashCode((hash * 0x9e3779b97f4a7c15L + requestId) * 0x9e3779b97f4a7c15L);
+  }
+}

@@ -1,0 +1,232 @@
+package io.chainlog.replication.chain;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.protocol.InvariantViolationError;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.replication.NodeContext;
+import io.chainlog.replication.ReplicaContext;
+import io.chainlog.storage.LogStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member of a running chain, and the commit rule.
+ *
+ * <ol>
+ *   <li>The head waits until no earlier head can hold a lease, then appends the epoch's marker.
+ *   <li>Each member forwards records at once, while its own disk syncs them.
+ *   <li>The durable offset follows: the minimum of the predecessor's and the member's own, and
+ *       {@code NO_OFFSET} until the marker is synced.
+ *   <li>The tail's durable offset is the commit offset. Its first value activates the epoch.
+ * </ol>
+ */
+public final class MemberRole implements EpochRole {
+  private final ReplicaContext replica;
+  private final NodeContext node;
+  private final LogStore log;
+  private final long epoch;
+  private final LeaseGrants grants;
+  private final HeartbeatRounds heartbeats;
+  private final LearnerStreams learnerStreams;
+
+  /** Null in the head. */
+  private final @Nullable StreamReceiver receiver;
+
+  /** Both null in the tail. */
+  private final @Nullable NodeIdentity successor;
+
+  private final @Nullable StreamSender successorStream;
+
+  private final long earliestMarkerNanos;
+  private boolean markerTimerPending;
+  private boolean markerAppended;
+  private boolean active;
+  private long announcedCommitOffset = PeerMessage.NO_OFFSET;
+
+  public MemberRole(ReplicaContext replica, ChainConfiguration configuration, LeaseGrants grants) {
+    this.replica = replica;
+    this.node = replica.getNode();
+    this.log = replica.getLog();
+    this.epoch = configuration.epoch();
+    this.grants = grants;
+    List<ChainMember> members = configuration.members();
+    int index = configuration.findMemberIndex(node.getIdentity());
+    heartbeats = new HeartbeatRounds(node, configuration, grants);
+    learnerStreams = new LearnerStreams(replica, epoch);
+    receiver =
+        index == 0
+            ? null
+            : new StreamReceiver(
+                replica, epoch, members.get(index - 1).identity(), /* learner= */ false);
+    successor = index == members.size() - 1 ? null : members.get(index + 1).identity();
+    successorStream = successor == null ? null : new StreamSender(replica, epoch, successor);
+    earliestMarkerNanos =
+        node.getNowNanos()
+            + (configuration.requiresLeaseWait()
+                ? LeaseGrants.computeGrantNanos(LeaseGrants.MAX_LEASE_MS)
+                : 0);
+    if (receiver != null) {
+      receiver.requestStream();
+    }
+    heartbeats.startRound();
+    heartbeats.updateSuspicions();
+  }
+
+  public HeartbeatRounds getHeartbeats() {
+    return heartbeats;
+  }
+
+  public boolean isHead() {
+    return receiver == null;
+  }
+
+  /** Returns whether this member has seen the epoch's marker commit. */
+  public boolean isActive() {
+    return active;
+  }
+
+  /** Returns whether this is the head and it has begun the epoch, so that batches may follow. */
+  public boolean hasAppendedMarker() {
+    return markerAppended;
+  }
+
+  /** True on at most one node of a log at any time (P6). */
+  public boolean isActingHead() {
+    return markerAppended && heartbeats.hasLease();
+  }
+
+  /** Lets the next head start without waiting. Call it only once this role is discarded. */
+  public void releaseLease() {
+    heartbeats.sendToMembers(new PeerMessage.LeaseRelease(log.getLogId(), epoch));
+  }
+
+  @Override
+  public void handleMessage(NodeIdentity sender, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Follow request when successorStream != null && sender.equals(successor) ->
+          successorStream.handleFollow(request);
+      case PeerMessage.Follow request -> learnerStreams.handleFollow(sender, request);
+      case PeerMessage.Commit commit -> recordCommit(commit.commitOffset());
+      case PeerMessage.Heartbeat heartbeat ->
+          heartbeats.handleHeartbeat(
+              sender, heartbeat, active ? log.getCommitOffset() : PeerMessage.NO_OFFSET);
+      case PeerMessage.HeartbeatReply reply -> {
+        recordCommit(reply.commitOffset());
+        heartbeats.handleReply(sender, reply.sequence());
+      }
+      default -> {
+        if (receiver != null) {
+          receiver.handleMessage(sender, message);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void handleTick() {
+    heartbeats.handleTick();
+    learnerStreams.handleTick();
+    if (receiver != null) {
+      receiver.handleTick();
+    }
+    if (successorStream != null) {
+      successorStream.handleTick();
+    }
+  }
+
+  @Override
+  public void updateLearners(List<NodeIdentity> learners) {
+    if (isHead()) {
+      learnerStreams.updateLearners(learners);
+    }
+  }
+
+  @Override
+  public void flushMessages() {
+    EpochHistory headHistory = receiver == null ? startEpoch() : receiver.getHeadHistory();
+    if (headHistory == null) {
+      return;
+    }
+    LogPosition durablePosition = log.getDurablePosition();
+    long durableOffset =
+        durablePosition.epoch() == epoch ? durablePosition.offset() : PeerMessage.NO_OFFSET;
+    if (receiver != null) {
+      durableOffset = Math.min(durableOffset, receiver.getSourceDurableOffset());
+    }
+    if (successorStream != null) {
+      successorStream.flushStream(headHistory, durableOffset);
+    } else if (durableOffset > announcedCommitOffset) {
+      announcedCommitOffset = durableOffset;
+      heartbeats.sendToMembers(new PeerMessage.Commit(log.getLogId(), epoch, durableOffset));
+      recordCommit(durableOffset);
+    }
+    learnerStreams.flushStreams();
+  }
+
+  @Override
+  public boolean isBlocked() {
+    return (successorStream != null && successorStream.isBlocked()) || learnerStreams.isBlocked();
+  }
+
+  @Override
+  public ReplicaReport.Status getStatus() {
+    if (receiver != null && receiver.isDiverged()) {
+      return ReplicaReport.Status.DIVERGED;
+    }
+    return active ? ReplicaReport.Status.ACTIVE : ReplicaReport.Status.ACTIVATING;
+  }
+
+  /** Returns the head's history with this epoch's marker, or null while the head must wait. */
+  private @Nullable EpochHistory startEpoch() {
+    if (!markerAppended) {
+      long nowNanos = node.getNowNanos();
+      long waitNanos =
+          Math.max(earliestMarkerNanos - nowNanos, grants.computeRemainingNanos(nowNanos));
+      if (waitNanos > 0) {
+        scheduleMarker(waitNanos);
+        return null;
+      }
+      replica.appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
+      markerAppended = true;
+    }
+    return log.getEpochHistory();
+  }
+
+  private void scheduleMarker(long waitNanos) {
+    if (!markerTimerPending) {
+      markerTimerPending = true;
+      node.getScheduler()
+          .schedule(
+              waitNanos,
+              () -> {
+                markerTimerPending = false;
+                replica.requestFlush();
+              });
+    }
+  }
+
+  private void recordCommit(long commitOffset) {
+    if (commitOffset == PeerMessage.NO_OFFSET) {
+      return;
+    }
+    if (log.getEpochHistory().getLastEpoch() != epoch) {
+      throw new InvariantViolationError(
+          "logId=%d epoch=%d: commitOffset=%d arrived before the marker"
+              .formatted(log.getLogId(), epoch, commitOffset));
+    }
+    replica.raiseCommitOffset(commitOffset);
+    if (!active) {
+      active = true;
+      if (log.hasDamagedSuffix()) {
+        log.clearDamagedSuffix();
+      }
+      node.requestUrgentPoll();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.chainlog.replication.health;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.protocol.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** What a node has observed of its own disk, the network and its peers, across all logs. */
+public final class NodeHealth {
+  private static final long RECENT_CONTACT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final class PeerContact {
+    final NodeIdentity identity;
+    boolean disconnected;
+    long lastMessageNanos;
+
+    PeerContact(NodeIdentity identity, long lastMessageNanos) {
+      this.identity = identity;
+      this.lastMessageNanos = lastMessageNanos;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final AdaptiveTimeout silenceTimeout;
+  private final AdaptiveTimeout diskTimeout;
+  private final Map<String, PeerContact> contacts = new HashMap<>();
+  private long lastSyncNanos;
+
+  public NodeHealth(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.lastSyncNanos = scheduler.getMonotonicNanos();
+    this.silenceTimeout = new AdaptiveTimeout(75, 2000, 3, lastSyncNanos);
+    this.diskTimeout = new AdaptiveTimeout(80, 3000, 4, lastSyncNanos);
+  }
+
+  public void handleTick() {
+    silenceTimeout.handleTick(scheduler.getMonotonicNanos());
+    diskTimeout.handleTick(scheduler.getMonotonicNanos());
+  }
+
+  public void recordRoundTrip(long roundTripNanos) {
+    silenceTimeout.recordDelay(roundTripNanos);
+  }
+
+  public void recordSync(long durationNanos) {
+    diskTimeout.recordDelay(durationNanos);
+    lastSyncNanos = scheduler.getMonotonicNanos();
+  }
+
+  public void recordMessage(NodeIdentity sender) {
+    PeerContact contact = getContact(sender);
+    contact.disconnected = false;
+    contact.lastMessageNanos = scheduler.getMonotonicNanos();
+  }
+
+  public void recordDisconnect(NodeIdentity peer) {
+    getContact(peer).disconnected = true;
+  }
+
+  public boolean isDisconnected(NodeIdentity peer) {
+    PeerContact contact = contacts.get(peer.nodeId());
+    return contact != null && contact.disconnected && contact.identity.equals(peer);
+  }
+
+  public boolean hasRecentContact(NodeIdentity peer) {
+    PeerContact contact = contacts.get(peer.nodeId());
+    return contact != null
+        && contact.identity.equals(peer)
+        && scheduler.getMonotonicNanos() - contact.lastMessageNanos < RECENT_CONTACT_NANOS;
+  }
+
+  public long getSilenceTimeoutNanos() {
+    return silenceTimeout.getTimeoutNanos();
+  }
+
+  /**
+   * Returns whether a peer's disk is stalled while this node's is not. A disk without writes has no
+   * delay either, so a short stall counts only if this disk has completed a sync during it.
+   */
+  public boolean isPeerDiskStalled(long peerDelayNanos, long ownDelayNanos) {
+    long timeoutNanos = diskTimeout.getTimeoutNanos();
+    boolean syncedDuringStall = scheduler.getMonotonicNanos() - lastSyncNanos < peerDelayNanos / 4;
+    return ownDelayNanos < peerDelayNanos / 4
+        && peerDelayNanos > (syncedDuringStall ? timeoutNanos : 4 * timeoutNanos);
+  }
+
+  private PeerContact getContact(NodeIdentity peer) {
+    PeerContact contact = contacts.get(peer.nodeId());
+    if (contact == null || !contact.identity.equals(peer)) {
+      contact = new PeerContact(peer, scheduler.getMonotonicNanos() - RECENT_CONTACT_NANOS);
+      contacts.put(peer.nodeId(), contact);
+    }
+    return contact;
+  }
+}

@@ -1,0 +1,155 @@
+package io.chainlog.replication.read;
+
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ReplicaContext;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.LookupResult;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * Answers reads and queries. Every answer that depends on the end of the log passes the barrier.
+ */
+final class ReadQueries {
+  private static final int MAX_READ_BYTES = 4 << 20;
+  private static final int MAX_DISK_QUERY_COUNT = 4096;
+
+  private final ReplicaContext replica;
+  private final LogStore log;
+  private final ReadBarrier barrier;
+  private final ReadRefusals refusals;
+  private int diskQueryCount;
+
+  ReadQueries(ReplicaContext replica, ReadBarrier barrier, ReadRefusals refusals) {
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.barrier = barrier;
+    this.refusals = refusals;
+  }
+
+  void handleQuery(ClientConnection connection, Request.LogRequest request) {
+    if (request instanceof Request.Read read) {
+      if (read.maxEntries() <= 0 || read.maxBytes() <= 0) {
+        replica.refuseRequest(
+            connection,
+            read.correlationId(),
+            ErrorCode.INVALID_ARGUMENT,
+            "maxEntries=%d and maxBytes=%d must be positive"
+                .formatted(read.maxEntries(), read.maxBytes()));
+        return;
+      }
+      // Committed entries are immutable, so a read that ends below the commit offset needs no
+      // barrier.
+      if (read.fromOffset() >= log.getStartOffset()
+          && read.fromOffset() <= log.getCommitOffset() - read.maxEntries()) {
+        readEntries(connection, read, -1);
+        return;
+      }
+    }
+    barrier.addWaiter(
+        () -> answerAfterBarrier(connection, request),
+        code -> refusals.refuseTemporarily(connection, request.correlationId(), code));
+  }
+
+  private void answerAfterBarrier(ClientConnection connection, Request.LogRequest request) {
+    int correlationId = request.correlationId();
+    switch (request) {
+      case Request.Read read -> readEntries(connection, read, log.getCommitOffset());
+      case Request.GetOffsetRange _ ->
+          connection.sendResponse(
+              new Response.OffsetRange(correlationId, log.getStartOffset(), log.getCommitOffset()));
+      case Request.GetHighestRequestId query when log.isComplete() -> {
+        byte[] clientId = query.clientId().getBytes(StandardCharsets.UTF_8);
+        connection.sendResponse(
+            new Response.QueryResult(
+                correlationId, log.getHighestRequestId(clientId, 0, clientId.length)));
+      }
+      case Request.FindRequest query when log.isComplete() -> findRequest(connection, query);
+      case Request.FindTimestamp query -> findTimestamp(connection, query);
+      default -> refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
+    }
+  }
+
+  private void readEntries(ClientConnection connection, Request.Read read, long latestOffset) {
+    int correlationId = read.correlationId();
+    long fromOffset = read.fromOffset();
+    if (fromOffset < log.getStartOffset() || fromOffset > log.getCommitOffset()) {
+      refusals.refuseOffset(connection, correlationId, fromOffset);
+    } else if (fromOffset == log.getCommitOffset()) {
+      connection.sendResponse(new Response.Entries(correlationId, List.of(), latestOffset));
+    } else if (beginDiskQuery(connection, correlationId)) {
+      long toOffset = Math.min(log.getCommitOffset(), fromOffset + read.maxEntries());
+      log.readBatches(
+          fromOffset,
+          toOffset,
+          Math.min(read.maxBytes(), MAX_READ_BYTES),
+          batches -> {
+            diskQueryCount--;
+            if (batches.isEmpty()) {
+              refusals.refuseOffset(connection, correlationId, fromOffset);
+            } else if (connection.isWritable()) {
+              connection.sendResponse(new Response.Entries(correlationId, batches, latestOffset));
+            } else {
+              refusals.refuseTemporarily(connection, correlationId, ErrorCode.OVERLOADED);
+            }
+          });
+    }
+  }
+
+  private void findRequest(ClientConnection connection, Request.FindRequest query) {
+    int correlationId = query.correlationId();
+    if (!beginDiskQuery(connection, correlationId)) {
+      return;
+    }
+    log.findRequest(
+        query.clientId().getBytes(StandardCharsets.UTF_8),
+        query.requestId(),
+        result -> {
+          diskQueryCount--;
+          switch (result) {
+            case LookupResult.Found found ->
+                connection.sendResponse(
+                    new Response.QueryResult(correlationId, found.entry().offset()));
+            case LookupResult.Absent _ ->
+                connection.sendResponse(new Response.QueryResult(correlationId, -1));
+            case LookupResult.Expired _ ->
+                replica.refuseRequest(
+                    connection,
+                    correlationId,
+                    ErrorCode.REQUEST_EXPIRED,
+                    "requestId=%d is at or below the client's highest trimmed request id"
+                        .formatted(query.requestId()));
+            case LookupResult.Undetermined _ ->
+                refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
+          }
+        });
+  }
+
+  private void findTimestamp(ClientConnection connection, Request.FindTimestamp query) {
+    if (!beginDiskQuery(connection, query.correlationId())) {
+      return;
+    }
+    log.findTimestamp(
+        query.timestampMs(),
+        offset -> {
+          diskQueryCount--;
+          if (offset < 0) {
+            refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
+          } else {
+            connection.sendResponse(new Response.QueryResult(query.correlationId(), offset));
+          }
+        });
+  }
+
+  private boolean beginDiskQuery(ClientConnection connection, int correlationId) {
+    if (diskQueryCount >= MAX_DISK_QUERY_COUNT || !connection.isWritable()) {
+      refusals.refuseTemporarily(connection, correlationId, ErrorCode.OVERLOADED);
+      return false;
+    }
+    diskQueryCount++;
+    return true;
+  }
+}

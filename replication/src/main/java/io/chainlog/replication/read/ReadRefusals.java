@@ -1,0 +1,51 @@
+package io.chainlog.replication.read;
+
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ReplicaContext;
+import io.chainlog.storage.LogStore;
+
+/** The refusals that reads and subscriptions share. */
+final class ReadRefusals {
+  private final ReplicaContext replica;
+  private final LogStore log;
+
+  ReadRefusals(ReplicaContext replica) {
+    this.replica = replica;
+    this.log = replica.getLog();
+  }
+
+  /** Refuses a request that this member cannot answer now, though another one may. */
+  void refuseTemporarily(ClientConnection connection, int correlationId, ErrorCode code) {
+    String cause =
+        switch (code) {
+          case OVERLOADED -> "has too many unanswered reads";
+          case UNAVAILABLE -> "cannot confirm the end of the log with all members";
+          default -> "is not a serving member, or is repairing the requested data";
+        };
+    replica.refuseRequest(
+        connection,
+        correlationId,
+        code,
+        "node %s %s (logId=%d)"
+            .formatted(replica.getNode().getIdentity().nodeId(), cause, log.getLogId()));
+  }
+
+  /** Refuses an offset that is trimmed, missing here, or (after a read barrier) past the end. */
+  void refuseOffset(ClientConnection connection, int correlationId, long offset) {
+    if (offset >= log.getStartOffset() && offset <= log.getCommitOffset()) {
+      refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
+      return;
+    }
+    ErrorCode code =
+        offset >= 0 && offset < log.getStartOffset()
+            ? ErrorCode.OFFSET_TRIMMED
+            : ErrorCode.OFFSET_OUT_OF_RANGE;
+    replica.refuseRequest(
+        connection,
+        correlationId,
+        code,
+        "offset=%d is outside the valid range: startOffset=%d, latestOffset=%d"
+            .formatted(offset, log.getStartOffset(), log.getCommitOffset()));
+  }
+}
