@@ -43,6 +43,10 @@ public final class EntryFormat {
     return BigEndian.getLong(buffer, index + 8);
   }
 
+  public static void setRequestId(byte[] buffer, int index, long requestId) {
+    BigEndian.putLong(buffer, index + 8, requestId);
+  }
+
   public static int getClientIdLength(byte[] buffer, int index) {
     return buffer[index + 16] & 0xff;
   }

@@ -11,8 +11,12 @@ public final class KeyHash {
     return Integer.toUnsignedLong(BigEndian.computeCrc32c(key, 0, key.length));
   }
 
+  public static int reduceHash(long keyHash, int logCount) {
+    return (int) (keyHash % logCount);
+  }
+
   public static int selectLogIndex(byte[] key, int logCount) {
-    return (int) (computeHash(key) % logCount);
+    return reduceHash(computeHash(key), logCount);
   }
 
   /** A text key stands for its UTF-8 bytes, without normalization. */

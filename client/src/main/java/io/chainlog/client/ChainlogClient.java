@@ -1,0 +1,239 @@
+package io.chainlog.client;
+
+import io.chainlog.client.core.ClientCore;
+import io.chainlog.client.core.LogSubscription;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Appends under one client id, and reads. Thread-safe.
+ *
+ * <p>Appends to one log get offsets in the order of the calls, across retries and failovers. Each
+ * ends with an {@link AppendResult}, never with an exception. The future of any other operation
+ * fails with {@link ChainlogException}. Futures complete and callbacks run on the client's event
+ * loop, so they must not block.
+ */
+public final class ChainlogClient implements AutoCloseable {
+  private final ClientHandle handle;
+  private final String clientId;
+  private final byte[] clientIdBytes;
+  private final Runnable closeAction;
+
+  ChainlogClient(ClientHandle handle, String clientId, Runnable closeAction) {
+    this.handle = handle;
+    this.clientId = clientId;
+    this.clientIdBytes = Arguments.encodeClientId(clientId);
+    this.closeAction = closeAction;
+  }
+
+  /** Creates a client with a {@link ClientRuntime} of its own, which closes with it. */
+  public static ChainlogClient connect(ClientOptions options, String clientId) {
+    Arguments.encodeClientId(clientId);
+    return ClientRuntime.start(options).createClient(clientId, options.getCredential(), 0, true);
+  }
+
+  /**
+   * Returns a view that appends as {@code otherClientId} over this client's connections and buffer,
+   * for a gateway. A view is cheap, and closing it has no effect.
+   */
+  public ChainlogClient withClientId(String otherClientId) {
+    return new ChainlogClient(handle, otherClientId, () -> {});
+  }
+
+  public String getClientId() {
+    return clientId;
+  }
+
+  /** Returns the thread on which this client's calls run without a thread switch. */
+  public EventLoop getEventLoop() {
+    return handle.loop();
+  }
+
+  /**
+   * Appends with the request id after this client id's highest in the log. An application that
+   * repeats an append after its own restart must choose the request id instead.
+   */
+  public CompletableFuture<AppendResult> append(Destination destination, byte[] payload) {
+    var result = new CompletableFuture<AppendResult>();
+    append(destination, payload, result::complete);
+    return result;
+  }
+
+  /** Appends unless the log holds {@code requestId}, in which case its offset is the result. */
+  public CompletableFuture<AppendResult> append(
+      Destination destination, long requestId, byte[] payload) {
+    var result = new CompletableFuture<AppendResult>();
+    append(destination, requestId, payload, result::complete);
+    return result;
+  }
+
+  /** The callback form of {@link #append(Destination, byte[])}. */
+  public void append(Destination destination, byte[] payload, Consumer<AppendResult> callback) {
+    submitAppend(destination, Request.NO_REQUEST_ID, payload, callback);
+  }
+
+  /**
+   * The callback form of {@link #append(Destination, long, byte[])}. Every form copies {@code
+   * payload} before it returns. A refusal for lack of buffer space runs {@code callback} at once.
+   */
+  public void append(
+      Destination destination, long requestId, byte[] payload, Consumer<AppendResult> callback) {
+    Arguments.checkNonNegative("requestId", requestId);
+    submitAppend(destination, requestId, payload, callback);
+  }
+
+  /** The blocking form of {@link #append(Destination, byte[])}. */
+  public AppendResult appendAndWait(Destination destination, byte[] payload)
+      throws InterruptedException {
+    checkMayBlock();
+    return ChainlogException.awaitResult(append(destination, payload));
+  }
+
+  /** The blocking form of {@link #append(Destination, long, byte[])}. */
+  public AppendResult appendAndWait(Destination destination, long requestId, byte[] payload)
+      throws InterruptedException {
+    checkMayBlock();
+    return ChainlogException.awaitResult(append(destination, requestId, payload));
+  }
+
+  /** Reads up to {@code maxEntries} entries, and at least one unless the log ends there. */
+  public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
+    checkReadRange(fromOffset, maxEntries);
+    return handle.callCore(core -> core.read(log, fromOffset, maxEntries));
+  }
+
+  /** Reads from the member at {@code address} only, so that replicas can be compared. */
+  public CompletableFuture<ReadResult> readFromMember(
+      String address, LogName log, long fromOffset, int maxEntries) {
+    checkReadRange(fromOffset, maxEntries);
+    return handle.callCore(core -> core.readFromMember(address, log, fromOffset, maxEntries));
+  }
+
+  /** Returns the next offset, which reflects every append acknowledged before this call. */
+  public CompletableFuture<Long> getLatestOffset(LogName log) {
+    return getOffsetRange(log).thenApply(LogRange::latestOffset);
+  }
+
+  public CompletableFuture<LogRange> getOffsetRange(LogName log) {
+    return handle.callCore(core -> core.getOffsetRange(log));
+  }
+
+  /** Asks the member at {@code address} only. */
+  public CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName log) {
+    return handle.callCore(core -> core.getOffsetRangeFromMember(address, log));
+  }
+
+  /** Returns the first offset appended at or after {@code timestampMs}, else the latest offset. */
+  public CompletableFuture<Long> findOffsetByTime(LogName log, long timestampMs) {
+    return handle.callCore(core -> core.findOffsetByTime(log, timestampMs));
+  }
+
+  /** Returns the offset of a committed request, or -1. */
+  public CompletableFuture<Long> findRequest(LogName log, String clientId, long requestId) {
+    Arguments.encodeClientId(clientId);
+    Arguments.checkNonNegative("requestId", requestId);
+    return handle.callCore(core -> core.findRequest(log, clientId, requestId));
+  }
+
+  /** Returns the highest committed request id of {@code clientId}, or -1. */
+  public CompletableFuture<Long> getHighestRequestId(LogName log, String clientId) {
+    Arguments.encodeClientId(clientId);
+    return handle.callCore(core -> core.getHighestRequestId(log, clientId));
+  }
+
+  /** Asks a node for the routes of a topic, by log index. */
+  public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
+    return handle.callCore(core -> core.getRoutes(topic));
+  }
+
+  /** Opens the connection to the log's head ahead of the first append, and returns the route. */
+  public CompletableFuture<LogRoute> connectToHead(LogName log) {
+    return handle.callCore(core -> core.connectToHead(log));
+  }
+
+  /** Relays an operator's request to the controller leader. It is never executed twice. */
+  public CompletableFuture<String> sendAdminRequest(String json) {
+    return handle.callCore(core -> core.sendAdminRequest(json));
+  }
+
+  /** Follows a log. Once it has found its first offset, it retries without a timeout. */
+  public Subscription subscribe(LogName log, StartPosition start, SubscriptionListener listener) {
+    LogSubscription subscription = handle.core().createSubscription(log, listener);
+    if (!handle.runOnLoop(() -> subscription.startDelivery(start))) {
+      listener.handleError(ClientCore.createClosedFailure());
+    }
+    return new Subscription() {
+      @Override
+      public void pauseDelivery() {
+        handle.runOnLoop(subscription::pauseDelivery);
+      }
+
+      @Override
+      public void resumeDelivery() {
+        handle.runOnLoop(subscription::resumeDelivery);
+      }
+
+      @Override
+      public void close() {
+        handle.runOnLoop(subscription::close);
+      }
+    };
+  }
+
+  /** Closes this client's connections as a network failure would. Operations continue. */
+  public void dropConnections() {
+    handle.runOnLoop(handle.core()::dropConnections);
+  }
+
+  /**
+   * Closes the connections without waiting. Unfinished appends end as refused or unknown, and other
+   * operations and subscriptions fail.
+   */
+  @Override
+  public void close() {
+    closeAction.run();
+  }
+
+  private void submitAppend(
+      Destination destination, long requestId, byte[] payload, Consumer<AppendResult> callback) {
+    boolean isOnLoop = handle.loop().inEventLoop();
+    AppendBuffer buffer = handle.buffer();
+    int reservedBytes;
+    try {
+      boolean mayBlock = !isOnLoop && !handle.runtime().isEventLoopThread();
+      reservedBytes = buffer.reserveBytes(payload.length, mayBlock);
+    } catch (ChainlogException e) {
+      callback.accept(AppendResult.createRefusal(requestId, e));
+      return;
+    }
+    byte[] entry = EntryFormat.encodeEntry(clientIdBytes, requestId, payload);
+    Consumer<AppendResult> completion =
+        result -> {
+          buffer.releaseBytes(reservedBytes);
+          callback.accept(result);
+        };
+    ClientCore core = handle.core();
+    if (isOnLoop) {
+      core.appendEntry(clientId, destination, entry, completion);
+    } else if (!handle.runOnLoop(
+        () -> core.appendEntry(clientId, destination, entry, completion))) {
+      completion.accept(AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
+    }
+  }
+
+  private void checkMayBlock() {
+    if (handle.runtime().isEventLoopThread()) {
+      throw new IllegalStateException("a blocking call on an event loop would deadlock it");
+    }
+  }
+
+  private static void checkReadRange(long fromOffset, int maxEntries) {
+    Arguments.checkNonNegative("fromOffset", fromOffset);
+    Arguments.checkRange("maxEntries", maxEntries, 1, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,107 @@
+package io.chainlog.client;
+
+import io.chainlog.client.core.ClientGroup;
+import io.chainlog.client.core.CoreEnvironment;
+import io.chainlog.client.netty.EventLoopScheduler;
+import io.chainlog.client.netty.NettyConnector;
+import io.chainlog.client.netty.NettyTransport;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The event loops and the route cache that any number of clients share. Each client has its own
+ * connections and stays on one event loop. Thread-safe.
+ */
+public final class ClientRuntime implements AutoCloseable {
+  private final ClientOptions options;
+  private final NettyTransport transport;
+  private final List<ClientGroup> groups = new ArrayList<>();
+  private final AtomicInteger createdClientCount = new AtomicInteger();
+
+  private ClientRuntime(ClientOptions options) {
+    this.options = options;
+    transport = new NettyTransport(options.getThreadCount(), options.getTrustedCertificates());
+    for (EventLoop loop : transport.getEventLoops()) {
+      var environment =
+          new CoreEnvironment(
+              new EventLoopScheduler(loop),
+              new NettyConnector(transport, loop),
+              new SplittableRandom());
+      groups.add(
+          groups.isEmpty()
+              ? new ClientGroup(environment, options)
+              : groups.get(0).createSibling(environment));
+    }
+  }
+
+  /**
+   * Starts the event loops, which are daemon threads. Connections open on first use.
+   *
+   * @throws IllegalArgumentException if the trusted certificates cannot be read
+   */
+  public static ClientRuntime start(ClientOptions options) {
+    return new ClientRuntime(options);
+  }
+
+  /** Creates a client. Only one live client may append with {@code clientId}. */
+  public ChainlogClient createClient(String clientId) {
+    return createClient(clientId, options.getCredential());
+  }
+
+  /** Creates a client whose connections present {@code credential}. */
+  public ChainlogClient createClient(String clientId, String credential) {
+    int loopIndex = Math.floorMod(createdClientCount.getAndIncrement(), groups.size());
+    return createClient(clientId, credential, loopIndex, false);
+  }
+
+  /** Creates a client on the event loop {@link #getEventLoop getEventLoop(loopIndex)}. */
+  public ChainlogClient createClient(String clientId, int loopIndex) {
+    return createClient(clientId, options.getCredential(), loopIndex, false);
+  }
+
+  ChainlogClient createClient(
+      String clientId, String credential, int loopIndex, boolean ownsRuntime) {
+    var handle =
+        new ClientHandle(
+            this,
+            getEventLoop(loopIndex),
+            groups.get(loopIndex).createClient(clientId, credential),
+            new AppendBuffer(options));
+    Runnable closeAction = ownsRuntime ? this::close : handle::close;
+    return new ChainlogClient(handle, clientId, closeAction);
+  }
+
+  public int getEventLoopCount() {
+    return groups.size();
+  }
+
+  public EventLoop getEventLoop(int loopIndex) {
+    return transport.getEventLoops().get(loopIndex);
+  }
+
+  /** Returns how many append requests of all clients repeated an earlier attempt. */
+  public long getResendCount() {
+    return groups.stream().mapToLong(ClientGroup::getResendCount).sum();
+  }
+
+  /** Returns the id of the cluster that this runtime is bound to, or 0 before it reaches one. */
+  public long getClusterId() {
+    return groups.get(0).getClusterId();
+  }
+
+  boolean isEventLoopThread() {
+    return transport.isEventLoopThread();
+  }
+
+  /** Closes every client as {@link ChainlogClient#close} does, and stops the event loops. */
+  @Override
+  public void close() {
+    for (int loopIndex = 0; loopIndex < groups.size(); loopIndex++) {
+      new EventLoopScheduler(getEventLoop(loopIndex)).schedule(0, groups.get(loopIndex)::close);
+    }
+    transport.close();
+  }
+}

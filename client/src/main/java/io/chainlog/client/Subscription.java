@@ -1,0 +1,15 @@
+package io.chainlog.client;
+
+/**
+ * A reader that follows one log across failovers, and neither skips nor repeats an offset. A call
+ * from its listener takes effect before the next entry; a call from another thread, soon after.
+ */
+public interface Subscription extends AutoCloseable {
+  /** Stops delivery. The node stops sending once the subscription's credit is used. */
+  void pauseDelivery();
+
+  void resumeDelivery();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,202 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.Destination;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.client.ReadResult;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One client on its group's thread. {@link io.chainlog.client.ChainlogClient} documents the
+ * operations, checks their arguments and bounds the buffer.
+ */
+public final class ClientCore {
+  private static final int READ_MAX_BYTES = 4 << 20;
+
+  private final SessionPool pool;
+  private final RouteCache routes;
+  private final Producer ownProducer;
+
+  /** The producers of other client ids, each kept only while it has state that matters. */
+  private final Map<String, Producer> gatewayProducers = new HashMap<>();
+
+  ClientCore(SessionPool pool, RouteCache routes, String clientId) {
+    this.pool = pool;
+    this.routes = routes;
+    ownProducer = new Producer(pool, routes, clientId, () -> {});
+  }
+
+  public static ChainlogException createClosedFailure() {
+    return new ChainlogException(ErrorCode.UNAVAILABLE, "the client is closed");
+  }
+
+  /** Appends under the client's own id. A {@code requestId} of -1 selects an automatic one. */
+  public void append(
+      Destination destination, long requestId, byte[] payload, Consumer<AppendResult> callback) {
+    byte[] clientId = ownProducer.getClientId().getBytes(StandardCharsets.UTF_8);
+    ownProducer.submitAppend(
+        destination, EntryFormat.encodeEntry(clientId, requestId, payload), callback);
+  }
+
+  /** Takes ownership of {@code entry}, an {@link EntryFormat} entry of {@code clientId}. */
+  public void appendEntry(
+      String clientId, Destination destination, byte[] entry, Consumer<AppendResult> callback) {
+    Producer producer =
+        clientId.equals(ownProducer.getClientId())
+            ? ownProducer
+            : gatewayProducers.computeIfAbsent(
+                clientId, id -> new Producer(pool, routes, id, () -> gatewayProducers.remove(id)));
+    producer.submitAppend(destination, entry, callback);
+  }
+
+  public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
+    return readEntries(log, LogState::targetAnyMember, fromOffset, maxEntries);
+  }
+
+  public CompletableFuture<ReadResult> readFromMember(
+      String address, LogName log, long fromOffset, int maxEntries) {
+    return readEntries(log, state -> targetAddress(address), fromOffset, maxEntries);
+  }
+
+  public CompletableFuture<LogRange> getOffsetRange(LogName log) {
+    return queryOffsetRange(log, LogState::targetAnyMember);
+  }
+
+  public CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName log) {
+    return queryOffsetRange(log, state -> targetAddress(address));
+  }
+
+  public CompletableFuture<Long> findOffsetByTime(LogName log, long timestampMs) {
+    return queryValue(log, (id, logId) -> new Request.FindTimestamp(id, logId, timestampMs));
+  }
+
+  public CompletableFuture<Long> findRequest(LogName log, String clientId, long requestId) {
+    return queryValue(log, (id, logId) -> new Request.FindRequest(id, logId, clientId, requestId));
+  }
+
+  public CompletableFuture<Long> getHighestRequestId(LogName log, String clientId) {
+    return queryValue(log, (id, logId) -> new Request.GetHighestRequestId(id, logId, clientId));
+  }
+
+  public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
+    return Query.startQuery(
+            pool,
+            routes.targetAnyNode(),
+            id -> new Request.GetTopic(id, topic),
+            Response.Topic.class)
+        .thenApply(
+            answer -> {
+              answer.logs().forEach(routes::shareRoute);
+              return answer.logs();
+            });
+  }
+
+  public CompletableFuture<LogRoute> connectToHead(LogName log) {
+    return queryLog(log, LogState::targetHead, Request.GetRoute::new, Response.Route.class)
+        .thenApply(Response.Route::route);
+  }
+
+  public CompletableFuture<String> sendAdminRequest(String json) {
+    return Query.startQuery(
+            pool, routes.targetAnyNode(), id -> new Request.Admin(id, json), Response.Admin.class)
+        .thenApply(Response.Admin::json);
+  }
+
+  public Subscription subscribe(LogName log, StartPosition start, SubscriptionListener listener) {
+    LogSubscription subscription = createSubscription(log, listener);
+    subscription.startDelivery(start);
+    return subscription;
+  }
+
+  /** Safe on any thread. Nothing happens until {@link LogSubscription#startDelivery}. */
+  public LogSubscription createSubscription(LogName log, SubscriptionListener listener) {
+    return new LogSubscription(this, log, listener);
+  }
+
+  public void dropConnections() {
+    pool.dropConnections();
+  }
+
+  public void close() {
+    pool.close();
+  }
+
+  SessionPool getPool() {
+    return pool;
+  }
+
+  CompletableFuture<LogState> resolveLog(LogName log) {
+    return routes.resolveLog(log);
+  }
+
+  private static Query.Target targetAddress(String address) {
+    return new Query.Target(() -> List.of(address), null);
+  }
+
+  private CompletableFuture<ReadResult> readEntries(
+      LogName log, Function<LogState, Query.Target> selectTarget, long fromOffset, int maxEntries) {
+    return queryLog(
+            log,
+            selectTarget,
+            (id, logId) -> new Request.Read(id, logId, fromOffset, maxEntries, READ_MAX_BYTES),
+            Response.Entries.class)
+        .thenApply(
+            answer -> {
+              var cursor = new EntryCursor(fromOffset);
+              cursor.addBatches(answer.batches());
+              var entries = new ArrayList<LogEntry>();
+              LogEntry entry;
+              while (entries.size() < maxEntries && (entry = cursor.readEntry()) != null) {
+                entries.add(entry);
+              }
+              return new ReadResult(entries, answer.latestOffset());
+            });
+  }
+
+  private CompletableFuture<LogRange> queryOffsetRange(
+      LogName log, Function<LogState, Query.Target> selectTarget) {
+    return queryLog(log, selectTarget, Request.GetOffsetRange::new, Response.OffsetRange.class)
+        .thenApply(range -> new LogRange(range.startOffset(), range.latestOffset()));
+  }
+
+  private CompletableFuture<Long> queryValue(
+      LogName log, BiFunction<Integer, Integer, Request> createRequest) {
+    return queryLog(log, LogState::targetAnyMember, createRequest, Response.QueryResult.class)
+        .thenApply(Response.QueryResult::value);
+  }
+
+  /** {@code createRequest} receives the correlation id and the log id. */
+  private <T extends Response> CompletableFuture<T> queryLog(
+      LogName log,
+      Function<LogState, Query.Target> selectTarget,
+      BiFunction<Integer, Integer, Request> createRequest,
+      Class<T> answerType) {
+    return resolveLog(log)
+        .thenCompose(
+            state ->
+                Query.startQuery(
+                    pool,
+                    selectTarget.apply(state),
+                    id -> createRequest.apply(id, state.getLogId()),
+                    answerType));
+  }
+}

@@ -1,0 +1,15 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.protocol.Response;
+
+/** The events of one {@link Connection}. */
+public interface ConnectionListener {
+  void handleResponse(Response response);
+
+  /** Part of a response has arrived, so the connection is slow and not silent. */
+  void handlePartialResponse();
+
+  /** The connection failed or closed. The code is {@code UNAVAILABLE} unless a retry is useless. */
+  void handleClose(ChainlogException cause);
+}

@@ -1,0 +1,7 @@
+package io.chainlog.client.core;
+
+/** Opens connections to nodes. */
+public interface Connector {
+  /** Starts to connect. A failure is reported to {@code listener}, never inside this call. */
+  Connection openConnection(String address, ConnectionListener listener);
+}

@@ -1,0 +1,72 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Scheduler;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all state machines of one thread share. */
+final class CoreContext {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoreContext.class);
+
+  final ClientOptions options;
+  final Scheduler scheduler;
+  final Connector connector;
+  final RandomGenerator random;
+  final ActivityScheduler activities;
+
+  /** Shared by all threads of a runtime; 0 until the first handshake. */
+  final AtomicLong clusterId;
+
+  final AtomicLong resendCount = new AtomicLong();
+  boolean isClosed;
+
+  CoreContext(CoreEnvironment environment, ClientOptions options, AtomicLong clusterId) {
+    this.options = options;
+    this.clusterId = clusterId;
+    scheduler = environment.scheduler();
+    connector = environment.connector();
+    random = environment.random();
+    activities = new ActivityScheduler(scheduler);
+  }
+
+  long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
+  /** Returns a random delay between half and all of {@code baseNanos * 2^failureCount}, capped. */
+  long computeBackoffNanos(long baseNanos, int failureCount, long maxNanos) {
+    long limitNanos = Math.min(maxNanos, baseNanos << Math.min(failureCount, 20));
+    return limitNanos / 2 + random.nextLong(limitNanos / 2 + 1);
+  }
+
+  /** An application's exception must not stop the other clients of this thread. */
+  <T> void runCallback(Consumer<T> callback, T value) {
+    try {
+      callback.accept(value);
+    } catch (RuntimeException e) {
+      LOGGER.error("callback failed for value={}", value, e);
+    }
+  }
+
+  /** Defers a callback, so that one that submits new work cannot re-enter the failing code. */
+  <T> void runCallbackLater(Consumer<T> callback, T value) {
+    scheduler.schedule(0, () -> runCallback(callback, value));
+  }
+
+  static ChainlogException createTimeout(
+      long timeoutNanos, String awaited, @Nullable ChainlogException lastFailure) {
+    String message =
+        "timed out after %d ms waiting for %s".formatted(timeoutNanos / 1_000_000, awaited);
+    return lastFailure == null
+        ? new ChainlogException(ErrorCode.UNAVAILABLE, message)
+        : new ChainlogException(
+            lastFailure.getErrorCode(), message + "; last failure: " + lastFailure.getMessage());
+  }
+}

@@ -1,0 +1,107 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.LogName;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Response;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's copy of a log's route. */
+final class LogState {
+  /** An operation that has waited this long suspects that the chain has changed. */
+  private static final long LATE_NANOS = 50_000_000;
+
+  private final RouteCache cache;
+  private final LogName name;
+  private LogRoute route;
+  private long lastRefreshNanos;
+
+  LogState(RouteCache cache, LogName name, LogRoute route, long nowNanos) {
+    this.cache = cache;
+    this.name = name;
+    this.route = route;
+    lastRefreshNanos = nowNanos - LATE_NANOS;
+  }
+
+  /** A log id comes from the chain table, so a node that does not know it is only behind. */
+  static boolean isTransient(ErrorCode code) {
+    return code.isRetryable() || code == ErrorCode.UNKNOWN_LOG;
+  }
+
+  /** Within one epoch, members only become serving. */
+  static boolean isNewerRoute(LogRoute candidate, LogRoute current) {
+    return candidate.epoch() == current.epoch()
+        ? candidate.addresses().size() > current.addresses().size()
+        : candidate.epoch() > current.epoch();
+  }
+
+  int getLogId() {
+    return route.logId();
+  }
+
+  int getLogIndex() {
+    return name.index();
+  }
+
+  long getEpoch() {
+    return route.epoch();
+  }
+
+  List<String> getAddresses() {
+    return route.addresses();
+  }
+
+  @Nullable String getHeadAddress() {
+    return route.addresses().isEmpty() ? null : route.addresses().get(0);
+  }
+
+  Query.Target targetAnyMember() {
+    return new Query.Target(this::getAddresses, this);
+  }
+
+  Query.Target targetHead() {
+    return new Query.Target(
+        () -> getAddresses().subList(0, Math.min(1, getAddresses().size())), this);
+  }
+
+  /** Returns whether {@code candidate} replaced the route. */
+  boolean updateRoute(LogRoute candidate) {
+    boolean isNewer = isNewerRoute(candidate, route);
+    if (isNewer) {
+      route = candidate;
+    }
+    return isNewer;
+  }
+
+  /** Takes the route from a refusal or an unknown outcome, and shares it with the runtime. */
+  void learnRoute(Response response) {
+    if (response instanceof Response.OutcomeUnknown unknown) {
+      cache.shareRoute(unknown.route());
+    } else if (response instanceof Response.Refused refused && refused.route() != null) {
+      cache.shareRoute(refused.route());
+    }
+  }
+
+  /**
+   * Asks for the current route if an operation is late or has failed, at a limited rate.
+   *
+   * @return the nanoseconds until that operation should call again
+   */
+  long refreshIfLate(long waitedNanos, boolean hasFailed, long nowNanos) {
+    if (waitedNanos < LATE_NANOS && !hasFailed && !route.addresses().isEmpty()) {
+      return LATE_NANOS - waitedNanos;
+    }
+    long intervalNanos = RouteResolver.computePollIntervalNanos(waitedNanos);
+    if (nowNanos - lastRefreshNanos >= intervalNanos) {
+      lastRefreshNanos = nowNanos;
+      cache.requestRefresh(route.logId(), waitedNanos);
+    }
+    return lastRefreshNanos + intervalNanos - nowNanos;
+  }
+
+  @Override
+  public String toString() {
+    return "log " + name;
+  }
+}

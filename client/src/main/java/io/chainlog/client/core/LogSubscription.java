@@ -1,0 +1,288 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams a log from one member at a time, and resumes at the first undelivered offset on another.
+ *
+ * <p>Heartbeats stop on every member while a chain is broken, so their absence alone does not show
+ * which member failed. It makes the subscription poll the route, and the subscription moves when
+ * the route no longer lists its member, when the connection ends, or after a longer silence.
+ */
+public final class LogSubscription extends Activity implements Subscription {
+  /** The node's heartbeat interval, which does not count as waiting. */
+  private static final long HEARTBEAT_NANOS = 50_000_000;
+
+  private static final long MOVE_BASE_NANOS = 300_000_000;
+  private static final int MAX_MOVE_DOUBLINGS = 4;
+
+  /** Other traffic on a live connection can delay a heartbeat, so the timeout is longer there. */
+  private static final int LIVE_CONNECTION_TIMEOUT_FACTOR = 10;
+
+  private static final long RETRY_BASE_NANOS = 4_000_000;
+  private static final long RETRY_MAX_NANOS = 100_000_000;
+
+  private final CoreContext context;
+  private final ClientCore client;
+  private final LogName logName;
+  private final SubscriptionListener listener;
+
+  /** Null until the log and the first offset are known. */
+  private @Nullable LogState log;
+
+  private EntryCursor cursor = new EntryCursor(0);
+  private @Nullable Attempt attempt;
+  private boolean isPaused;
+  private boolean isClosed;
+  private int memberIndex;
+  private int failureCount;
+  private int timeoutCount;
+  private long retryNanos;
+  private long lastResponseNanos;
+
+  LogSubscription(ClientCore client, LogName logName, SubscriptionListener listener) {
+    this.context = client.getPool().getContext();
+    this.client = client;
+    this.logName = logName;
+    this.listener = listener;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  public void startDelivery(StartPosition start) {
+    findStartOffset(start)
+        .thenCompose(
+            offset ->
+                client
+                    .resolveLog(logName)
+                    .thenAccept(resolvedLog -> startAtOffset(resolvedLog, offset)))
+        .exceptionally(
+            failure -> {
+              failSubscription(
+                  failure instanceof CompletionException ? failure.getCause() : failure);
+              return null;
+            });
+  }
+
+  @Override
+  public void pauseDelivery() {
+    isPaused = true;
+  }
+
+  @Override
+  public void resumeDelivery() {
+    if (isPaused) {
+      isPaused = false;
+      context.scheduler.schedule(0, this::deliverEntries);
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    endAttempt();
+  }
+
+  @Override
+  long advanceState(long nowNanos) {
+    if (client.getPool().isClosed()) {
+      failSubscription(ClientCore.createClosedFailure());
+    }
+    if (isClosed || log == null) {
+      return IDLE;
+    }
+    List<String> addresses = log.getAddresses();
+    if (attempt != null && !addresses.isEmpty()) {
+      if (!addresses.contains(attempt.session.getAddress())) {
+        endAttempt();
+      } else if (attempt.isTimedOut(nowNanos)) {
+        timeoutCount++;
+        endAttempt();
+      }
+    }
+    if (attempt == null && !addresses.isEmpty() && nowNanos - retryNanos >= 0) {
+      memberIndex = (memberIndex + 1) % addresses.size();
+      attempt = new Attempt(client.getPool().getSession(addresses.get(memberIndex)), log, nowNanos);
+      attempt.session.ensureReady(this, nowNanos);
+    }
+    if (attempt != null) {
+      attempt.subscribeIfConnected(nowNanos);
+    }
+    long waitedNanos = nowNanos - lastResponseNanos - HEARTBEAT_NANOS;
+    long delayNanos = log.refreshIfLate(waitedNanos, failureCount > 0, nowNanos);
+    return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
+  }
+
+  private CompletableFuture<Long> findStartOffset(StartPosition start) {
+    if (start instanceof StartPosition.Time time) {
+      return client.findOffsetByTime(logName, time.timestampMs());
+    }
+    if (start instanceof StartPosition.BeforeEnd beforeEnd) {
+      return client
+          .getOffsetRange(logName)
+          .thenApply(
+              range ->
+                  Math.max(range.startOffset(), range.latestOffset() - beforeEnd.entryCount()));
+    }
+    return CompletableFuture.completedFuture(((StartPosition.Offset) start).offset());
+  }
+
+  private void startAtOffset(LogState resolvedLog, long offset) {
+    log = resolvedLog;
+    cursor = new EntryCursor(offset);
+    memberIndex = context.random.nextInt(1 << 16);
+    lastResponseNanos = context.getNowNanos();
+    retryNanos = lastResponseNanos;
+    context.activities.runActivity(this);
+  }
+
+  private void deliverEntries() {
+    try {
+      LogEntry entry;
+      while (!isPaused && !isClosed && (entry = cursor.readEntry()) != null) {
+        listener.handleEntry(entry);
+      }
+    } catch (RuntimeException e) {
+      failSubscription(e);
+    }
+    if (attempt != null) {
+      attempt.grantCredit();
+    }
+  }
+
+  /** Discards undelivered entries too, so that repeated moves of a paused reader use no memory. */
+  private void endAttempt() {
+    if (attempt != null) {
+      attempt.unsubscribe();
+      attempt = null;
+    }
+    cursor = new EntryCursor(cursor.getNextOffset());
+  }
+
+  private void scheduleRetry() {
+    endAttempt();
+    retryNanos = context.getNowNanos();
+    if (failureCount++ > 0) {
+      retryNanos += context.computeBackoffNanos(RETRY_BASE_NANOS, failureCount, RETRY_MAX_NANOS);
+    }
+    context.activities.runActivityLater(this);
+  }
+
+  private void failSubscription(@Nullable Throwable failure) {
+    if (isClosed) {
+      return;
+    }
+    close();
+    context.runCallbackLater(
+        listener::handleError,
+        failure instanceof ChainlogException known
+            ? known
+            : new ChainlogException(
+                ErrorCode.INVALID_ARGUMENT,
+                "the listener of log %s failed: %s".formatted(logName, failure),
+                failure));
+  }
+
+  /** The subscription at one member. */
+  private final class Attempt implements ResponseHandler {
+    final NodeSession session;
+    private final int logId;
+
+    /** 0 unless the node holds this subscription. */
+    private int correlationId;
+
+    private long silenceStartNanos;
+    private long creditedBytes;
+
+    Attempt(NodeSession session, LogState subscribedLog, long nowNanos) {
+      this.session = session;
+      logId = subscribedLog.getLogId();
+      silenceStartNanos = nowNanos;
+    }
+
+    boolean isTimedOut(long nowNanos) {
+      long timeoutNanos = MOVE_BASE_NANOS << Math.min(timeoutCount, MAX_MOVE_DOUBLINGS);
+      boolean isConnectionLive =
+          session.isReady() && session.getSilenceNanos(nowNanos) < timeoutNanos;
+      return nowNanos - silenceStartNanos
+          >= timeoutNanos * (isConnectionLive ? LIVE_CONNECTION_TIMEOUT_FACTOR : 1);
+    }
+
+    void subscribeIfConnected(long nowNanos) {
+      if (correlationId != 0 || session.isConnecting()) {
+        return;
+      }
+      if (session.isReady()) {
+        correlationId = session.addHandler(this, nowNanos);
+        int creditBytes = context.options.getSubscriptionCreditBytes();
+        session.sendRequest(
+            new Request.Subscribe(correlationId, logId, cursor.getNextOffset(), creditBytes));
+      } else if (session.getFatalFailure() != null) {
+        failSubscription(session.getFatalFailure());
+      } else {
+        scheduleRetry();
+      }
+    }
+
+    void grantCredit() {
+      long freedBytes = cursor.getConsumedBytes() - creditedBytes;
+      if (correlationId != 0 && freedBytes > context.options.getSubscriptionCreditBytes() / 4) {
+        creditedBytes += freedBytes;
+        session.sendRequest(new Request.GrantCredit(correlationId, logId, (int) freedBytes));
+      }
+    }
+
+    void unsubscribe() {
+      if (correlationId != 0) {
+        session.removeHandler(correlationId);
+        session.sendRequest(new Request.Unsubscribe(correlationId, logId));
+        correlationId = 0;
+      }
+    }
+
+    @Override
+    public void handleResponse(Response response) {
+      if (response instanceof Response.Entries entries) {
+        lastResponseNanos = context.getNowNanos();
+        silenceStartNanos = lastResponseNanos;
+        failureCount = 0;
+        timeoutCount = 0;
+        cursor.addBatches(entries.batches());
+        deliverEntries();
+        if (entries.latestOffset() >= 0 && !isClosed) {
+          context.runCallback(listener::handleLatestOffset, entries.latestOffset());
+        }
+        return;
+      }
+      ChainlogException failure = session.createFailure(response);
+      if (log != null && LogState.isTransient(failure.getErrorCode())) {
+        log.learnRoute(response);
+        scheduleRetry();
+      } else {
+        failSubscription(failure);
+      }
+    }
+
+    @Override
+    public void handleConnectionLoss(ChainlogException cause) {
+      correlationId = 0;
+      scheduleRetry();
+    }
+
+    @Override
+    public boolean isStreaming() {
+      return true;
+    }
+  }
+}

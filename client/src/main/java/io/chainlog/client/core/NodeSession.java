@@ -1,0 +1,316 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.FrameFormat;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's successive connections to one address: handshake, correlation of responses,
+ * reconnection backoff, and detection of silence. Nothing is sent before the node has shown that it
+ * belongs to the expected cluster.
+ */
+final class NodeSession extends Activity {
+  private static final int CONNECTION_CORRELATION_ID = 0;
+  private static final long RECONNECT_BASE_NANOS = 10_000_000;
+  private static final long RECONNECT_MAX_NANOS = 1_000_000_000;
+  private static final int MAX_SILENCE_DOUBLINGS = 4;
+
+  private final CoreContext context;
+  private final SessionPool pool;
+  private final String address;
+  private final IntObjectHashMap<ResponseHandler> handlers = new IntObjectHashMap<>(4);
+  private final Set<Activity> waiters = new LinkedHashSet<>();
+
+  private @Nullable Link link;
+  private @Nullable ChainlogException lastFailure;
+  private String nodeId = "";
+  private int maxPayloadBytes;
+  private int lastCorrelationId;
+
+  /** Connections that ended since the last response to a request. */
+  private int failureCount;
+
+  /** Established connections that timed out since then; a slow link needs a longer timeout. */
+  private int silenceCount;
+
+  private long reconnectNanos;
+
+  /** The time of the last received bytes, or of a later request that found none outstanding. */
+  private long silenceStartNanos;
+
+  NodeSession(CoreContext context, SessionPool pool, String address) {
+    this.context = context;
+    this.pool = pool;
+    this.address = address;
+    reconnectNanos = context.getNowNanos();
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  int getMaxPayloadBytes() {
+    return maxPayloadBytes;
+  }
+
+  boolean isReady() {
+    return link != null && link.isWelcomed;
+  }
+
+  boolean isConnecting() {
+    return link != null && !link.isWelcomed;
+  }
+
+  /** Returns why the last connection ended, or null once another one is ready. */
+  @Nullable ChainlogException getLastFailure() {
+    return lastFailure;
+  }
+
+  /**
+   * Returns the failure, such as a rejected credential, that makes waiting for this node useless.
+   */
+  @Nullable ChainlogException getFatalFailure() {
+    return link == null && lastFailure != null && !lastFailure.getErrorCode().isRetryable()
+        ? lastFailure
+        : null;
+  }
+
+  /** Returns for how long the node has owed a response and sent nothing. */
+  long getSilenceNanos(long nowNanos) {
+    return isReady() && handlers.isEmpty() ? 0 : nowNanos - silenceStartNanos;
+  }
+
+  /**
+   * Returns whether requests can be sent. If not, it connects unless it is in backoff, and runs
+   * {@code waiter} when the handshake succeeds or fails.
+   */
+  boolean ensureReady(@Nullable Activity waiter, long nowNanos) {
+    if (isReady()) {
+      return true;
+    }
+    if (link == null && nowNanos - reconnectNanos >= 0) {
+      link = new Link();
+      link.connection.sendRequest(
+          new Request.Hello(
+              CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, pool.getCredential()));
+      startSilenceTimer(nowNanos);
+    }
+    if (link != null && waiter != null) {
+      waiters.add(waiter);
+    }
+    return false;
+  }
+
+  /** Returns the correlation id, never 0, of the request that the caller sends next. */
+  int addHandler(ResponseHandler handler, long nowNanos) {
+    if (handlers.isEmpty()) {
+      startSilenceTimer(nowNanos);
+    }
+    int correlationId = allocateCorrelationId();
+    handlers.put(computeHandlerKey(correlationId), handler);
+    return correlationId;
+  }
+
+  void removeHandler(int correlationId) {
+    handlers.remove(computeHandlerKey(correlationId));
+  }
+
+  void sendRequest(Request request) {
+    Objects.requireNonNull(link).connection.sendRequest(request);
+  }
+
+  /** Returns a failure that names this node. */
+  ChainlogException createFailure(ErrorCode code, String message) {
+    return new ChainlogException(code, this + ": " + message);
+  }
+
+  /** Returns the failure that a refusal, or a response of an unexpected type, stands for. */
+  ChainlogException createFailure(Response response) {
+    return response instanceof Response.Refused refused
+        ? createFailure(refused.code(), refused.code() + ": " + refused.message())
+        : createFailure(
+            ErrorCode.MALFORMED_FRAME,
+            "unexpected response type=" + response.getClass().getSimpleName());
+  }
+
+  /** Closes the connection, if any, and reports {@code cause} to everything that uses it. */
+  void closeConnection(ChainlogException cause) {
+    Link closedLink = link;
+    if (closedLink == null) {
+      return;
+    }
+    link = null;
+    closedLink.connection.close();
+    lastFailure = cause;
+    reconnectNanos = context.getNowNanos();
+    // A connection that worked is replaced at once, because the node is usually still there.
+    if (failureCount > 0 || !closedLink.isWelcomed || !cause.getErrorCode().isRetryable()) {
+      reconnectNanos +=
+          context.computeBackoffNanos(RECONNECT_BASE_NANOS, failureCount, RECONNECT_MAX_NANOS);
+    }
+    failureCount++;
+    handlers.values().forEach(handler -> handler.handleConnectionLoss(cause));
+    handlers.clear();
+    runWaiters();
+  }
+
+  @Override
+  long advanceState(long nowNanos) {
+    if (link == null || (link.isWelcomed && handlers.isEmpty())) {
+      return IDLE;
+    }
+    long timeoutNanos = getSilenceTimeoutNanos();
+    long silenceNanos = nowNanos - silenceStartNanos;
+    if (!link.isProbed) {
+      if (silenceNanos < timeoutNanos / 3) {
+        return timeoutNanos / 3 - silenceNanos;
+      }
+      // The rest of the timeout counts from the probe, so a pause of this process closes nothing.
+      link.isProbed = true;
+      link.probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
+      if (link.isWelcomed) {
+        sendRequest(new Request.Ping(allocateCorrelationId()));
+      }
+    }
+    if (link.probeDeadlineNanos - nowNanos > 0) {
+      return link.probeDeadlineNanos - nowNanos;
+    }
+    silenceCount += link.isWelcomed ? 1 : 0;
+    closeConnection(
+        createFailure(
+            ErrorCode.UNAVAILABLE, "no response for " + silenceNanos / 1_000_000 + " ms"));
+    return IDLE;
+  }
+
+  @Override
+  public String toString() {
+    return nodeId.isEmpty() ? "node at " + address : "node " + nodeId + " at " + address;
+  }
+
+  private long getSilenceTimeoutNanos() {
+    return context.options.getSilenceTimeoutNanos()
+        << Math.min(silenceCount, MAX_SILENCE_DOUBLINGS);
+  }
+
+  private void startSilenceTimer(long nowNanos) {
+    silenceStartNanos = nowNanos;
+    Objects.requireNonNull(link).isProbed = false;
+    context.activities.listActivity(this, nowNanos, getSilenceTimeoutNanos() / 3);
+  }
+
+  private int allocateCorrelationId() {
+    do {
+      lastCorrelationId = lastCorrelationId == Integer.MAX_VALUE ? 1 : lastCorrelationId + 1;
+    } while (handlers.containsKey(computeHandlerKey(lastCorrelationId)));
+    return lastCorrelationId;
+  }
+
+  /** A bijection. The map probes linearly, and a removal among consecutive keys scans them all. */
+  private static int computeHandlerKey(int correlationId) {
+    return Integer.reverse(correlationId * 0x9E3779B9);
+  }
+
+  private void runWaiters() {
+    List<Activity> resumed = List.copyOf(waiters);
+    waiters.clear();
+    resumed.forEach(context.activities::runActivity);
+  }
+
+  private void handleWelcome(Link welcomedLink, Response.Welcome welcome) {
+    nodeId = welcome.nodeId();
+    context.clusterId.compareAndSet(0, welcome.clusterId());
+    if (welcome.clusterId() == 0) {
+      closeConnection(createFailure(ErrorCode.UNAVAILABLE, "it has not joined a cluster yet"));
+    } else if (welcome.clusterId() != context.clusterId.get()) {
+      closeConnection(
+          createFailure(
+              ErrorCode.UNAVAILABLE,
+              "it belongs to clusterId=%d, expected clusterId=%d"
+                  .formatted(welcome.clusterId(), context.clusterId.get())));
+    } else {
+      welcomedLink.isWelcomed = true;
+      maxPayloadBytes = welcome.maxPayloadBytes();
+      lastFailure = null;
+      scheduleIdleCheck(welcomedLink);
+      runWaiters();
+    }
+  }
+
+  /** Closes a connection that has had no request for one to two idle timeouts. */
+  private void scheduleIdleCheck(Link checkedLink) {
+    int previousCorrelationId = lastCorrelationId;
+    context.scheduler.schedule(
+        pool.getIdleTimeoutNanos(),
+        () -> {
+          if (link != checkedLink) {
+            return;
+          }
+          if (handlers.isEmpty() && lastCorrelationId == previousCorrelationId) {
+            link = null;
+            checkedLink.connection.close();
+          } else {
+            scheduleIdleCheck(checkedLink);
+          }
+        });
+  }
+
+  private void dispatchResponse(Response response) {
+    int key = computeHandlerKey(response.correlationId());
+    ResponseHandler handler = handlers.get(key);
+    if (handler == null) {
+      return;
+    }
+    failureCount = 0;
+    silenceCount = 0;
+    if (!handler.isStreaming()) {
+      handlers.remove(key);
+    }
+    handler.handleResponse(response);
+  }
+
+  /** One connection. Its events are ignored once it is no longer the session's current one. */
+  private final class Link implements ConnectionListener {
+    final Connection connection = context.connector.openConnection(address, this);
+    boolean isWelcomed;
+    boolean isProbed;
+    long probeDeadlineNanos;
+
+    @Override
+    public void handleResponse(Response response) {
+      if (link != this) {
+        return;
+      }
+      handlePartialResponse();
+      if (isWelcomed && response.correlationId() != CONNECTION_CORRELATION_ID) {
+        dispatchResponse(response);
+      } else if (response instanceof Response.Welcome welcome) {
+        handleWelcome(this, welcome);
+      } else {
+        closeConnection(createFailure(response));
+      }
+    }
+
+    @Override
+    public void handlePartialResponse() {
+      if (link == this) {
+        silenceStartNanos = context.getNowNanos();
+        isProbed = false;
+      }
+    }
+
+    @Override
+    public void handleClose(ChainlogException cause) {
+      if (link == this) {
+        closeConnection(createFailure(cause.getErrorCode(), cause.getMessage()));
+      }
+    }
+  }
+}

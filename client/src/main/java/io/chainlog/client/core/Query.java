@@ -1,0 +1,225 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request with one answer, retried until the request timeout. A late attempt stays open while
+ * the next node is asked, and the first answer wins, so neither a paused node nor a slow link
+ * blocks it. An admin request is repeated only after a refusal, because it may have had an effect.
+ */
+final class Query<T extends Response> extends Activity {
+  private static final long HEDGE_BASE_NANOS = 100_000_000;
+  private static final long HEDGE_MAX_NANOS = 2_000_000_000;
+  private static final long RETRY_BASE_NANOS = 4_000_000;
+  private static final long RETRY_MAX_NANOS = 250_000_000;
+
+  /** A node learns of a new topic slightly after its creation is confirmed. */
+  private static final long UNKNOWN_TOPIC_GRACE_NANOS = 150_000_000;
+
+  /**
+   * The nodes that can answer.
+   *
+   * @param log the log whose route is refreshed while the query is late, if any
+   */
+  record Target(Supplier<List<String>> addresses, @Nullable LogState log) {}
+
+  private final CoreContext context;
+  private final SessionPool pool;
+  private final Target target;
+  private final IntFunction<Request> createRequest;
+  private final Class<T> answerType;
+  private final CompletableFuture<T> answer = new CompletableFuture<>();
+  private final List<Attempt> attempts = new ArrayList<>(1);
+  private final long startNanos;
+
+  private @Nullable NodeSession connectingSession;
+  private @Nullable ChainlogException lastFailure;
+  private long nextAttemptNanos;
+  private long routeEpoch;
+  private int addressIndex = -1;
+  private int failureCount;
+
+  private Query(
+      SessionPool pool, Target target, IntFunction<Request> createRequest, Class<T> answerType) {
+    this.context = pool.getContext();
+    this.pool = pool;
+    this.target = target;
+    this.createRequest = createRequest;
+    this.answerType = answerType;
+    startNanos = context.getNowNanos();
+    nextAttemptNanos = startNanos;
+  }
+
+  /** Starts a query whose request {@code createRequest} builds from a correlation id. */
+  static <T extends Response> CompletableFuture<T> startQuery(
+      SessionPool pool, Target target, IntFunction<Request> createRequest, Class<T> answerType) {
+    var query = new Query<>(pool, target, createRequest, answerType);
+    query.context.activities.runActivity(query, query.startNanos);
+    return query.answer;
+  }
+
+  @Override
+  long advanceState(long nowNanos) {
+    long waitedNanos = nowNanos - startNanos;
+    long timeoutNanos = context.options.getRequestTimeoutNanos();
+    LogState log = target.log();
+    if (answer.isDone()) {
+      return IDLE;
+    } else if (pool.isClosed()) {
+      failQuery(ClientCore.createClosedFailure());
+    } else if (waitedNanos >= timeoutNanos) {
+      String awaited = (log == null ? "" : log + " at ") + target.addresses().get();
+      failQuery(CoreContext.createTimeout(timeoutNanos, awaited, lastFailure));
+    } else {
+      if (log != null && log.getEpoch() != routeEpoch) {
+        routeEpoch = log.getEpoch();
+        nextAttemptNanos = nowNanos;
+      }
+      sendIfConnected(nowNanos);
+      if (!answer.isDone() && nowNanos - nextAttemptNanos >= 0) {
+        startAttempt(nowNanos);
+      }
+    }
+    if (answer.isDone()) {
+      return IDLE;
+    }
+    long delayNanos = Math.min(nextAttemptNanos - nowNanos, timeoutNanos - waitedNanos);
+    if (log != null) {
+      delayNanos = Math.min(delayNanos, log.refreshIfLate(waitedNanos, failureCount > 0, nowNanos));
+    }
+    return Math.max(0, delayNanos);
+  }
+
+  private boolean isRepeatable() {
+    return answerType != Response.Admin.class;
+  }
+
+  private void startAttempt(long nowNanos) {
+    nextAttemptNanos =
+        nowNanos
+            + context.computeBackoffNanos(2 * HEDGE_BASE_NANOS, attempts.size(), HEDGE_MAX_NANOS);
+    NodeSession session = attempts.isEmpty() || isRepeatable() ? selectSession() : null;
+    if (session != null) {
+      connectingSession = session;
+      session.ensureReady(this, nowNanos);
+      sendIfConnected(nowNanos);
+    }
+  }
+
+  /** Starts with a connected node if there is one, and continues in rotation. */
+  private @Nullable NodeSession selectSession() {
+    List<String> addresses = target.addresses().get();
+    if (addresses.isEmpty()) {
+      return null;
+    }
+    if (addressIndex < 0) {
+      addressIndex = context.random.nextInt(addresses.size());
+      for (int step = 0; step < addresses.size(); step++) {
+        if (pool.isReady(addresses.get((addressIndex + step) % addresses.size()))) {
+          addressIndex += step;
+          break;
+        }
+      }
+    }
+    for (int step = 0; step < addresses.size(); step++) {
+      NodeSession session = pool.getSession(addresses.get(addressIndex++ % addresses.size()));
+      if (attempts.isEmpty() || attempts.stream().noneMatch(sent -> sent.session == session)) {
+        return session;
+      }
+    }
+    return null;
+  }
+
+  private void sendIfConnected(long nowNanos) {
+    NodeSession session = connectingSession;
+    if (session == null || session.isConnecting()) {
+      return;
+    }
+    connectingSession = null;
+    ChainlogException failure = session.getLastFailure();
+    if (session.isReady()) {
+      var attempt = new Attempt(session, nowNanos);
+      attempts.add(attempt);
+      session.sendRequest(createRequest.apply(attempt.correlationId));
+    } else if (failure != null && session.getFatalFailure() != null) {
+      failQuery(failure);
+    } else if (failure != null) {
+      scheduleRetry(failure, nowNanos);
+    }
+  }
+
+  private void scheduleRetry(ChainlogException failure, long nowNanos) {
+    lastFailure = failure;
+    nextAttemptNanos =
+        nowNanos + context.computeBackoffNanos(RETRY_BASE_NANOS, failureCount++, RETRY_MAX_NANOS);
+  }
+
+  private void failQuery(ChainlogException failure) {
+    cancelAttempts();
+    answer.completeExceptionally(failure);
+  }
+
+  private void cancelAttempts() {
+    for (Attempt attempt : attempts) {
+      attempt.session.removeHandler(attempt.correlationId);
+    }
+    attempts.clear();
+  }
+
+  private final class Attempt implements ResponseHandler {
+    final NodeSession session;
+    final int correlationId;
+
+    Attempt(NodeSession session, long nowNanos) {
+      this.session = session;
+      correlationId = session.addHandler(this, nowNanos);
+    }
+
+    @Override
+    public void handleResponse(Response response) {
+      attempts.remove(this);
+      if (answerType.isInstance(response)) {
+        cancelAttempts();
+        answer.complete(answerType.cast(response));
+        return;
+      }
+      ChainlogException failure = session.createFailure(response);
+      long nowNanos = context.getNowNanos();
+      if (LogState.isTransient(failure.getErrorCode())
+          || (failure.getErrorCode() == ErrorCode.UNKNOWN_TOPIC
+              && nowNanos - startNanos < UNKNOWN_TOPIC_GRACE_NANOS)) {
+        if (target.log() != null) {
+          target.log().learnRoute(response);
+        }
+        scheduleRetry(failure, nowNanos);
+        context.activities.runActivity(Query.this, nowNanos);
+      } else {
+        failQuery(failure);
+      }
+    }
+
+    @Override
+    public void handleConnectionLoss(ChainlogException cause) {
+      if (isRepeatable()) {
+        attempts.remove(this);
+        scheduleRetry(cause, context.getNowNanos());
+        context.activities.runActivityLater(Query.this);
+      } else {
+        context.runCallbackLater(
+            Query.this::failQuery,
+            new ChainlogException(
+                ErrorCode.UNAVAILABLE,
+                "the admin request may have been executed: " + cause.getMessage()));
+      }
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.protocol.Response;
+
+/** Receives the outcome of one request that was sent through a {@link NodeSession}. */
+interface ResponseHandler {
+  void handleResponse(Response response);
+
+  /** The connection closed first. This must not send, or remove a handler. */
+  void handleConnectionLoss(ChainlogException cause);
+
+  /** Returns whether more responses follow, until the handler is removed. */
+  default boolean isStreaming() {
+    return false;
+  }
+}

@@ -1,0 +1,123 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's copy of the routes that the runtime's {@link RouteResolver} knows. */
+final class RouteCache {
+  private final CoreContext context;
+  private final RouteResolver resolver;
+  private final Map<String, List<LogState>> topics = new HashMap<>();
+  private final Map<Integer, LogState> logsById = new HashMap<>();
+  private final Map<String, List<CompletableFuture<List<LogState>>>> waiters =
+      new LinkedHashMap<>();
+
+  RouteCache(CoreContext context, RouteResolver resolver) {
+    this.context = context;
+    this.resolver = resolver;
+  }
+
+  static ChainlogException createUnknownLogFailure(String topic, int logIndex, int logCount) {
+    return new ChainlogException(
+        ErrorCode.UNKNOWN_LOG,
+        "log=%d is outside 0..%d of topic=%s".formatted(logIndex, logCount - 1, topic));
+  }
+
+  @Nullable List<LogState> findTopic(String topic) {
+    return topics.get(topic);
+  }
+
+  /** Callers that wait for the same topic resume in the order of their calls. */
+  CompletableFuture<List<LogState>> resolveTopic(String topic) {
+    List<LogState> logs = topics.get(topic);
+    if (logs != null) {
+      return CompletableFuture.completedFuture(logs);
+    }
+    if (context.isClosed) {
+      return CompletableFuture.failedFuture(ClientCore.createClosedFailure());
+    }
+    if (!waiters.containsKey(topic)) {
+      resolver.runOnThread(() -> resolver.resolveTopic(topic));
+    }
+    var waiter = new CompletableFuture<List<LogState>>();
+    waiters.computeIfAbsent(topic, key -> new ArrayList<>()).add(waiter);
+    return waiter;
+  }
+
+  CompletableFuture<LogState> resolveLog(LogName name) {
+    return resolveTopic(name.topic())
+        .thenApply(
+            logs -> {
+              if (name.index() < 0 || name.index() >= logs.size()) {
+                throw createUnknownLogFailure(name.topic(), name.index(), logs.size());
+              }
+              return logs.get(name.index());
+            });
+  }
+
+  /** Returns the bootstrap addresses and those of all known members; safe on any thread. */
+  Query.Target targetAnyNode() {
+    return resolver.targetAnyNode();
+  }
+
+  void requestRefresh(int logId, long waitedNanos) {
+    resolver.runOnThread(() -> resolver.pollRoute(logId, waitedNanos));
+  }
+
+  /** Applies a route that this thread received, and passes it to the other threads if it is new. */
+  void shareRoute(LogRoute route) {
+    if (applyRoute(route)) {
+      resolver.runOnThread(() -> resolver.publishRoute(route));
+    }
+  }
+
+  /** Safe on any thread. */
+  void runOnThread(Runnable task) {
+    context.scheduler.schedule(0, task);
+  }
+
+  boolean applyRoute(LogRoute route) {
+    LogState log = logsById.get(route.logId());
+    boolean hasChanged = log != null && log.updateRoute(route);
+    if (hasChanged) {
+      context.activities.requestSweep();
+    }
+    return hasChanged;
+  }
+
+  void applyTopic(String topic, List<LogRoute> routes) {
+    if (!topics.containsKey(topic)) {
+      var logs = new ArrayList<LogState>();
+      for (LogRoute route : routes) {
+        var log = new LogState(this, new LogName(topic, logs.size()), route, context.getNowNanos());
+        logs.add(log);
+        logsById.put(route.logId(), log);
+      }
+      topics.put(topic, logs);
+      removeWaiters(topic).forEach(waiter -> waiter.complete(logs));
+    }
+  }
+
+  void failTopic(String topic, Throwable failure) {
+    removeWaiters(topic).forEach(waiter -> waiter.completeExceptionally(failure));
+  }
+
+  void close() {
+    List.copyOf(waiters.keySet())
+        .forEach(topic -> failTopic(topic, ClientCore.createClosedFailure()));
+  }
+
+  private List<CompletableFuture<List<LogState>>> removeWaiters(String topic) {
+    List<CompletableFuture<List<LogState>>> removed = waiters.remove(topic);
+    return removed == null ? List.of() : removed;
+  }
+}

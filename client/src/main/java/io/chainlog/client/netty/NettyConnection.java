@@ -1,0 +1,156 @@
+package io.chainlog.client.netty;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.core.Connection;
+import io.chainlog.client.core.ConnectionListener;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.FrameFormat;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.RequestCodec;
+import io.chainlog.protocol.ResponseCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One socket. The requests of one event-loop iteration share a buffer and a system call. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through exceptionCaught.
+final class NettyConnection extends ByteToMessageDecoder implements Connection {
+  private static final int SMALL_REQUEST_BYTES = 128;
+  private static final int MAX_COALESCED_BYTES = 64 << 10;
+
+  private final NettyConnector connector;
+  private final ConnectionListener listener;
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf unsentRequests;
+  private boolean isConnected;
+  private boolean isFlushRequested;
+  private boolean isClosed;
+
+  NettyConnection(NettyConnector connector, ConnectionListener listener) {
+    this.connector = connector;
+    this.listener = listener;
+  }
+
+  void attachChannel(ChannelFuture connectFuture) {
+    // A socket that could not be created, for lack of descriptors, has no event loop to report on.
+    if (connectFuture.isDone() && !connectFuture.isSuccess()) {
+      reportClose(connectFuture.cause());
+      return;
+    }
+    channel = connectFuture.channel();
+    connectFuture.addListener(
+        future -> {
+          if (future.isSuccess()) {
+            isConnected = true;
+            flushRequests();
+          } else {
+            reportClose(future.cause());
+          }
+        });
+  }
+
+  @Override
+  public void sendRequest(Request request) {
+    if (isClosed) {
+      return;
+    }
+    int frameBytes =
+        request instanceof Request.Append append
+            ? RequestCodec.APPEND_ENTRY_INDEX + append.entry().length
+            : SMALL_REQUEST_BYTES;
+    int capacity = frameBytes;
+    if (unsentRequests != null && isConnected && unsentRequests.writableBytes() < frameBytes) {
+      // A new buffer of twice the size avoids the copy that growing this one would need.
+      capacity = Math.max(frameBytes, Math.min(2 * unsentRequests.capacity(), MAX_COALESCED_BYTES));
+      writeUnsentRequests();
+    }
+    if (unsentRequests == null) {
+      unsentRequests = ByteBufAllocator.DEFAULT.ioBuffer(capacity);
+    }
+    RequestCodec.encodeRequest(request, unsentRequests);
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      connector.requestFlush(this);
+    }
+  }
+
+  void flushRequests() {
+    isFlushRequested = false;
+    if (isConnected && unsentRequests != null) {
+      writeUnsentRequests();
+      Objects.requireNonNull(channel).flush();
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    if (unsentRequests != null) {
+      unsentRequests.release();
+      unsentRequests = null;
+    }
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  /** Closes the socket, and tells the listener outside the current call stack. */
+  void reportClose(Throwable failure) {
+    if (isClosed) {
+      return;
+    }
+    close();
+    ErrorCode code = ErrorCode.UNAVAILABLE;
+    Throwable rootCause = failure;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      rootCause = cause;
+      if (cause instanceof CertificateException) {
+        code = ErrorCode.UNAUTHENTICATED;
+      }
+    }
+    String message = Objects.requireNonNullElse(rootCause.getMessage(), rootCause.toString());
+    var cause = new ChainlogException(code, message, failure);
+    connector.runLater(() -> listener.handleClose(cause));
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    while (!isClosed && input.isReadable()) {
+      int frameBytes = FrameFormat.findFrameBytes(input, FrameFormat.MAX_RESPONSE_BYTES);
+      if (frameBytes < 0) {
+        listener.handlePartialResponse();
+        return;
+      }
+      listener.handleResponse(ResponseCodec.decodeResponse(input, frameBytes));
+    }
+    input.skipBytes(input.readableBytes());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    if (!isClosed) {
+      reportClose(new IOException("the node closed the connection"));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    reportClose(cause);
+  }
+
+  private void writeUnsentRequests() {
+    Channel openChannel = Objects.requireNonNull(channel);
+    ByteBuf requests = unsentRequests;
+    unsentRequests = null;
+    openChannel.write(requests, openChannel.voidPromise());
+  }
+}

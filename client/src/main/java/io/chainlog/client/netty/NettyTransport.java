@@ -1,0 +1,82 @@
+package io.chainlog.client.netty;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** A runtime's event loops and TLS settings. It uses epoll if the native library is present. */
+public final class NettyTransport implements AutoCloseable {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final @Nullable SslContext sslContext;
+  private final EventLoopGroup group;
+  private final List<EventLoop> eventLoops = new ArrayList<>();
+
+  public NettyTransport(int threadCount, @Nullable Path trustedCertificates) {
+    sslContext = trustedCertificates == null ? null : createSslContext(trustedCertificates);
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("chainlog-client", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group.forEach(executor -> eventLoops.add((EventLoop) executor));
+  }
+
+  public List<EventLoop> getEventLoops() {
+    return eventLoops;
+  }
+
+  public boolean isEventLoopThread() {
+    for (EventLoop loop : eventLoops) {
+      if (loop.inEventLoop()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Runs the queued tasks and closes all sockets. It waits for that except on an event loop. */
+  @Override
+  public void close() {
+    var termination = group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (!isEventLoopThread()) {
+      termination.awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  SocketChannel createChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  @Nullable SslContext getSslContext() {
+    return sslContext;
+  }
+
+  private static SslContext createSslContext(Path trustedCertificates) {
+    try {
+      return SslContextBuilder.forClient()
+          .trustManager(trustedCertificates.toFile())
+          .endpointIdentificationAlgorithm("HTTPS")
+          .protocols("TLSv1.3")
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException(
+          "cannot use trustedCertificates=" + trustedCertificates + ": " + e.getMessage(), e);
+    }
+  }
+}
