@@ -9,15 +9,15 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Variable-length fields. A length is checked against the frame before anything is allocated. */
-final class Fields {
+public final class Fields {
   private Fields() {}
 
-  static void writeString(ByteBuf output, String value) {
+  public static void writeString(ByteBuf output, String value) {
     byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
     output.writeInt(bytes.length).writeBytes(bytes);
   }
 
-  static String readString(ByteBuf input) {
+  public static String readString(ByteBuf input) {
     int byteCount = checkLength(input, input.readInt());
     if (!ByteBufUtil.isText(input, input.readerIndex(), byteCount, StandardCharsets.UTF_8)) {
       throw new MalformedDataException("string of byteCount=" + byteCount + " is not UTF-8");
@@ -25,13 +25,13 @@ final class Fields {
     return input.readCharSequence(byteCount, StandardCharsets.UTF_8).toString();
   }
 
-  static byte[] readBytes(ByteBuf input, int byteCount) {
+  public static byte[] readBytes(ByteBuf input, int byteCount) {
     var bytes = new byte[checkLength(input, byteCount)];
     input.readBytes(bytes);
     return bytes;
   }
 
-  static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> readElement) {
+  public static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> readElement) {
     int elementCount = checkLength(input, input.readInt());
     var elements = new ArrayList<T>();
     for (int index = 0; index < elementCount; index++) {
@@ -41,7 +41,7 @@ final class Fields {
   }
 
   /** Applies {@code readMessage} to the bytes after the length field, and consumes the frame. */
-  static <T> T readFrame(ByteBuf input, int frameBytes, Function<ByteBuf, T> readMessage) {
+  public static <T> T readFrame(ByteBuf input, int frameBytes, Function<ByteBuf, T> readMessage) {
     ByteBuf frame = input.readSlice(frameBytes);
     T message;
     try {

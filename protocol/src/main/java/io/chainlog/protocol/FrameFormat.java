@@ -48,7 +48,7 @@ public final class FrameFormat {
     return output.writeInt(0).writeByte(type).writeInt(correlationId);
   }
 
-  static void finishFrame(ByteBuf output, int frameIndex) {
+  public static void finishFrame(ByteBuf output, int frameIndex) {
     output.setInt(frameIndex, output.writerIndex() - frameIndex - LENGTH_BYTES);
   }
 }

@@ -28,6 +28,12 @@ public final class Sockets {
   /** Linux lowers this to {@code net.core.somaxconn}. */
   private static final int ACCEPT_BACKLOG = 65_535;
 
+  /**
+   * Closes an outgoing connection whose data stays unacknowledged. Otherwise TCP's exponential
+   * backoff would keep it silent for long after a partition has healed.
+   */
+  private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 1500;
+
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
@@ -62,7 +68,11 @@ public final class Sockets {
   /** Connects to a node or controller. It never blocks {@code loop}, even to resolve a name. */
   public ChannelFuture connectToMember(
       HostPort address, EventLoop loop, Consumer<Channel> initializer) {
-    return new Bootstrap()
+    var bootstrap = new Bootstrap();
+    if (Epoll.isAvailable()) {
+      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS);
+    }
+    return bootstrap
         .group(loop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .resolver(NonBlockingResolverGroup.INSTANCE)

@@ -88,6 +88,16 @@ public final class SecurityContext implements AutoCloseable {
       return Credential.UNRESTRICTED;
     }
     Credential credential = Credential.verifyToken(token, current.credentialKeys);
+    checkCredential(credential);
+    return credential;
+  }
+
+  /** Checks that an authenticated credential has not expired or been revoked since. */
+  public void checkCredential(Credential credential) throws AuthenticationException {
+    SecurityMaterial current = material;
+    if (current == null) {
+      return;
+    }
     if (!Instant.now().isBefore(credential.expiresAt())) {
       throw new AuthenticationException(
           "credential id=" + credential.id() + " expired at " + credential.expiresAt());
@@ -95,7 +105,6 @@ public final class SecurityContext implements AutoCloseable {
     if (current.revokedCredentialIds.contains(credential.id())) {
       throw new AuthenticationException("credential id=" + credential.id() + " is revoked");
     }
-    return credential;
   }
 
   @Override

@@ -1,0 +1,99 @@
+package io.chainlog.node;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.control.ControlCodec;
+import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.node.client.ClientListener;
+import io.chainlog.node.control.PollSender;
+import io.chainlog.node.peer.PeerAcceptor;
+import io.chainlog.node.peer.PeerSender;
+import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.NodeEnvironment;
+import io.chainlog.storage.NodeStore;
+import io.chainlog.transport.ListenAddress;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.List;
+
+/** Connects a {@link NodeCore} to the sockets of its clients, peers and controllers. */
+final class NodeDriver implements NodeEnvironment {
+  private final NodeRuntime runtime;
+  private final NodeStore store;
+  private final NodeDescriptor descriptor;
+  private final NodeCore core;
+  private final PeerSender peerSender;
+  private final PollSender pollSender;
+  private final ClientListener clientListener;
+
+  NodeDriver(NodeRuntime runtime, NodeStore store, EventLoopGroup clientGroup) {
+    this.runtime = runtime;
+    this.store = store;
+    NodeConfig config = runtime.config();
+    ListenAddress httpAddress = config.httpAddress();
+    descriptor =
+        new NodeDescriptor(
+            runtime.identity(),
+            config.clientAddress().advertised().toString(),
+            config.peerAddress().advertised().toString(),
+            httpAddress == null ? "" : httpAddress.advertised().toString(),
+            config.host(),
+            config.rack());
+    core = new NodeCore(descriptor, config.controllerAddresses(), store, runtime.coreLoop(), this);
+    peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
+    pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
+    clientListener = new ClientListener(runtime, clientGroup, core);
+  }
+
+  /** Binds both ports before the first poll advertises them. */
+  void startDriver() throws IOException {
+    loadControlCodec();
+    runtime.coreLoop().execute(core::startNode);
+    new PeerAcceptor(runtime, core::handlePeerMessage, core::handlePeerDisconnect).startListening();
+    clientListener.startListening();
+  }
+
+  NodeCore getCore() {
+    return core;
+  }
+
+  /** Peers come first, because their messages are on the critical path of every append. */
+  void flushOutput() {
+    core.flushOutput();
+    peerSender.flushMessages();
+    clientListener.flushResponses();
+  }
+
+  @Override
+  public void sendToPeer(NodeDescriptor target, PeerMessage message) {
+    peerSender.sendMessage(target, message);
+  }
+
+  @Override
+  public boolean isPeerWritable(String nodeId) {
+    return peerSender.isWritable(nodeId);
+  }
+
+  @Override
+  public void sendPoll(String controllerAddress, Poll poll) {
+    pollSender.sendPoll(controllerAddress, poll);
+  }
+
+  @Override
+  public void stopWithError(String reason) {
+    runtime.coreLoop().failNode(new IOException(reason));
+  }
+
+  private void handlePollReply(String controllerAddress, PollReply reply) {
+    core.handlePollReply(controllerAddress, reply);
+    runtime.clusterId().set(store.getClusterId());
+  }
+
+  /** The codec's first use loads classes for longer than the core may pause. */
+  private void loadControlCodec() {
+    var poll = new Poll(0, descriptor, 0, 0, false, false, 0, List.of());
+    ControlCodec.decodeMessage(ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll)));
+  }
+}

@@ -1,0 +1,21 @@
+package io.chainlog.node;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.transport.Sockets;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What the network components of a node share.
+ *
+ * @param backgroundLoop accepts connections, and carries copies and admin requests
+ * @param clusterId 0 until the node has joined a cluster
+ */
+public record NodeRuntime(
+    NodeConfig config,
+    NodeIdentity identity,
+    AtomicLong clusterId,
+    Sockets sockets,
+    NodeInstrumentation instrumentation,
+    CoreLoop coreLoop,
+    EventLoop backgroundLoop) {}

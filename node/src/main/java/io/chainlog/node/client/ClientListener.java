@@ -1,0 +1,97 @@
+package io.chainlog.node.client;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.chainlog.node.NodeRuntime;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.replication.NodeCore;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.AttributeKey;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The client port. It refuses clients before they take the descriptors of peers and storage. */
+public final class ClientListener {
+  private static final int RESERVED_DESCRIPTORS = 1024;
+
+  /** How many connections past the limit may be open while they are told the reason. */
+  private static final int MAX_PENDING_REFUSALS = 32;
+
+  private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
+
+  private final NodeRuntime runtime;
+  private final EventLoopGroup group;
+  private final Map<EventLoop, ClientLoop> loops = new LinkedHashMap<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final long connectionLimit = computeConnectionLimit();
+
+  public ClientListener(NodeRuntime runtime, EventLoopGroup group, NodeCore core) {
+    this.runtime = runtime;
+    this.group = group;
+    var dispatcher = new RequestDispatcher(runtime, core);
+    group.forEach(
+        loop -> loops.put((EventLoop) loop, new ClientLoop(runtime, (EventLoop) loop, dispatcher)));
+  }
+
+  public void startListening() throws IOException {
+    EventLoop acceptLoop = runtime.backgroundLoop();
+    runtime
+        .sockets()
+        .listenForClients(
+            runtime.config().clientAddress(), acceptLoop, group, this::initializeChannel)
+        .pipeline()
+        .addFirst(new ConnectionLimiter());
+  }
+
+  public int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  /** Hands the responses of this iteration to the client loops. Runs on the core loop. */
+  public void flushResponses() {
+    loops.values().forEach(ClientLoop::submitCoreResponses);
+  }
+
+  private void initializeChannel(Channel channel) {
+    ClientChannel client =
+        Objects.requireNonNull(loops.get(channel.eventLoop())).addClient(channel);
+    if (channel.hasAttr(REFUSED)) {
+      String message = "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n";
+      channel
+          .eventLoop()
+          .execute(() -> client.refuseConnection(ErrorCode.TOO_MANY_CONNECTIONS, message));
+    }
+  }
+
+  private static long computeConnectionLimit() {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      long descriptorLimit = system.getMaxFileDescriptorCount();
+      return descriptorLimit - Math.min(RESERVED_DESCRIPTORS, descriptorLimit / 2);
+    }
+    return Integer.MAX_VALUE;
+  }
+
+  /** Counts on the accepting thread, which may run ahead of the client loops. */
+  private final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      var channel = (Channel) accepted;
+      if (connectionCount.get() >= connectionLimit + MAX_PENDING_REFUSALS) {
+        channel.unsafe().closeForcibly();
+        return;
+      }
+      if (connectionCount.incrementAndGet() > connectionLimit) {
+        channel.attr(REFUSED).set(true);
+      }
+      var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+      context.fireChannelRead(channel);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.chainlog.node.client;
+
+import io.chainlog.node.CoreLoop;
+import io.chainlog.node.NodeInstrumentation.RemoteKind;
+import io.chainlog.node.NodeRuntime;
+import io.chainlog.replication.AppendView;
+import io.chainlog.transport.EventLoopScheduler;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop of client sockets, and its exchange with the core: one chunk of requests for each
+ * iteration of this loop, and one chunk of responses for each iteration of the core.
+ */
+final class ClientLoop {
+  /** With all chunks at the core, the loop blocks, which pushes back through TCP. */
+  private static final int CHUNK_COUNT = 16;
+
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A read that does not fill its buffer ends the read loop without a second system call. */
+  private static final RecvByteBufAllocator READ_ALLOCATOR =
+      new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 128 << 10);
+
+  private final NodeRuntime runtime;
+  private final CoreLoop coreLoop;
+  private final EventLoopScheduler scheduler;
+  private final RequestDispatcher dispatcher;
+  private final BlockingDeque<RequestChunk> freeChunks = new LinkedBlockingDeque<>();
+  private final Set<RequestDecoder> decoders = new HashSet<>();
+  private final List<ClientChannel> dirtyChannels = new ArrayList<>();
+  private final ResponseBudget responseBudget = new ResponseBudget();
+  private final LargeFrameBudget largeFrameBudget = new LargeFrameBudget();
+  private @Nullable RequestChunk requests;
+  private boolean flushRequested;
+
+  // Confined to the core loop.
+  private final AppendView appendView = new AppendView();
+  private @Nullable ResponseChunk coreResponses;
+
+  ClientLoop(NodeRuntime runtime, EventLoop eventLoop, RequestDispatcher dispatcher) {
+    this.runtime = runtime;
+    this.coreLoop = runtime.coreLoop();
+    this.scheduler = new EventLoopScheduler(eventLoop, coreLoop::failNode);
+    this.dispatcher = dispatcher;
+    for (int index = 0; index < CHUNK_COUNT; index++) {
+      freeChunks.add(new RequestChunk());
+    }
+    scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+  }
+
+  /** Returns the chunk that collects responses. Runs on the core loop. */
+  ResponseChunk getCoreResponses() {
+    if (coreResponses == null) {
+      coreResponses = new ResponseChunk();
+    }
+    return coreResponses;
+  }
+
+  /** Hands the collected responses to this loop. Runs on the core loop. */
+  void submitCoreResponses() {
+    ResponseChunk responses = coreResponses;
+    if (responses != null) {
+      coreResponses = null;
+      scheduler.execute(
+          () -> {
+            responses.encodeResponses();
+            flushChannels();
+          });
+    }
+  }
+
+  ClientChannel addClient(Channel channel) {
+    var client = new ClientChannel(channel, this);
+    var decoder = new RequestDecoder(runtime, this, client);
+    decoders.add(decoder);
+    channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
+    channel.pipeline().addLast(decoder);
+    runtime.instrumentation().initializeChannel(channel, RemoteKind.CLIENT);
+    return client;
+  }
+
+  void removeClient(RequestDecoder decoder, ClientChannel client) {
+    decoders.remove(decoder);
+    responseBudget.removeClient(client);
+    if (client.credential != null && !coreLoop.isStopped()) {
+      reserveChunk(0).addEvent(client, null, 0);
+    }
+  }
+
+  /** Returns a chunk that is empty or has room, which goes to the core after this iteration. */
+  RequestChunk reserveChunk(int frameBytes) {
+    if (requests != null && !requests.hasRoom(frameBytes)) {
+      submitRequests();
+    }
+    if (requests == null) {
+      requests = takeFreeChunk();
+      requestFlush();
+    }
+    return requests;
+  }
+
+  void addDirtyChannel(ClientChannel client) {
+    dirtyChannels.add(client);
+  }
+
+  /** Netty runs tasks after it has handled all ready sockets, so they share one flush. */
+  void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      scheduler.execute(this::flushIteration);
+    }
+  }
+
+  ResponseBudget getResponseBudget() {
+    return responseBudget;
+  }
+
+  LargeFrameBudget getLargeFrameBudget() {
+    return largeFrameBudget;
+  }
+
+  private void flushIteration() {
+    flushRequested = false;
+    submitRequests();
+    flushChannels();
+  }
+
+  private void submitRequests() {
+    RequestChunk chunk = requests;
+    if (chunk != null) {
+      requests = null;
+      coreLoop.execute(
+          () -> {
+            chunk.dispatchEvents(dispatcher, appendView);
+            // The most recently used chunk is the one most likely to be in a CPU cache.
+            freeChunks.addFirst(chunk);
+          });
+    }
+  }
+
+  private void flushChannels() {
+    for (int index = 0; index < dirtyChannels.size(); index++) {
+      dirtyChannels.get(index).flushOutput();
+    }
+    dirtyChannels.clear();
+  }
+
+  private RequestChunk takeFreeChunk() {
+    try {
+      while (!coreLoop.isStopped()) {
+        RequestChunk chunk = freeChunks.pollFirst(100, TimeUnit.MILLISECONDS);
+        if (chunk != null) {
+          return chunk;
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    // The stopped core dispatches nothing, so this chunk is discarded.
+    return new RequestChunk();
+  }
+
+  private void checkConnections() {
+    long nowNanos = System.nanoTime();
+    List.copyOf(decoders).forEach(decoder -> decoder.checkConnection(nowNanos));
+    scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+  }
+}

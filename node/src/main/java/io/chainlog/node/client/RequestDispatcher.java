@@ -1,0 +1,131 @@
+package io.chainlog.node.client;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.control.AdminRelay;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.NodeCore;
+import io.chainlog.transport.security.Permissions;
+import io.chainlog.transport.security.Permissions.Action;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Passes requests to the core once the chain table shows that their topic is allowed. */
+final class RequestDispatcher {
+  private final NodeRuntime runtime;
+  private final NodeCore core;
+  private final AdminRelay adminRelay;
+  private final boolean secured;
+
+  RequestDispatcher(NodeRuntime runtime, NodeCore core) {
+    this.runtime = runtime;
+    this.core = core;
+    this.adminRelay = new AdminRelay(runtime);
+    this.secured = runtime.config().security().isEnabled();
+  }
+
+  void dispatchAppend(ClientChannel client, AppendView append) {
+    int logId = append.getLogId();
+    // A log never changes its topic, so each connection is checked once for each log.
+    if (secured && (logId < 0 || !client.appendableLogIds.get(logId))) {
+      Predicate<String> isAllowed =
+          topic -> getPermissions(client).allowsAction(Action.APPEND, topic);
+      if (!authorizeLog(client, append.getCorrelationId(), logId, isAllowed)) {
+        return;
+      }
+      client.appendableLogIds.set(logId);
+    }
+    core.handleAppend(client, append);
+  }
+
+  void dispatchRequest(ClientChannel client, Request request) {
+    if (request instanceof Request.Append(int id, int logId, long previousId, byte[] entry)) {
+      dispatchAppend(client, new AppendView().wrapEntry(id, logId, previousId, entry, 0));
+    } else if (request instanceof Request.Admin admin) {
+      adminRelay.relayRequest(
+          admin,
+          getPermissions(client),
+          listControllerAddresses(),
+          response -> runtime.coreLoop().execute(() -> client.sendResponse(response)));
+    } else if (!secured || authorizeRequest(client, request)) {
+      core.handleRequest(client, request);
+    }
+  }
+
+  void dispatchClose(ClientChannel client) {
+    core.handleClientClose(client);
+  }
+
+  private List<String> listControllerAddresses() {
+    return Stream.concat(
+            Stream.of(core.getControllerAddress()), runtime.config().controllerAddresses().stream())
+        .distinct()
+        .toList();
+  }
+
+  private boolean authorizeRequest(ClientChannel client, Request request) {
+    Permissions permissions = getPermissions(client);
+    int id = request.correlationId();
+    return switch (request) {
+      case Request.Ping _, Request.GrantCredit _, Request.Unsubscribe _ -> true;
+      case Request.GetTopic topic ->
+          authorizeTopic(client, id, topic.name(), permissions::coversTopic);
+      case Request.GetRoute route ->
+          authorizeLog(client, id, route.logId(), permissions::coversTopic);
+      case Request.GetHighestRequestId query ->
+          authorizeLog(
+              client,
+              id,
+              query.logId(),
+              topic -> allowsLookup(permissions, topic, query.clientId()));
+      case Request.FindRequest query ->
+          authorizeLog(
+              client,
+              id,
+              query.logId(),
+              topic -> allowsLookup(permissions, topic, query.clientId()));
+      case Request.LogRequest read ->
+          authorizeLog(
+              client, id, read.logId(), topic -> permissions.allowsAction(Action.READ, topic));
+      case Request.Hello _, Request.Admin _ -> false;
+    };
+  }
+
+  /** A device may look up its own request ids. */
+  private static boolean allowsLookup(Permissions permissions, String topic, String clientId) {
+    return permissions.allowsAction(Action.READ, topic)
+        || (permissions.allowsAction(Action.APPEND, topic) && permissions.coversClientId(clientId));
+  }
+
+  private boolean authorizeLog(
+      ClientChannel client, int correlationId, int logId, Predicate<String> isAllowed) {
+    TopicDescriptor topic = core.getTable().findTopicOfLog(logId);
+    if (topic != null) {
+      return authorizeTopic(client, correlationId, topic.name(), isAllowed);
+    }
+    // The node's table may be older than the client's.
+    String message = "the chain table of this node has no logId=" + logId;
+    client.sendResponse(new Response.Refused(correlationId, ErrorCode.UNAVAILABLE, message, null));
+    return false;
+  }
+
+  private static boolean authorizeTopic(
+      ClientChannel client, int correlationId, String topic, Predicate<String> isAllowed) {
+    if (isAllowed.test(topic)) {
+      return true;
+    }
+    String message = "credential does not allow this request on topic=" + topic;
+    client.sendResponse(
+        new Response.Refused(correlationId, ErrorCode.PERMISSION_DENIED, message, null));
+    return false;
+  }
+
+  private static Permissions getPermissions(ClientChannel client) {
+    return Objects.requireNonNull(client.credential).permissions();
+  }
+}

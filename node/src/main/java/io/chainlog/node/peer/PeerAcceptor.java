@@ -1,0 +1,159 @@
+package io.chainlog.node.peer;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.peer.PeerCodec;
+import io.chainlog.cluster.peer.PeerHandshake;
+import io.chainlog.node.CoreLoop;
+import io.chainlog.node.NodeInstrumentation.RemoteKind;
+import io.chainlog.node.NodeRuntime;
+import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.transport.FrameDecoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The incoming connections from other nodes. Handshakes and copies are decoded on the background
+ * loop; a replication connection moves to the core loop before its handshake is answered.
+ */
+public final class PeerAcceptor {
+  private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+  private static final int MIN_READ_BYTES = 32 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+
+  private final NodeRuntime runtime;
+  private final CoreLoop coreLoop;
+  private final BiConsumer<NodeIdentity, PeerMessage> messageHandler;
+  private final Consumer<NodeIdentity> disconnectHandler;
+
+  /** The latest replication connection of each sender. Confined to the core loop. */
+  private final Map<NodeIdentity, Channel> channels = new HashMap<>();
+
+  /** Both handlers run on the core loop. */
+  public PeerAcceptor(
+      NodeRuntime runtime,
+      BiConsumer<NodeIdentity, PeerMessage> messageHandler,
+      Consumer<NodeIdentity> disconnectHandler) {
+    this.runtime = runtime;
+    this.coreLoop = runtime.coreLoop();
+    this.messageHandler = messageHandler;
+    this.disconnectHandler = disconnectHandler;
+  }
+
+  public void startListening() throws IOException {
+    runtime
+        .sockets()
+        .listenForMembers(
+            runtime.config().peerAddress(), runtime.backgroundLoop(), this::initializeChannel);
+  }
+
+  private void initializeChannel(Channel channel) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    Future<?> timeout =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  var _ = channel.close();
+                },
+                HANDSHAKE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
+    channel
+        .pipeline()
+        .addLast(
+            new FrameDecoder(
+                PeerHandshake.MAX_FRAME_BYTES,
+                (input, frameBytes) -> {
+                  if (!timeout.cancel(false)) {
+                    throw new MalformedDataException("frame precedes the reply to the handshake");
+                  }
+                  handleHandshake(channel, input, frameBytes);
+                }));
+    runtime.instrumentation().initializeChannel(channel, RemoteKind.NODE);
+  }
+
+  private void handleHandshake(Channel channel, ByteBuf input, int frameBytes) {
+    PeerHandshake handshake;
+    try {
+      handshake = PeerHandshake.decodeHandshake(input, frameBytes);
+    } catch (MalformedDataException exception) {
+      refuseConnection(channel, String.valueOf(exception.getMessage()));
+      return;
+    }
+    long clusterId = runtime.clusterId().get();
+    // Only this node's own controllers know its incarnation, and they may tell a peer first.
+    if (clusterId != 0 && handshake.clusterId() != clusterId) {
+      refuseConnection(
+          channel, "clusterId=%d differs from %d".formatted(handshake.clusterId(), clusterId));
+    } else if (!handshake.receiver().equals(runtime.identity())) {
+      refuseConnection(channel, "the process at this address is not " + handshake.receiver());
+    } else if (handshake.copy()) {
+      acceptConnection(channel, handshake.sender(), coreLoop);
+    } else {
+      var _ = channel.deregister().addListener(_ -> moveToCoreLoop(channel, handshake.sender()));
+    }
+  }
+
+  private void moveToCoreLoop(Channel channel, NodeIdentity sender) {
+    ChannelFuture registered = coreLoop.getEventLoop().register(channel);
+    var _ =
+        registered.addListener(
+            _ -> {
+              if (registered.isSuccess()) {
+                trackConnection(channel, sender);
+                acceptConnection(channel, sender, coreLoop::runGuarded);
+              }
+            });
+  }
+
+  private void trackConnection(Channel channel, NodeIdentity sender) {
+    Channel previous = channels.put(sender, channel);
+    if (previous != null) {
+      var _ = previous.close();
+    }
+    Runnable reportClose =
+        () -> {
+          if (channels.remove(sender, channel)) {
+            disconnectHandler.accept(sender);
+          }
+        };
+    var _ = channel.closeFuture().addListener(_ -> coreLoop.execute(reportClose));
+  }
+
+  private void acceptConnection(Channel channel, NodeIdentity sender, Executor deliveryExecutor) {
+    channel
+        .pipeline()
+        .get(FrameDecoder.class)
+        .replaceHandler(
+            PeerCodec.MAX_FRAME_BYTES,
+            (input, frameBytes) -> {
+              PeerMessage message = PeerCodec.decodeMessage(input, frameBytes);
+              deliveryExecutor.execute(() -> messageHandler.accept(sender, message));
+            });
+    var _ = sendReply(channel, "");
+  }
+
+  private static void refuseConnection(Channel channel, String reason) {
+    var _ = sendReply(channel, reason).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static ChannelFuture sendReply(Channel channel, String refusal) {
+    ByteBuf frame = channel.alloc().buffer();
+    PeerHandshake.encodeReply(refusal, frame);
+    return channel.writeAndFlush(frame);
+  }
+}

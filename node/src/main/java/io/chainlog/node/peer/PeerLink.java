@@ -1,0 +1,94 @@
+package io.chainlog.node.peer;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.peer.PeerCodec;
+import io.chainlog.cluster.peer.PeerHandshake;
+import io.chainlog.node.NodeInstrumentation.RemoteKind;
+import io.chainlog.node.NodeRuntime;
+import io.chainlog.transport.FrameDecoder;
+import io.chainlog.transport.HostPort;
+import io.chainlog.transport.OutboundLink;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The messages for one process: copies on the background loop, or all others on the core loop. */
+final class PeerLink extends OutboundLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
+  private static final long HARD_LIMIT_BYTES = 32 << 20;
+
+  private final NodeRuntime runtime;
+  private final NodeDescriptor target;
+  private final boolean copy;
+  private final Consumer<NodeIdentity> disconnectHandler;
+  private String lastRefusal = "";
+
+  /** Whether the link is in its sender's list of links to flush. */
+  boolean dirty;
+
+  PeerLink(
+      NodeRuntime runtime,
+      NodeDescriptor target,
+      boolean copy,
+      Consumer<NodeIdentity> disconnectHandler) {
+    super(
+        runtime.sockets(),
+        copy ? runtime.backgroundLoop() : runtime.coreLoop().getEventLoop(),
+        HostPort.parseAddress(target.peerAddress()));
+    this.runtime = runtime;
+    this.target = target;
+    this.copy = copy;
+    this.disconnectHandler = disconnectHandler;
+  }
+
+  NodeIdentity getTarget() {
+    return target.identity();
+  }
+
+  void queueMessage(PeerMessage message) {
+    if (getQueuedBytes() < HARD_LIMIT_BYTES) {
+      PeerCodec.encodeMessage(message, reserveBuffer(PeerCodec.estimateFrameBytes(message)));
+    }
+  }
+
+  @Override
+  protected void initializeChannel(Channel channel) {
+    channel
+        .pipeline()
+        .addLast(
+            new FrameDecoder(
+                PeerHandshake.MAX_FRAME_BYTES,
+                (input, frameBytes) ->
+                    handleReply(channel, PeerHandshake.decodeReply(input, frameBytes))));
+    runtime.instrumentation().initializeChannel(channel, RemoteKind.NODE);
+  }
+
+  @Override
+  protected void handleConnect(Channel channel) {
+    ByteBuf frame = channel.alloc().buffer();
+    new PeerHandshake(runtime.clusterId().get(), copy, runtime.identity(), target.identity())
+        .encodeHandshake(frame);
+    var _ = channel.writeAndFlush(frame, channel.voidPromise());
+  }
+
+  @Override
+  protected void handleDisconnect() {
+    disconnectHandler.accept(target.identity());
+  }
+
+  private void handleReply(Channel channel, String refusal) {
+    if (refusal.isEmpty()) {
+      markReady();
+      return;
+    }
+    if (!refusal.equals(lastRefusal)) {
+      LOGGER.info("Peer at {} refused the connection: {}", target.peerAddress(), refusal);
+      lastRefusal = refusal;
+    }
+    var _ = channel.close();
+  }
+}

@@ -1,0 +1,60 @@
+package io.chainlog.transport;
+
+import io.chainlog.protocol.FrameFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Splits a member's connection into length-prefixed frames, and closes it on any error. */
+public final class FrameDecoder extends ByteToMessageDecoder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameDecoder.class);
+
+  /** Consumes the frame of {@code frameBytes}, its length field included, at the reader index. */
+  public interface FrameHandler {
+    void handleFrame(ByteBuf input, int frameBytes);
+  }
+
+  private int maxFrameBytes;
+  private FrameHandler handler;
+
+  public FrameDecoder(int maxFrameBytes, FrameHandler handler) {
+    this.maxFrameBytes = maxFrameBytes;
+    this.handler = handler;
+  }
+
+  /** Applies from the next frame on, as after a handshake. */
+  public void replaceHandler(int maxFrameBytes, FrameHandler handler) {
+    this.maxFrameBytes = maxFrameBytes;
+    this.handler = handler;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    try {
+      int frameBytes;
+      while ((frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes)) >= 0) {
+        handler.handleFrame(input, frameBytes);
+      }
+    } catch (RuntimeException exception) {
+      // The remaining bytes would be decoded again when the channel closes.
+      input.skipBytes(input.readableBytes());
+      throw exception;
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER
+        .atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+        .log(
+            "Closing the connection with {}: {}",
+            context.channel().remoteAddress(),
+            cause.toString());
+    var _ = context.close();
+  }
+}

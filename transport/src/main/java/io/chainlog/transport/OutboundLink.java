@@ -1,0 +1,129 @@
+package io.chainlog.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lossy queue of frames for one node or controller, confined to one event loop. It connects when
+ * it has frames, with a backoff after failures, and drops its frames when a connection fails.
+ */
+public abstract class OutboundLink {
+  private static final int BUFFER_BYTES = 32 << 10;
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private enum State {
+    DISCONNECTED,
+    CONNECTING,
+    READY
+  }
+
+  private final Sockets sockets;
+  private final EventLoop loop;
+  private final HostPort address;
+  private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
+
+  /** The bytes in all of {@code buffers} but the last. */
+  private long fullBufferBytes;
+
+  private State state = State.DISCONNECTED;
+  private @Nullable Channel channel;
+  private long backoffNanos;
+  private long lastAttemptNanos = System.nanoTime();
+
+  protected OutboundLink(Sockets sockets, EventLoop loop, HostPort address) {
+    this.sockets = sockets;
+    this.loop = loop;
+    this.address = address;
+  }
+
+  /** Adds handlers to a new channel. One of them must close the channel on an error. */
+  protected abstract void initializeChannel(Channel channel);
+
+  /** Starts the handshake, which ends with {@link #markReady} or by closing the channel. */
+  protected abstract void handleConnect(Channel channel);
+
+  /** A connection was closed or could not be made. Never runs inside a call to this link. */
+  protected abstract void handleDisconnect();
+
+  /** Returns a buffer with room for {@code byteCount} bytes, to which the caller appends frames. */
+  public final ByteBuf reserveBuffer(int byteCount) {
+    ByteBuf last = buffers.peekLast();
+    if (last == null || last.writableBytes() < byteCount) {
+      fullBufferBytes += last == null ? 0 : last.readableBytes();
+      last = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(byteCount, BUFFER_BYTES));
+      buffers.addLast(last);
+    }
+    return last;
+  }
+
+  /** Returns the bytes that the socket has not accepted yet, to within Netty's high water mark. */
+  public final long getQueuedBytes() {
+    ByteBuf last = buffers.peekLast();
+    return fullBufferBytes
+        + (last == null ? 0 : last.readableBytes())
+        + (state == State.READY && channel != null && channel.isActive()
+            ? channel.bytesBeforeWritable()
+            : 0);
+  }
+
+  public final boolean isDisconnected() {
+    return state == State.DISCONNECTED;
+  }
+
+  /** Writes the queued frames with one system call, or starts to connect. */
+  public final void flushFrames() {
+    if (buffers.isEmpty()) {
+      return;
+    }
+    if (state == State.READY && channel != null) {
+      for (ByteBuf buffer; (buffer = buffers.pollFirst()) != null; ) {
+        var _ = channel.write(buffer, channel.voidPromise());
+      }
+      fullBufferBytes = 0;
+      channel.flush();
+    } else if (state == State.DISCONNECTED) {
+      state = State.CONNECTING;
+      long delayNanos = lastAttemptNanos + backoffNanos - System.nanoTime();
+      var _ = loop.schedule(this::openConnection, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  protected final void markReady() {
+    state = State.READY;
+    backoffNanos = 0;
+    flushFrames();
+  }
+
+  private void openConnection() {
+    lastAttemptNanos = System.nanoTime();
+    ChannelFuture connected = sockets.connectToMember(address, loop, this::initializeChannel);
+    var _ =
+        connected.addListener(
+            _ -> {
+              if (connected.isSuccess()) {
+                channel = connected.channel();
+                var _ = channel.closeFuture().addListener(_ -> loop.execute(this::handleFailure));
+                handleConnect(connected.channel());
+              } else {
+                loop.execute(this::handleFailure);
+              }
+            });
+  }
+
+  private void handleFailure() {
+    state = State.DISCONNECTED;
+    channel = null;
+    backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    buffers.forEach(ByteBuf::release);
+    buffers.clear();
+    fullBufferBytes = 0;
+    handleDisconnect();
+  }
+}
