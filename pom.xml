@@ -19,14 +19,17 @@
     <module>controller-server</module>
     <module>http</module>
     <module>node</module>
+    <module>server</module>
     <module>launcher</module>
     <module>bench</module>
     <module>cli</module>
+    <module>distribution</module>
     <module>simulator</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <output.directory>target</output.directory>
     <maven.compiler.release>25</maven.compiler.release>
     <nullaway.arguments>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.chainlog -XepOpt:NullAway:JSpecifyMode=true</nullaway.arguments>
   </properties>
@@ -117,6 +120,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
@@ -139,6 +143,11 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+        <configuration>
+          <archive>
+            <manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
+          </archive>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -12,12 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>
-      <artifactId>chainlog-node</artifactId>
+      <artifactId>chainlog-launcher</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.chainlog</groupId>
-      <artifactId>chainlog-controller-server</artifactId>
+      <artifactId>chainlog-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -20,5 +20,10 @@
       <artifactId>chainlog-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<component xmlns="http://maven.apache.org/ASSEMBLY-COMPONENT/2.2.0">
+  <fileSets>
+    <fileSet>
+      <directory>${project.basedir}/../bin</directory>
+      <outputDirectory>bin</outputDirectory>
+      <includes><include>chainlog</include><include>find-jdk</include></includes>
+      <fileMode>0755</fileMode>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>*.md</include>
+        <include>LICENSE</include>
+        <include>docs/**</include>
+        <include>workloads/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/src/main</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes><include>conf/**</include><include>systemd/**</include></includes>
+    </fileSet>
+  </fileSets>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <excludes><exclude>io.chainlog:chainlog-bench</exclude></excludes>
+    </dependencySet>
+    <!-- The fault injector stays off the class path of nodes and controllers. -->
+    <dependencySet>
+      <outputDirectory>lib/bench</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes><include>io.chainlog:chainlog-bench</include></includes>
+    </dependencySet>
+  </dependencySets>
+</component>

@@ -1,0 +1,50 @@
+package io.chainlog.launcher;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ClusterStatus;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/** Sends admin requests through any node, and retries them while no controller leads. */
+public final class AdminClient {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+  private final ChainlogClient client;
+  private final Duration timeout;
+
+  /** The caller keeps ownership of {@code client}. */
+  public AdminClient(ChainlogClient client, Duration timeout) {
+    this.client = client;
+    this.timeout = timeout;
+  }
+
+  public ClusterStatus fetchStatus() {
+    return sendRequest(new AdminRequest.GetStatus(0), AdminResponse.Status.class).status();
+  }
+
+  /**
+   * Returns the answer to {@code request}.
+   *
+   * @throws AdminException if the answer is a failure
+   * @throws ChainlogException if no node answers, or the credential is refused
+   */
+  public <T extends AdminResponse> T sendRequest(AdminRequest request, Class<T> responseType) {
+    String json = AdminJson.encodeJson(request);
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      AdminResponse response =
+          AdminJson.decodeResponse(ClientFutures.awaitResult(client.sendAdminRequest(json)));
+      if (!(response instanceof AdminResponse.Failure failure)) {
+        return responseType.cast(response);
+      }
+      if (failure.code() != AdminResponse.Code.UNAVAILABLE || System.nanoTime() - deadlineNs > 0) {
+        throw new AdminException(failure.code(), failure.message());
+      }
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.chainlog.launcher;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Writes the configuration files of local processes, in the format that deployments use. */
+final class ConfigurationFiles {
+  private ConfigurationFiles() {}
+
+  static void writeNodeConfiguration(
+      LocalProcess node, List<LocalProcess> controllers, Map<String, String> overrides) {
+    Map<String, String> settings = createCommonSettings(node);
+    settings.put("client-address", node.getAddress());
+    settings.put("peer-address", node.getPeerAddress());
+    settings.put(
+        "controllers",
+        controllers.stream().map(LocalProcess::getAddress).collect(Collectors.joining(",")));
+    settings.putAll(overrides);
+    PropertiesFiles.writeProperties(node.getConfigurationFile(), settings);
+  }
+
+  static void writeControllerConfiguration(
+      LocalProcess controller, List<LocalProcess> controllers, Map<String, String> overrides) {
+    Map<String, String> settings = createCommonSettings(controller);
+    settings.put(
+        "peers",
+        controllers.stream().map(ConfigurationFiles::formatPeer).collect(Collectors.joining(",")));
+    settings.putAll(overrides);
+    PropertiesFiles.writeProperties(controller.getConfigurationFile(), settings);
+  }
+
+  private static Map<String, String> createCommonSettings(LocalProcess process) {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put("id", process.getId());
+    settings.put("data-dir", process.getDataDirectory().toString());
+    settings.put("http-address", process.getHttpAddress());
+    return settings;
+  }
+
+  private static String formatPeer(LocalProcess controller) {
+    String raftPort = controller.getPeerAddress().substring(Ports.HOST.length());
+    return controller.getId() + "=" + controller.getAddress() + raftPort;
+  }
+}

@@ -1,0 +1,221 @@
+package io.chainlog.launcher;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.cluster.admin.ClusterStatus;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes and controllers that run as separate processes on loopback, with their files in one
+ * directory. The processes outlive this object until they are stopped. Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  public static final String DEFAULT_TOPIC = "default";
+
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_BOOTSTRAP_ADDRESSES = 16;
+
+  private final LocalClusterOptions options;
+  private final ClusterLayout layout;
+  private final List<LocalProcess> controllers;
+  private final List<LocalProcess> nodes;
+  private @Nullable ChainlogClient client;
+
+  private LocalCluster(LocalClusterOptions options, ClusterLayout layout) {
+    this.options = options;
+    this.layout = layout;
+    Path directory = options.directory();
+    JavaCommand controllerCommand = JavaCommand.createControllerCommand(options);
+    JavaCommand nodeCommand = JavaCommand.createNodeCommand(options, layout.nodeCount());
+    controllers =
+        IntStream.range(0, layout.controllerCount())
+            .mapToObj(
+                index ->
+                    new LocalProcess(
+                        "controller-" + index,
+                        directory,
+                        layout.getControllerPort(index),
+                        controllerCommand))
+            .toList();
+    nodes =
+        IntStream.range(0, layout.nodeCount())
+            .mapToObj(
+                index ->
+                    new LocalProcess(
+                        "node-" + index, directory, layout.getNodePort(index), nodeCommand))
+            .toList();
+  }
+
+  /**
+   * Starts every process that does not run, creates the topic {@code default} unless it exists, and
+   * returns when all logs accept appends. On failure it kills the processes that it started.
+   */
+  public static LocalCluster startCluster(LocalClusterOptions options) {
+    Path directory = options.directory();
+    try {
+      Files.createDirectories(directory);
+      try (var lockFile =
+          FileChannel.open(
+              directory.resolve("launcher.lock"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        if (lockFile.tryLock() == null) {
+          throw new LauncherException("another command is starting the cluster in " + directory);
+        }
+        var cluster = new LocalCluster(options, ClusterLayout.resolveLayout(options));
+        cluster.startProcesses();
+        return cluster;
+      }
+    } catch (IOException e) {
+      throw new LauncherException("cannot use directory " + directory, e);
+    }
+  }
+
+  /** Attaches to the cluster in {@code directory} and starts nothing. */
+  public static LocalCluster openCluster(Path directory) {
+    LocalClusterOptions options = LocalClusterOptions.createBuilder(directory).build();
+    return new LocalCluster(options, ClusterLayout.readLayout(options.directory()));
+  }
+
+  public static boolean holdsCluster(Path directory) {
+    return ClusterLayout.isStored(directory);
+  }
+
+  public Path getDirectory() {
+    return options.directory();
+  }
+
+  /** Returns the client addresses of the first 16 nodes. */
+  public List<String> getBootstrap() {
+    return nodes.stream().limit(MAX_BOOTSTRAP_ADDRESSES).map(LocalProcess::getAddress).toList();
+  }
+
+  public List<LocalProcess> getNodes() {
+    return nodes;
+  }
+
+  public List<LocalProcess> getControllers() {
+    return controllers;
+  }
+
+  /** Returns the controllers and then the nodes. */
+  public List<LocalProcess> getProcesses() {
+    return Stream.concat(controllers.stream(), nodes.stream()).toList();
+  }
+
+  public LocalProcess getProcess(String id) {
+    return getProcesses().stream()
+        .filter(process -> process.getId().equals(id))
+        .findAny()
+        .orElseThrow(() -> new LauncherException("the local cluster has no process " + id));
+  }
+
+  /** Returns a builder of options with which a client reaches this cluster. */
+  public ClientOptions.Builder createClientOptions() {
+    return ClientOptions.builder(String.join(",", getBootstrap()));
+  }
+
+  public AdminClient getAdminClient() {
+    return new AdminClient(getClient(), ADMIN_TIMEOUT);
+  }
+
+  public ClusterStatus fetchStatus() {
+    return getAdminClient().fetchStatus();
+  }
+
+  /** Waits until every chain has its full length of live members that hold the whole log. */
+  public ClusterStatus waitUntilWhole(Duration timeout) {
+    return new ClusterWaiter(getClient(), List.of(), timeout).waitUntilWhole();
+  }
+
+  /** Stops every process with SIGTERM, and keeps the data. */
+  public void stopCluster() {
+    closeClient();
+    // Controllers first, so that they do not move replicas off each node that stops.
+    for (List<LocalProcess> processes : List.of(controllers, nodes)) {
+      processes.forEach(LocalProcess::beginStop);
+      processes.forEach(LocalProcess::waitForExit);
+    }
+  }
+
+  /** Kills every process at once with SIGKILL, and keeps the data. */
+  public void killCluster() {
+    killProcesses(getProcesses());
+  }
+
+  /** Kills every process and deletes the cluster's directory. */
+  public void deleteCluster() {
+    close();
+    LocalProcess.deleteRecursively(getDirectory());
+  }
+
+  /** Kills every process, and keeps the data. */
+  @Override
+  public void close() {
+    closeClient();
+    killCluster();
+  }
+
+  /** Releases the connections of this object, and leaves the processes running. */
+  public synchronized void closeClient() {
+    if (client != null) {
+      client.close();
+      client = null;
+    }
+  }
+
+  private synchronized ChainlogClient getClient() {
+    if (client == null) {
+      ClientOptions clientOptions =
+          createClientOptions().setThreadCount(1).setRequestTimeout(Duration.ofSeconds(5)).build();
+      client = ChainlogClient.connect(clientOptions, "launcher");
+    }
+    return client;
+  }
+
+  private void startProcesses() {
+    List<LocalProcess> stopped = getProcesses().stream().filter(p -> !p.isRunning()).toList();
+    stopped.forEach(LocalCluster::checkPortsAreFree);
+    layout.writeLayout(getDirectory());
+    for (LocalProcess controller : controllers) {
+      ConfigurationFiles.writeControllerConfiguration(
+          controller, controllers, options.controller().settings());
+    }
+    for (LocalProcess node : nodes) {
+      ConfigurationFiles.writeNodeConfiguration(node, controllers, options.node().settings());
+    }
+    try {
+      stopped.parallelStream().forEach(LocalProcess::startProcess);
+      var waiter = new ClusterWaiter(getClient(), stopped, options.startTimeout());
+      waiter.createDefaultTopic(layout);
+      waiter.waitUntilWritable();
+    } catch (RuntimeException e) {
+      closeClient();
+      killProcesses(stopped);
+      throw e;
+    }
+  }
+
+  private static void checkPortsAreFree(LocalProcess process) {
+    for (int port : process.getPorts().toArray()) {
+      if (!Ports.isFree(port)) {
+        throw new LauncherException(
+            "port %d, which %s needs, is in use".formatted(port, process.getId()));
+      }
+    }
+  }
+
+  private static void killProcesses(List<LocalProcess> processes) {
+    processes.forEach(LocalProcess::beginKill);
+    processes.forEach(LocalProcess::waitForExit);
+  }
+}

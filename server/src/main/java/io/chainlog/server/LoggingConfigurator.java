@@ -1,0 +1,47 @@
+package io.chainlog.server;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.spi.ContextAwareBase;
+
+/**
+ * Logs to standard error at the level in {@code CHAINLOG_LOG_LEVEL}. It is code because parsing an
+ * XML configuration slows every start. {@code -Dlogback.configurationFile} replaces it.
+ */
+public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
+  /** The system property that holds the level to use when the environment sets none. */
+  public static final String DEFAULT_LEVEL_PROPERTY = "chainlog.log.level";
+
+  // Control characters are replaced so that a client id or topic name cannot forge a line.
+  private static final String PATTERN =
+      "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %replace(%msg){'\\p{Cntrl}', '?'}%n";
+
+  @Override
+  public ExecutionStatus configure(LoggerContext context) {
+    if (System.getProperty("logback.configurationFile") != null) {
+      return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+    }
+    var encoder = new PatternLayoutEncoder();
+    encoder.setContext(context);
+    encoder.setPattern(PATTERN);
+    encoder.start();
+    var appender = new ConsoleAppender<ILoggingEvent>();
+    appender.setContext(context);
+    appender.setTarget("System.err");
+    appender.setEncoder(encoder);
+    appender.start();
+
+    Level defaultLevel = Level.toLevel(System.getProperty(DEFAULT_LEVEL_PROPERTY), Level.INFO);
+    Level level = Level.toLevel(System.getenv("CHAINLOG_LOG_LEVEL"), defaultLevel);
+    Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.addAppender(appender);
+    root.setLevel(level.isGreaterOrEqual(Level.WARN) ? level : Level.WARN);
+    context.getLogger("io.chainlog").setLevel(level);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+}
