@@ -37,7 +37,8 @@ public record HostPort(String host, int port) {
 
   boolean isWildcard() {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-    return literal != null && literal.isAnyLocalAddress();
+    // The resolver also reads the short forms "0" and "0.0" as 0.0.0.0.
+    return literal != null ? literal.isAnyLocalAddress() : host.matches("[0.]+");
   }
 
   @Override

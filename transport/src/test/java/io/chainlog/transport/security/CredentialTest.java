@@ -1,0 +1,124 @@
+package io.chainlog.transport.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.transport.security.Permissions.Action;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialTest {
+  private static final Duration VALIDITY = Duration.ofDays(1);
+  private static final Permissions TRUCK =
+      new Permissions(Set.of(Action.APPEND), List.of("parcels", "scan-*"), "truck-*");
+
+  @TempDir Path directory;
+  private Path memberDirectory;
+  private ClusterAuthority authority;
+  private SecurityContext security;
+
+  @BeforeEach
+  void createAuthority() throws IOException {
+    memberDirectory = directory.resolve("member");
+    authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+    authority.writeMemberDirectory(memberDirectory, List.of("127.0.0.1"), VALIDITY);
+    security = SecurityContext.loadContext(new SecurityConfig(memberDirectory, false));
+  }
+
+  @AfterEach
+  void closeContext() {
+    security.close();
+  }
+
+  @Test
+  void grantsExactlyIssuedPermissions() throws Exception {
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    assertThat(security.authenticateClient(issued.token())).isEqualTo(issued.claims());
+    assertThat(TRUCK.allowsAction(Action.APPEND, "parcels")).isTrue();
+    assertThat(TRUCK.allowsAction(Action.APPEND, "scan-1")).isTrue();
+    assertThat(TRUCK.allowsAction(Action.APPEND, "parcels2")).isFalse();
+    assertThat(TRUCK.allowsAction(Action.READ, "parcels")).isFalse();
+    assertThat(TRUCK.allowsActionOnAllTopics(Action.APPEND)).isFalse();
+    assertThat(TRUCK.coversClientId("truck-7")).isTrue();
+    assertThat(TRUCK.coversClientId("truck")).isFalse();
+  }
+
+  @Test
+  void refusesMissingMalformedAndAlteredTokens() throws IOException {
+    String[] truck = authority.issueCredential(TRUCK, VALIDITY).token().split("\\.", -1);
+    String[] admin =
+        authority.issueCredential(Permissions.UNRESTRICTED, VALIDITY).token().split("\\.", -1);
+    String unsignedHeader = "eyJhbGciOiJub25lIn0";
+    assertRefused("", "requires a credential");
+    assertRefused("not a token", "malformed");
+    assertRefused(unsignedHeader + "." + admin[1] + ".", "malformed");
+    assertRefused(truck[0] + "." + admin[1] + "." + truck[2], "not issued by this cluster");
+  }
+
+  @Test
+  void refusesTokenOfAnotherCluster() throws IOException {
+    var other = ClusterAuthority.createOrOpenAuthority(directory.resolve("other"));
+    assertRefused(other.issueCredential(TRUCK, VALIDITY).token(), "not issued by this cluster");
+  }
+
+  @Test
+  void refusesExpiredToken() throws IOException {
+    byte[] key =
+        SecurityFiles.readCredentialKeys(memberDirectory.resolve("credential.keys")).getFirst();
+    assertRefused(new Credential("id", TRUCK, Instant.EPOCH).signToken(key), "expired");
+  }
+
+  @Test
+  void revokesTokenWithoutRestart() throws IOException {
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Files.writeString(
+        memberDirectory.resolve("revoked-credentials"),
+        "\uFEFF" + issued.claims().id() + "\r\n\r\n");
+    await().untilAsserted(() -> assertRefused(issued.token(), "revoked"));
+  }
+
+  @Test
+  void keepsExistingAuthorityAndHidesSecrets() throws Exception {
+    var reopened = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+    security.authenticateClient(reopened.issueCredential(TRUCK, VALIDITY).token());
+    assertThat(memberDirectory.resolve("ca.key")).doesNotExist();
+    for (String file : List.of("authority/ca.key", "member/member.key", "member/credential.keys")) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(file)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  @Test
+  void requiresClientIdForAppend() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Permissions(Set.of(Action.APPEND), List.of("*"), ""));
+  }
+
+  @Test
+  void refusesKeyOfAnotherCertificate() throws IOException {
+    authority.writeMemberDirectory(directory.resolve("second"), List.of("localhost"), VALIDITY);
+    Files.write(
+        memberDirectory.resolve("member.key"),
+        Files.readAllBytes(directory.resolve("second/member.key")));
+    assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig()))
+        .hasMessageContaining("member.crt does not match member.key");
+  }
+
+  private void assertRefused(String token, String reason) {
+    assertThatThrownBy(() -> security.authenticateClient(token))
+        .isInstanceOf(AuthenticationException.class)
+        .hasMessageContaining(reason);
+  }
+}

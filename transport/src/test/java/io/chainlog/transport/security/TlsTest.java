@@ -1,0 +1,133 @@
+package io.chainlog.transport.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.transport.EventLoops;
+import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.Sockets;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+  @TempDir Path directory;
+  private final EventLoopGroup group = EventLoops.createGroup("test", 1);
+  private final List<SecurityContext> contexts = new ArrayList<>();
+  private SecurityContext server;
+  private ListenAddress address;
+
+  @BeforeEach
+  void createServerContext() throws IOException {
+    server = loadMember("cluster", "server");
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = ListenAddress.createLoopback(socket.getLocalPort());
+    }
+  }
+
+  @AfterEach
+  void closeResources() {
+    contexts.forEach(SecurityContext::close);
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void acceptsOnlyCertificatesOfClusterOnMemberPort() throws Exception {
+    new Sockets(server).listenForMembers(address, group, TlsTest::addEchoHandler);
+    exchangeByte(loadMember("cluster", "peer").createKeyManager());
+    KeyManager stranger = loadMember("other", "stranger").createKeyManager();
+    assertThatIOException().isThrownBy(() -> exchangeByte(stranger));
+    assertThatIOException().isThrownBy(this::exchangeByte);
+  }
+
+  @Test
+  void connectsOnlyToMembersOfSameCluster() throws Exception {
+    new Sockets(server).listenForMembers(address, group, TlsTest::addEchoHandler);
+    assertThat(completesHandshake(loadMember("cluster", "peer"))).isTrue();
+    assertThat(completesHandshake(loadMember("other", "stranger"))).isFalse();
+  }
+
+  @Test
+  void presentsRenewedCertificateWithoutRestart() throws Exception {
+    new Sockets(server).listenForClients(address, group, group, TlsTest::addEchoHandler);
+    Certificate original = exchangeByte();
+    var renewed = loadMember("cluster", "server").createKeyManager().getCertificateChain("")[0];
+    assertThat(renewed).isNotEqualTo(original);
+    await().until(() -> exchangeByte().equals(renewed));
+    assertThat(server.createKeyManager().getCertificateChain("")).containsExactly(renewed);
+  }
+
+  private SecurityContext loadMember(String authorityName, String memberName) throws IOException {
+    Path memberDirectory = directory.resolve(memberName);
+    ClusterAuthority.createOrOpenAuthority(directory.resolve(authorityName))
+        .writeMemberDirectory(memberDirectory, List.of("localhost"), Duration.ofDays(1));
+    contexts.add(SecurityContext.loadContext(new SecurityConfig(memberDirectory, false)));
+    return contexts.getLast();
+  }
+
+  private boolean completesHandshake(SecurityContext member) throws InterruptedException {
+    Channel channel =
+        new Sockets(member)
+            .connectToMember(address.advertised(), group.next(), TlsTest::addEchoHandler)
+            .sync()
+            .channel();
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls != null && tls.handshakeFuture().await().isSuccess();
+  }
+
+  /** Returns the server's certificate after the server has echoed a byte. */
+  private Certificate exchangeByte(KeyManager... keys)
+      throws IOException, GeneralSecurityException {
+    var context = SSLContext.getInstance("TLS");
+    context.init(keys, new TrustManager[] {server.createTrustManager()}, null);
+    try (var socket =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), address.bind().port())) {
+      socket.getOutputStream().write(1);
+      if (socket.getInputStream().read() != 1) {
+        throw new IOException("the server closed the connection");
+      }
+      return socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  private static void addEchoHandler(Channel channel) {
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object message) {
+                var _ = context.writeAndFlush(message);
+              }
+
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                var _ = context.close();
+              }
+            });
+  }
+}
