@@ -26,6 +26,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final LocalClusterOptions options;
   private final ClusterLayout layout;
+  private final LocalSecurity security;
   private final List<LocalProcess> controllers;
   private final List<LocalProcess> nodes;
   private @Nullable ChainlogClient client;
@@ -33,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(LocalClusterOptions options, ClusterLayout layout) {
     this.options = options;
     this.layout = layout;
+    this.security = new LocalSecurity(options.directory());
     Path directory = options.directory();
     JavaCommand controllerCommand = JavaCommand.createControllerCommand(options);
     JavaCommand nodeCommand = JavaCommand.createNodeCommand(options, layout.nodeCount());
@@ -121,7 +123,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns a builder of options with which a client reaches this cluster. */
   public ClientOptions.Builder createClientOptions() {
-    return ClientOptions.builder(String.join(",", getBootstrap()));
+    return security.configureClient(ClientOptions.builder(String.join(",", getBootstrap())));
+  }
+
+  public boolean isSecure() {
+    return security.isEnabled();
+  }
+
+  /** Returns the directory from which a secured cluster's credentials are issued. */
+  public Path getAuthorityDirectory() {
+    return security.getAuthorityDirectory();
   }
 
   public AdminClient getAdminClient() {
@@ -185,13 +196,20 @@ public final class LocalCluster implements AutoCloseable {
   private void startProcesses() {
     List<LocalProcess> stopped = getProcesses().stream().filter(p -> !p.isRunning()).toList();
     stopped.forEach(LocalCluster::checkPortsAreFree);
+    if (options.secure() && !isSecure() && stopped.size() < getProcesses().size()) {
+      throw new LauncherException("stop the cluster in " + getDirectory() + " before securing it");
+    }
+    if (options.secure() || isSecure()) {
+      security.writeCertificates();
+    }
     layout.writeLayout(getDirectory());
     for (LocalProcess controller : controllers) {
       ConfigurationFiles.writeControllerConfiguration(
-          controller, controllers, options.controller().settings());
+          controller, controllers, security.addSettings(options.controller().settings()));
     }
     for (LocalProcess node : nodes) {
-      ConfigurationFiles.writeNodeConfiguration(node, controllers, options.node().settings());
+      ConfigurationFiles.writeNodeConfiguration(
+          node, controllers, security.addSettings(options.node().settings()));
     }
     try {
       stopped.parallelStream().forEach(LocalProcess::startProcess);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * directory}, or the default for a new cluster.
  *
  * @param detached whether the processes run in their own session, and so ignore the terminal
+ * @param secure whether to turn on TLS and credentials; a secured directory stays secured
  */
 public record LocalClusterOptions(
     Path directory,
@@ -24,6 +25,7 @@ public record LocalClusterOptions(
     ProcessOptions node,
     ProcessOptions controller,
     boolean detached,
+    boolean secure,
     Duration startTimeout) {
 
   /**
@@ -55,6 +57,7 @@ public record LocalClusterOptions(
     private @Nullable String nodeMainClass;
     private @Nullable String controllerMainClass;
     private boolean detached;
+    private boolean secure;
     private Duration startTimeout = Duration.ofMinutes(2);
 
     private Builder(Path directory) {
@@ -128,6 +131,11 @@ public record LocalClusterOptions(
       return this;
     }
 
+    public Builder setSecure(boolean value) {
+      secure = value;
+      return this;
+    }
+
     public Builder setStartTimeout(Duration timeout) {
       startTimeout = timeout;
       return this;
@@ -147,6 +155,7 @@ public record LocalClusterOptions(
               Map.copyOf(controllerSettings),
               List.copyOf(controllerJvmOptions)),
           detached,
+          secure,
           startTimeout);
     }
   }
