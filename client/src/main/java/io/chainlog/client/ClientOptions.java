@@ -43,6 +43,21 @@ public final class ClientOptions {
     return new Builder(bootstrap);
   }
 
+  /** Returns a builder that starts with these settings. */
+  public Builder toBuilder() {
+    return new Builder(String.join(",", bootstrapAddresses))
+        .setThreadCount(threadCount)
+        .setCredential(credential)
+        .setTrustedCertificates(trustedCertificates)
+        .setClusterId(clusterId)
+        .setAppendTimeout(Duration.ofNanos(appendTimeoutNanos))
+        .setRequestTimeout(Duration.ofNanos(requestTimeoutNanos))
+        .setSilenceTimeout(Duration.ofNanos(silenceTimeoutNanos))
+        .setBufferBytes(bufferBytes)
+        .setBlockWhenFull(blockWhenFull)
+        .setSubscriptionCreditBytes(subscriptionCreditBytes);
+  }
+
   public List<String> getBootstrapAddresses() {
     return bootstrapAddresses;
   }

@@ -165,8 +165,12 @@ final class RequestIdTracker {
     lookupCount--;
     if (answer != null) {
       append.priorPresence = answer.value() < 0 ? PriorPresence.ABSENT : PriorPresence.PRESENT;
-    } else if (failure instanceof ChainlogException cause && isPermanent(cause)) {
-      isProofUnavailable = true;
+    } else if (failure instanceof ChainlogException cause) {
+      if (cause.getErrorCode() == ErrorCode.REQUEST_EXPIRED) {
+        append.priorPresence = PriorPresence.PRESENT;
+      } else {
+        isProofUnavailable |= isPermanent(cause);
+      }
     }
     stream.runLater();
   }

@@ -19,7 +19,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class RouteResolver {
   private static final long IDLE_TIMEOUT_NANOS = 10_000_000_000L;
   private static final long MIN_POLL_INTERVAL_NANOS = 4_000_000;
-  private static final long MAX_POLL_INTERVAL_NANOS = 500_000_000;
+  private static final long MAX_POLL_INTERVAL_NANOS = 150_000_000;
+  private static final long OUTSIDE_CONNECT_TIMEOUT_NANOS = 1_000_000_000;
 
   /** A node that has owed a response for this long is skipped. */
   private static final long STALL_NANOS = 20_000_000;
@@ -153,7 +154,7 @@ final class RouteResolver {
       boolean isPending =
           !sendPoll(address, nowNanos)
               && session.isConnecting()
-              && session.getSilenceNanos(nowNanos) < MAX_POLL_INTERVAL_NANOS;
+              && session.getSilenceNanos(nowNanos) < OUTSIDE_CONNECT_TIMEOUT_NANOS;
       outsideIndex += isPending ? 0 : 1;
     }
 

@@ -1,0 +1,184 @@
+package io.chainlog.client.checkpoint;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.KeyHash;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps readers' offsets as entries of an ordinary topic, so checkpoints are as durable as appends
+ * and the controllers never see them. Nothing is saved unless the application asks. Thread-safe.
+ *
+ * <p>The checkpoint {@code NAME} of log {@code TOPIC/INDEX} is the entry with the highest request
+ * id of the client id {@code NAME:TOPIC:INDEX}, in the log to which that id maps as a key. Its
+ * payload is the next offset in decimal. Of concurrent writers, the last one wins.
+ */
+public final class CheckpointStore {
+  public static final String DEFAULT_TOPIC = "checkpoints";
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+  private static final Pattern PAYLOAD = Pattern.compile("[0-9]{1,18}");
+
+  private final ChainlogClient client;
+  private final String checkpointTopic;
+
+  /** The checkpoints that have a save in progress, by client id. Guarded by itself. */
+  private final Map<String, SaveQueue> saveQueues = new HashMap<>();
+
+  private final Map<String, LogName> checkpointLogs = new ConcurrentHashMap<>();
+
+  /** The newest offset that waits behind the save in progress. */
+  private static final class SaveQueue {
+    long nextOffset;
+    @Nullable CompletableFuture<Void> completion;
+  }
+
+  /** Uses the topic {@value #DEFAULT_TOPIC}, which an operator creates once. */
+  public CheckpointStore(ChainlogClient client) {
+    this(client, DEFAULT_TOPIC);
+  }
+
+  public CheckpointStore(ChainlogClient client, String checkpointTopic) {
+    this.client = client;
+    this.checkpointTopic = checkpointTopic;
+  }
+
+  /**
+   * Returns the saved offset, or empty if there never was one. A trimmed checkpoint is an error.
+   */
+  public CompletableFuture<OptionalLong> loadOffset(String name, LogName log) {
+    String clientId = createClientId(name, log);
+    return findCheckpointLog(clientId)
+        .thenCompose(
+            checkpointLog ->
+                client
+                    .getHighestRequestId(checkpointLog, clientId)
+                    .thenCompose(requestId -> readOffset(checkpointLog, clientId, requestId)));
+  }
+
+  /**
+   * Records that the application has processed every entry before {@code nextOffset}. It may be
+   * called for each entry: calls made during a save are merged into one save of the last value.
+   */
+  public CompletableFuture<Void> saveOffset(String name, LogName log, long nextOffset) {
+    if (!PAYLOAD.matcher(Long.toString(nextOffset)).matches()) {
+      throw new IllegalArgumentException("nextOffset=" + nextOffset + " is not a valid offset");
+    }
+    String clientId = createClientId(name, log);
+    synchronized (saveQueues) {
+      SaveQueue queue = saveQueues.putIfAbsent(clientId, new SaveQueue());
+      if (queue != null) {
+        queue.nextOffset = nextOffset;
+        if (queue.completion == null) {
+          queue.completion = new CompletableFuture<>();
+        }
+        return queue.completion;
+      }
+    }
+    var completion = new CompletableFuture<Void>();
+    startSave(clientId, nextOffset, completion);
+    return completion;
+  }
+
+  /** Returns the checkpoint and the log's range after it, from which the lag follows. */
+  public CompletableFuture<CheckpointStatus> getStatus(String name, LogName log) {
+    return loadOffset(name, log)
+        .thenCompose(
+            offset ->
+                client.getOffsetRange(log).thenApply(range -> new CheckpointStatus(offset, range)));
+  }
+
+  private static String createClientId(String name, LogName log) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("checkpoint name=" + name + " does not match " + NAME);
+    }
+    return name + ":" + log.topic() + ":" + log.index();
+  }
+
+  private CompletableFuture<LogName> findCheckpointLog(String clientId) {
+    LogName knownLog = checkpointLogs.get(clientId);
+    if (knownLog != null) {
+      return CompletableFuture.completedFuture(knownLog);
+    }
+    return client
+        .getRoutes(checkpointTopic)
+        .thenApply(
+            routes ->
+                checkpointLogs.computeIfAbsent(
+                    clientId,
+                    key ->
+                        new LogName(checkpointTopic, KeyHash.selectLogIndex(key, routes.size()))));
+  }
+
+  private CompletableFuture<OptionalLong> readOffset(
+      LogName checkpointLog, String clientId, long requestId) {
+    if (requestId < 0) {
+      return CompletableFuture.completedFuture(OptionalLong.empty());
+    }
+    return client
+        .findRequest(checkpointLog, clientId, requestId)
+        .thenCompose(offset -> client.read(checkpointLog, offset, 1))
+        .thenApply(result -> OptionalLong.of(parseOffset(result.entries().get(0))));
+  }
+
+  private static long parseOffset(LogEntry entry) {
+    var payload = new String(entry.getPayload(), StandardCharsets.US_ASCII);
+    if (!PAYLOAD.matcher(payload).matches()) {
+      throw new ChainlogException(ErrorCode.INVALID_ARGUMENT, entry + " is not a checkpoint");
+    }
+    return Long.parseLong(payload);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+  private void startSave(String clientId, long nextOffset, CompletableFuture<Void> completion) {
+    byte[] payload = Long.toString(nextOffset).getBytes(StandardCharsets.US_ASCII);
+    findCheckpointLog(clientId)
+        .thenCompose(checkpointLog -> appendCheckpoint(checkpointLog, clientId, payload))
+        .whenComplete(
+            (offset, failure) -> {
+              startQueuedSave(clientId);
+              if (failure == null) {
+                completion.complete(null);
+              } else {
+                completion.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private void startQueuedSave(String clientId) {
+    SaveQueue queue;
+    synchronized (saveQueues) {
+      queue = saveQueues.remove(clientId);
+      if (queue == null || queue.completion == null) {
+        return;
+      }
+      saveQueues.put(clientId, new SaveQueue());
+    }
+    startSave(clientId, queue.nextOffset, queue.completion);
+  }
+
+  /** Asks for the highest request id each time, because another process may have saved since. */
+  private CompletableFuture<Long> appendCheckpoint(
+      LogName checkpointLog, String clientId, byte[] payload) {
+    return client
+        .getHighestRequestId(checkpointLog, clientId)
+        .thenCompose(
+            highestId ->
+                client.withClientId(clientId).append(checkpointLog, highestId + 1, payload))
+        .thenCompose(
+            result ->
+                result.errorCode() == ErrorCode.REQUEST_ID_REUSED
+                    ? appendCheckpoint(checkpointLog, clientId, payload)
+                    : CompletableFuture.completedFuture(result.getOffsetOrThrow()));
+  }
+}

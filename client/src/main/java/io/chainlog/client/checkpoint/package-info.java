@@ -1,0 +1,2 @@
+/** Named, durable positions of readers. */
+package io.chainlog.client.checkpoint;
