@@ -16,12 +16,14 @@ final class LogState {
   private final LogName name;
   private LogRoute route;
   private long lastRefreshNanos;
+  private int nextReaderIndex;
 
-  LogState(RouteCache cache, LogName name, LogRoute route, long nowNanos) {
+  LogState(RouteCache cache, LogName name, LogRoute route, CoreContext context) {
     this.cache = cache;
     this.name = name;
     this.route = route;
-    lastRefreshNanos = nowNanos - LATE_NANOS;
+    lastRefreshNanos = context.getNowNanos() - LATE_NANOS;
+    nextReaderIndex = context.random.nextInt(1 << 16);
   }
 
   /** A log id comes from the chain table, so a node that does not know it is only behind. */
@@ -54,6 +56,12 @@ final class LogState {
 
   @Nullable String getHeadAddress() {
     return route.addresses().isEmpty() ? null : route.addresses().get(0);
+  }
+
+  /** Spreads subscriptions: in rotation within a thread, and from a random start across them. */
+  int allocateReaderIndex() {
+    nextReaderIndex = Math.floorMod(nextReaderIndex + 1, Integer.MAX_VALUE);
+    return nextReaderIndex;
   }
 
   Query.Target targetAnyMember() {

@@ -141,7 +141,7 @@ public final class LogSubscription extends Activity implements Subscription {
   private void startAtOffset(LogState resolvedLog, long offset) {
     log = resolvedLog;
     cursor = new EntryCursor(offset);
-    memberIndex = context.random.nextInt(1 << 16);
+    memberIndex = resolvedLog.allocateReaderIndex();
     lastResponseNanos = context.getNowNanos();
     retryNanos = lastResponseNanos;
     context.activities.runActivity(this);

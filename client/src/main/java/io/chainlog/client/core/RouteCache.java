@@ -98,7 +98,7 @@ final class RouteCache {
     if (!topics.containsKey(topic)) {
       var logs = new ArrayList<LogState>();
       for (LogRoute route : routes) {
-        var log = new LogState(this, new LogName(topic, logs.size()), route, context.getNowNanos());
+        var log = new LogState(this, new LogName(topic, logs.size()), route, context);
         logs.add(log);
         logsById.put(route.logId(), log);
       }

@@ -1,0 +1,82 @@
+package io.chainlog.client.checkpoint;
+
+import static io.chainlog.client.testing.SimulatedNetwork.LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ClientRuntime;
+import io.chainlog.client.LogName;
+import io.chainlog.client.testing.FakeCluster;
+import io.chainlog.client.testing.LoopbackServer;
+import io.chainlog.protocol.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class CheckpointStoreTest {
+  private final LoopbackServer server = new LoopbackServer();
+  private final ClientRuntime runtime = ClientRuntime.start(server.createOptions().build());
+  private final ChainlogClient client = runtime.createClient("reader");
+  private final CheckpointStore store = new CheckpointStore(client);
+  private final CheckpointStore otherStore = new CheckpointStore(runtime.createClient("other"));
+
+  @BeforeEach
+  void createCheckpointTopic() {
+    server.changeCluster(fake -> fake.createTopic(CheckpointStore.DEFAULT_TOPIC, 3));
+  }
+
+  @AfterEach
+  void stopAll() {
+    runtime.close();
+    server.close();
+  }
+
+  @Test
+  void advancesOnlyWhenTheApplicationConfirms() throws Exception {
+    for (int index = 0; index < 5; index++) {
+      client.appendAndWait(LOG, new byte[1]).getOffsetOrThrow();
+    }
+    assertThat(client.read(LOG, 0, 5).get().entries()).hasSize(5);
+    assertThat(store.getStatus("billing", LOG).get().getLag()).isEqualTo(5);
+
+    store.saveOffset("billing", LOG, 3).get();
+
+    assertThat(otherStore.getStatus("billing", LOG).get().getLag()).isEqualTo(2);
+    assertThat(otherStore.loadOffset("alerts", LOG).get()).isEmpty();
+    assertThat(otherStore.loadOffset("billing", new LogName(LOG.topic(), 1)).get()).isEmpty();
+  }
+
+  @Test
+  void mergesRapidSavesAndKeepsTheLast() throws Exception {
+    server.changeCluster(FakeCluster::stallChain);
+    var saves =
+        LongStream.range(0, 1000).mapToObj(offset -> store.saveOffset("a", LOG, offset)).toList();
+    server.changeCluster(fake -> fake.startEpoch(fake.getMembers(), true));
+    saves.forEach(CompletableFuture::join);
+
+    assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(999);
+    assertThat(server.<Long>inspectCluster(fake -> fake.countRequests(Request.Append.class)))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void letsTheLastWriterWinEvenWithALowerOffset() throws Exception {
+    CompletableFuture.allOf(store.saveOffset("a", LOG, 7), otherStore.saveOffset("a", LOG, 8))
+        .get();
+    store.saveOffset("a", LOG, 2).get();
+
+    assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(2);
+  }
+
+  @Test
+  void failsWithoutItsTopicOrWithAnAmbiguousName() {
+    assertThatThrownBy(() -> new CheckpointStore(client, "absent").loadOffset("a", LOG).get())
+        .hasMessageContaining("UNKNOWN_TOPIC");
+    assertThatThrownBy(() -> store.loadOffset("a:b", LOG).get()).hasMessageContaining("name=a:b");
+  }
+}

@@ -1,0 +1,187 @@
+package io.chainlog.client.core;
+
+import static io.chainlog.client.testing.FakeCluster.refuseRequest;
+import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
+import static io.chainlog.client.testing.SimulatedNetwork.LOG;
+import static io.chainlog.client.testing.SimulatedNetwork.MIDDLE;
+import static io.chainlog.client.testing.SimulatedNetwork.TAIL;
+import static io.chainlog.client.testing.SimulatedNetwork.appendText;
+import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.AppendResult.Status;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.client.LogRange;
+import io.chainlog.client.testing.FakeCluster;
+import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest {
+  private final SimulatedNetwork network = new SimulatedNetwork();
+  private final FakeCluster cluster = network.cluster;
+  private final ClientGroup group = network.createGroup(createOptions(), 1);
+  private final ClientCore client = group.createClient("truck", "");
+
+  @BeforeEach
+  void connectClient() {
+    network.awaitResult(appendText(client, 0, "first"));
+  }
+
+  private CompletableFuture<AppendResult> appendToStalledChain() {
+    cluster.stallChain();
+    var result = appendText(client, 1, "second");
+    network.scheduler.advanceMillis(2);
+    return result;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheNewHeadAfterACrashAndAppendsOnce(boolean entrySurvives) {
+    var result = appendToStalledChain();
+    network.crashNode(HEAD);
+    network.scheduler.advanceMillis(20);
+    cluster.startEpoch(List.of(MIDDLE, TAIL), entrySurvives);
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(15);
+    assertThat(result.join().offset()).isEqualTo(1);
+    assertThat(network.getLog().getPayloads()).containsExactly("first", "second");
+  }
+
+  @Test
+  void findsTheNewHeadWhenTheOldOneFallsSilent() {
+    var result = appendToStalledChain();
+    network.silentAddresses.add(HEAD);
+    network.scheduler.advanceMillis(120);
+    cluster.startEpoch(List.of(MIDDLE, TAIL), false);
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(20);
+    assertThat(result.join().isAcknowledged()).isTrue();
+  }
+
+  @Test
+  void followsAPlannedHandoverWithoutAnyDelay() {
+    var result = appendToStalledChain();
+    cluster.startEpoch(List.of(MIDDLE, TAIL), true);
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(4);
+  }
+
+  @Test
+  void resendsNothingWhenAMiddleMemberFails() {
+    var result = appendToStalledChain();
+    network.crashNode(MIDDLE);
+    network.scheduler.advanceMillis(20_000);
+    cluster.startEpoch(List.of(HEAD, TAIL), true);
+
+    assertThat(network.awaitResult(result).attemptCount()).isEqualTo(1);
+    assertThat(group.getResendCount()).isZero();
+  }
+
+  @Test
+  void sharesRouteQueriesAmongAllLateClients() {
+    cluster.stallChain();
+    var results =
+        IntStream.range(0, 500)
+            .mapToObj(index -> appendText(group.createClient("truck-" + index, ""), 0, "p"))
+            .toList();
+    network.scheduler.advanceMillis(200);
+    cluster.startEpoch(List.of(HEAD, TAIL), true);
+    network.awaitAll(results);
+
+    assertThat(cluster.countRequests(Request.GetRoute.class)).isBetween(5L, 40L);
+    assertThat(cluster.countRequests(Request.GetTopic.class)).isEqualTo(1);
+  }
+
+  @Test
+  void replacesASilentConnectionToAHealthyHead() {
+    network.silentAddresses.add(HEAD);
+    var result = appendText(client, 1, "second");
+    network.scheduler.advanceMillis(10);
+    network.silentAddresses.clear();
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isBetween(2900L, 3400L);
+    assertThat(result.join().offset()).isEqualTo(1);
+  }
+
+  @Test
+  void findsALogWhoseMembersWereAllReplaced() {
+    ClientCore truck = network.createClient(ClientOptions.builder(HEAD + ",spare:1"));
+    network.awaitResult(appendText(truck, 1, "second"));
+    cluster.getMembers().forEach(network::crashNode);
+    cluster.startEpoch(List.of("x:1", "y:1"), true);
+
+    assertThat(network.awaitResult(appendText(truck, 2, "third")).offset()).isEqualTo(2);
+  }
+
+  @Test
+  void sendsNothingToANodeOfAnotherCluster() {
+    cluster.clusterIds.put(HEAD, 8L);
+    network.resetConnections(HEAD);
+    network.scheduler.advanceMillis(5);
+    cluster.received.clear();
+
+    AppendResult result = network.awaitResult(appendText(client, 1, "second"));
+
+    assertThat(result.status()).isEqualTo(Status.REFUSED);
+    assertThat(result.message()).contains("node-a:1 at a:1", "clusterId=8, expected clusterId=7");
+    assertThat(cluster.countRequests(Request.Append.class)).isZero();
+  }
+
+  @Test
+  void namesTheUnreachableAddressAndBacksOff() {
+    network.crashNode(HEAD);
+    network.scheduler.advanceMillis(5);
+
+    AppendResult result = network.awaitResult(appendText(client, 1, "second"));
+
+    assertThat(result.message()).contains("parcels/0", "node-a:1 at a:1", "connection reset");
+    assertThat(network.getOpenedConnectionCount()).isLessThan(400);
+  }
+
+  @Test
+  void failsAtOnceWhenTheCredentialIsRejected() {
+    cluster.script =
+        request ->
+            request instanceof Request.Hello hello && hello.credential().equals("bad")
+                ? refuseRequest(request, ErrorCode.UNAUTHENTICATED)
+                : null;
+    var result = appendText(group.createClient("other", "bad"), 1, "p");
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(5);
+    assertThat(result.join().errorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void asksAnotherMemberWhenAQueryIsLate() {
+    network.silentAddresses.add(HEAD);
+    var range = client.getOffsetRange(LOG);
+
+    assertThat(network.scheduler.runUntil(range::isDone)).isBetween(50L, 250L);
+    assertThat(range.join()).isEqualTo(new LogRange(0, 1));
+  }
+
+  @Test
+  void neverRepeatsAnAdminRequestThatMayHaveBeenExecuted() {
+    cluster.script =
+        request -> {
+          if (request instanceof Request.Admin) {
+            network.resetConnections(HEAD);
+          }
+          return null;
+        };
+
+    assertThatThrownBy(() -> network.awaitResult(client.sendAdminRequest("{}")))
+        .hasMessageContaining("may have been executed");
+    assertThat(cluster.countRequests(Request.Admin.class)).isEqualTo(1);
+  }
+}

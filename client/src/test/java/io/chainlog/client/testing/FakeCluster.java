@@ -1,0 +1,248 @@
+package io.chainlog.client.testing;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Nodes that follow the wire protocol, on one thread. All logs have the same chain. */
+public final class FakeCluster {
+  public static final int MAX_PAYLOAD_BYTES = 1 << 20;
+
+  /** One client connection at a node. */
+  public record Peer(String address, Consumer<Response> output) {}
+
+  /** A request as a node received it. */
+  public record Received(String address, Request request) {}
+
+  private record PendingAcknowledgement(Peer peer, Response.Acknowledged response, int logId) {}
+
+  private static final class Reader {
+    Peer peer;
+    Request.Subscribe request;
+    long nextOffset;
+    long creditBytes;
+  }
+
+  public final List<Received> received = new ArrayList<>();
+  public final Map<String, Long> clusterIds = new LinkedHashMap<>();
+
+  /** May return a response that replaces the node's own handling. */
+  public Function<Request, Response> script = request -> null;
+
+  private final List<FakeLog> logs = new ArrayList<>();
+  private final Map<String, List<Integer>> topics = new LinkedHashMap<>();
+  private final List<PendingAcknowledgement> uncommitted = new ArrayList<>();
+  private final List<Reader> readers = new ArrayList<>();
+  private List<String> members;
+  private long epoch = 1;
+  private boolean isStalled;
+
+  public FakeCluster(List<String> members) {
+    this.members = members;
+  }
+
+  public static Response refuseRequest(Request request, ErrorCode code) {
+    return new Response.Refused(request.correlationId(), code, "scripted", null);
+  }
+
+  public void createTopic(String name, int logCount) {
+    topics.put(name, IntStream.range(logs.size(), logs.size() + logCount).boxed().toList());
+    IntStream.range(0, logCount).forEach(index -> logs.add(new FakeLog()));
+  }
+
+  public FakeLog getLog(String topic, int logIndex) {
+    return logs.get(topics.get(topic).get(logIndex));
+  }
+
+  public List<String> getMembers() {
+    return members;
+  }
+
+  public long countRequests(Class<? extends Request> type) {
+    return received.stream().filter(item -> type.isInstance(item.request())).count();
+  }
+
+  /** Stops commits and heartbeats, as a failed member does until the next epoch. */
+  public void stallChain() {
+    isStalled = true;
+  }
+
+  /** Starts an epoch. If the head changes, its uncommitted entries are kept or lost as told. */
+  public void startEpoch(List<String> newMembers, boolean keepsUncommitted) {
+    boolean hasNewHead = !newMembers.get(0).equals(members.get(0));
+    members = newMembers;
+    epoch++;
+    if (hasNewHead) {
+      for (PendingAcknowledgement pending : uncommitted) {
+        int correlationId = pending.response().correlationId();
+        send(pending.peer(), new Response.OutcomeUnknown(correlationId, getRoute(pending.logId())));
+      }
+      uncommitted.clear();
+      if (!keepsUncommitted) {
+        logs.forEach(FakeLog::truncateUncommitted);
+      }
+    }
+    isStalled = false;
+    commitEntries();
+  }
+
+  public void sendHeartbeats() {
+    for (Reader reader : readers) {
+      if (!isStalled && members.contains(reader.peer.address())) {
+        long latestOffset = logs.get(reader.request.logId()).commitOffset;
+        send(
+            reader.peer,
+            new Response.Entries(reader.request.correlationId(), List.of(), latestOffset));
+      }
+    }
+  }
+
+  public void handleClose(Peer peer) {
+    readers.removeIf(reader -> reader.peer.equals(peer));
+  }
+
+  public void handleRequest(Peer peer, Request request) {
+    received.add(new Received(peer.address(), request));
+    Response response = script.apply(request);
+    if (response == null) {
+      response = answerRequest(peer, request);
+    }
+    if (response != null) {
+      send(peer, response);
+    }
+    commitEntries();
+  }
+
+  private Response answerRequest(Peer peer, Request request) {
+    int id = request.correlationId();
+    if (request instanceof Request.Hello) {
+      long clusterId = clusterIds.getOrDefault(peer.address(), 7L);
+      return new Response.Welcome(id, clusterId, "node-" + peer.address(), MAX_PAYLOAD_BYTES);
+    } else if (request instanceof Request.GetTopic topic) {
+      return topics.containsKey(topic.name())
+          ? new Response.Topic(
+              id, topic.name(), topics.get(topic.name()).stream().map(this::getRoute).toList())
+          : refuseRequest(request, ErrorCode.UNKNOWN_TOPIC);
+    } else if (request instanceof Request.GetRoute route) {
+      return new Response.Route(id, getRoute(route.logId()));
+    } else if (request instanceof Request.Admin admin) {
+      return new Response.Admin(id, admin.json());
+    } else if (request instanceof Request.Append append) {
+      return admitAppend(peer, append);
+    } else if (request instanceof Request.LogRequest query) {
+      return members.contains(peer.address())
+          ? answerQuery(peer, query, logs.get(query.logId()))
+          : new Response.Refused(id, ErrorCode.NOT_SERVING, "", getRoute(query.logId()));
+    }
+    return new Response.Pong(id);
+  }
+
+  private Response admitAppend(Peer peer, Request.Append append) {
+    int id = append.correlationId();
+    if (!peer.address().equals(members.get(0))) {
+      return new Response.Refused(id, ErrorCode.NOT_HEAD, "", getRoute(append.logId()));
+    }
+    FakeLog log = logs.get(append.logId());
+    String clientId = EntryFormat.getClientId(append.entry(), 0);
+    long requestId = EntryFormat.getRequestId(append.entry(), 0);
+    int offset = log.findOffset(clientId, requestId);
+    if (offset >= 0 && !Arrays.equals(log.entries.get(offset), append.entry())) {
+      return refuseRequest(append, ErrorCode.REQUEST_ID_REUSED);
+    } else if (offset >= 0 && offset < log.commitOffset) {
+      return new Response.Acknowledged(id, requestId, offset);
+    } else if (offset < 0) {
+      if (append.previousRequestId() >= 0
+          && log.findOffset(clientId, append.previousRequestId()) < 0) {
+        return refuseRequest(append, ErrorCode.PREDECESSOR_MISSING);
+      }
+      offset = log.addEntry(append.entry());
+    }
+    uncommitted.add(
+        new PendingAcknowledgement(
+            peer, new Response.Acknowledged(id, requestId, offset), append.logId()));
+    return null;
+  }
+
+  private Response answerQuery(Peer peer, Request.LogRequest request, FakeLog log) {
+    int id = request.correlationId();
+    if (request instanceof Request.GetOffsetRange) {
+      return new Response.OffsetRange(id, log.startOffset, log.commitOffset);
+    } else if (request instanceof Request.GetHighestRequestId highest) {
+      return new Response.QueryResult(id, log.findHighestRequestId(highest.clientId()));
+    } else if (request instanceof Request.FindRequest find) {
+      int offset = log.findOffset(find.clientId(), find.requestId());
+      return new Response.QueryResult(id, offset < log.commitOffset ? offset : -1);
+    } else if (request instanceof Request.FindTimestamp find) {
+      return new Response.QueryResult(id, find.timestampMs() / 1000);
+    } else if (request instanceof Request.Read read) {
+      var batches = new ArrayList<RecordBatch>();
+      long endOffset = Math.min(log.commitOffset, read.fromOffset() + read.maxEntries());
+      for (long offset = read.fromOffset(); offset < endOffset; ) {
+        batches.add(log.readBatch(offset));
+        offset = batches.get(batches.size() - 1).getEndOffset();
+      }
+      return new Response.Entries(id, batches, log.commitOffset);
+    } else if (request instanceof Request.Subscribe subscribe) {
+      if (subscribe.fromOffset() < log.startOffset) {
+        String range = "startOffset=" + log.startOffset + ", latestOffset=" + log.commitOffset;
+        return new Response.Refused(id, ErrorCode.OFFSET_TRIMMED, range, null);
+      }
+      var reader = new Reader();
+      reader.peer = peer;
+      reader.request = subscribe;
+      reader.nextOffset = subscribe.fromOffset();
+      reader.creditBytes = subscribe.creditBytes();
+      readers.add(reader);
+      return null;
+    }
+    for (Reader reader : List.copyOf(readers)) {
+      if (reader.peer.equals(peer) && reader.request.correlationId() == id) {
+        if (request instanceof Request.GrantCredit grant) {
+          reader.creditBytes += grant.creditBytes();
+        } else {
+          readers.remove(reader);
+        }
+      }
+    }
+    return null;
+  }
+
+  private void commitEntries() {
+    if (isStalled) {
+      return;
+    }
+    logs.forEach(log -> log.commitOffset = log.entries.size());
+    uncommitted.forEach(pending -> send(pending.peer(), pending.response()));
+    uncommitted.clear();
+    for (Reader reader : readers) {
+      FakeLog log = logs.get(reader.request.logId());
+      while (members.contains(reader.peer.address())
+          && reader.creditBytes > 0
+          && reader.nextOffset < log.commitOffset) {
+        RecordBatch batch = log.readBatch(reader.nextOffset);
+        reader.nextOffset = batch.getEndOffset();
+        reader.creditBytes -= batch.getByteCount();
+        send(reader.peer, new Response.Entries(reader.request.correlationId(), List.of(batch), -1));
+      }
+    }
+  }
+
+  private LogRoute getRoute(int logId) {
+    return new LogRoute(logId, epoch, members);
+  }
+
+  private static void send(Peer peer, Response response) {
+    peer.output().accept(response);
+  }
+}

@@ -1,0 +1,151 @@
+package io.chainlog.client.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.client.LogName;
+import io.chainlog.client.core.ClientCore;
+import io.chainlog.client.core.ClientGroup;
+import io.chainlog.client.core.Connection;
+import io.chainlog.client.core.ConnectionListener;
+import io.chainlog.client.core.Connector;
+import io.chainlog.client.core.CoreEnvironment;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** Connects client cores to a {@link FakeCluster} in simulated time, with a 1 ms round trip. */
+public final class SimulatedNetwork implements Connector {
+  public static final String HEAD = "a:1";
+  public static final String MIDDLE = "b:1";
+  public static final String TAIL = "c:1";
+  public static final LogName LOG = new LogName("parcels", 0);
+
+  private static final long ONE_WAY_NANOS = 500_000;
+
+  public final ManualScheduler scheduler = new ManualScheduler();
+  public final FakeCluster cluster = new FakeCluster(List.of(HEAD, MIDDLE, TAIL));
+
+  /** Traffic of these addresses is lost without any error. */
+  public final Set<String> silentAddresses = new HashSet<>();
+
+  private final Set<String> crashedAddresses = new HashSet<>();
+  private final List<Link> links = new ArrayList<>();
+
+  public SimulatedNetwork() {
+    cluster.createTopic(LOG.topic(), 4);
+    sendHeartbeats();
+  }
+
+  public static ClientOptions.Builder createOptions() {
+    return ClientOptions.builder(HEAD);
+  }
+
+  public ClientGroup createGroup(ClientOptions.Builder options, long seed) {
+    return new ClientGroup(
+        new CoreEnvironment(scheduler, this, new SplittableRandom(seed)), options.build());
+  }
+
+  public ClientCore createClient(ClientOptions.Builder options) {
+    return createGroup(options, 1).createClient("truck", "");
+  }
+
+  public static CompletableFuture<AppendResult> appendText(
+      ClientCore client, long requestId, String payload) {
+    var result = new CompletableFuture<AppendResult>();
+    client.append(LOG, requestId, payload.getBytes(UTF_8), result::complete);
+    return result;
+  }
+
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    scheduler.runUntil(future::isDone);
+    return future.join();
+  }
+
+  /** Returns the simulated milliseconds until all {@code futures} were done. */
+  public long awaitAll(List<? extends CompletableFuture<?>> futures) {
+    return scheduler.runUntil(
+        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))::isDone);
+  }
+
+  public FakeLog getLog() {
+    return cluster.getLog(LOG.topic(), LOG.index());
+  }
+
+  public int getOpenedConnectionCount() {
+    return links.size();
+  }
+
+  public void crashNode(String address) {
+    crashedAddresses.add(address);
+    resetConnections(address);
+  }
+
+  public void resetConnections(String address) {
+    links.stream().filter(link -> link.peer.address().equals(address)).forEach(Link::resetLink);
+  }
+
+  @Override
+  public Connection openConnection(String address, ConnectionListener listener) {
+    var link = new Link(address, listener);
+    links.add(link);
+    if (crashedAddresses.contains(address)) {
+      link.resetLink();
+    }
+    return link;
+  }
+
+  private void sendHeartbeats() {
+    cluster.sendHeartbeats();
+    scheduler.schedule(50_000_000, this::sendHeartbeats);
+  }
+
+  private final class Link implements Connection {
+    private final ConnectionListener listener;
+    private final FakeCluster.Peer peer;
+    private boolean isReset;
+
+    /** A stream that lost bytes delivers nothing more. */
+    private boolean hasLostData;
+
+    Link(String address, ConnectionListener listener) {
+      this.listener = listener;
+      peer = new FakeCluster.Peer(address, reply -> deliver(() -> listener.handleResponse(reply)));
+    }
+
+    @Override
+    public void sendRequest(Request request) {
+      deliver(() -> cluster.handleRequest(peer, request));
+    }
+
+    @Override
+    public void close() {
+      scheduler.schedule(ONE_WAY_NANOS, () -> cluster.handleClose(peer));
+    }
+
+    void resetLink() {
+      isReset = true;
+      cluster.handleClose(peer);
+      var cause = new ChainlogException(ErrorCode.UNAVAILABLE, "connection reset");
+      scheduler.schedule(ONE_WAY_NANOS, () -> listener.handleClose(cause));
+    }
+
+    private void deliver(Runnable delivery) {
+      scheduler.schedule(
+          ONE_WAY_NANOS,
+          () -> {
+            hasLostData |= silentAddresses.contains(peer.address());
+            if (!isReset && !hasLostData) {
+              delivery.run();
+            }
+          });
+    }
+  }
+}
