@@ -9,6 +9,9 @@
   </parent>
   <artifactId>chainlog-controller-server</artifactId>
   <description>Controller process on Apache Ratis.</description>
+  <properties>
+    <ratis.version>3.3.1</ratis.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>
@@ -19,6 +22,38 @@
       <groupId>io.chainlog</groupId>
       <artifactId>chainlog-transport</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-grpc</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-api</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <!-- Ratis needs a metrics implementation to start. This version runs with the API above. -->
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>3.3.0</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

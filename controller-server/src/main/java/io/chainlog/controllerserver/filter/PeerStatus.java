@@ -1,0 +1,20 @@
+package io.chainlog.controllerserver.filter;
+
+/**
+ * A controller's answer to a status query.
+ *
+ * @param groupId identifies one history of the Raft log; 0 until a first command has committed
+ * @param term its current term, which is on its disk
+ * @param leader whether it is the leader of {@code term}
+ * @param refilling whether it started with an empty log and has not caught up since
+ * @param restored whether an operator declared its log, as it is now, to be the whole history
+ */
+public record PeerStatus(
+    String id,
+    long groupId,
+    long term,
+    EntryId lastEntry,
+    boolean leader,
+    boolean refilling,
+    boolean restored,
+    Membership membership) {}

@@ -1,0 +1,161 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.controllerserver.filter.EntryId;
+import io.chainlog.controllerserver.filter.Membership;
+import io.chainlog.controllerserver.filter.PeerStatus;
+import io.chainlog.controllerserver.filter.StartupFilter;
+import io.chainlog.controllerserver.storage.ControllerDirectory;
+import io.chainlog.controllerserver.storage.DirectoryIdentity;
+import io.chainlog.controllerserver.storage.RaftFiles;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.ProtoUtils;
+
+/** This controller's Raft state together with its {@link StartupFilter}. Thread-safe. */
+final class LocalVoter {
+  private final RaftServer.Division division;
+  private final ControllerDirectory directory;
+
+  /** Its own lock guards it. */
+  private final StartupFilter filter;
+
+  private volatile long syncedTerm = -1;
+
+  LocalVoter(RaftServer.Division division, ControllerDirectory directory) {
+    this.division = division;
+    this.directory = directory;
+    filter = new StartupFilter(directory.getIdentity().groupId(), getLastEntry());
+  }
+
+  RaftServer.Division getDivision() {
+    return division;
+  }
+
+  RaftFiles getFiles() {
+    return directory.getRaftFiles();
+  }
+
+  boolean testFilter(Predicate<StartupFilter> rule) {
+    synchronized (filter) {
+      return rule.test(filter);
+    }
+  }
+
+  long getFenceTerm() {
+    synchronized (filter) {
+      return filter.getFenceTerm();
+    }
+  }
+
+  long getGroupId() {
+    return directory.getIdentity().groupId();
+  }
+
+  /**
+   * See {@link StartupFilter#completeRound}. A learned group id is stored before it takes effect.
+   */
+  Optional<String> completeRound(List<PeerStatus> replies) throws IOException {
+    PeerStatus self = createStatus();
+    synchronized (filter) {
+      Optional<String> waitReason = filter.completeRound(self, replies);
+      storeGroupId();
+      return waitReason;
+    }
+  }
+
+  void initializeGroupId(long groupId) throws IOException {
+    synchronized (filter) {
+      filter.initializeGroupId(groupId);
+      storeGroupId();
+    }
+  }
+
+  boolean isCaughtUp() {
+    EntryId lastEntry = getLastEntry();
+    return testFilter(rules -> rules.isCaughtUp(lastEntry));
+  }
+
+  /**
+   * Reads the term before the log, so that the log has all that was acknowledged in older terms.
+   */
+  PeerStatus createStatus() throws IOException {
+    long term;
+    boolean leader;
+    synchronized (division) {
+      term = division.getInfo().getCurrentTerm();
+      leader = division.getInfo().isLeader();
+    }
+    syncTerm();
+    EntryId lastEntry = getLastEntry();
+    DirectoryIdentity identity = directory.getIdentity();
+    return new PeerStatus(
+        identity.controllerId(),
+        identity.groupId(),
+        term,
+        lastEntry,
+        leader,
+        testFilter(rules -> rules.isRefilling(lastEntry)),
+        identity.restoredTerm() != 0 && identity.restoredTerm() == lastEntry.term(),
+        getMembership());
+  }
+
+  /** Makes the current term durable, unless it is already. */
+  void syncTerm() throws IOException {
+    if (division.getInfo().getCurrentTerm() != syncedTerm) {
+      // Ratis changes the term and writes its file under this lock.
+      synchronized (division) {
+        getFiles().syncMetadata();
+        syncedTerm = division.getInfo().getCurrentTerm();
+      }
+    }
+  }
+
+  Membership getMembership() {
+    RaftConfiguration members = division.getRaftConf();
+    return new Membership(
+        Stream.of(members.getCurrentPeers(), members.getPreviousPeers())
+            .filter(peers -> !peers.isEmpty())
+            .map(LocalVoter::getSortedIds)
+            .toList());
+  }
+
+  EntryId getLastEntry() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    if (last == null && snapshot != null) {
+      last = snapshot.getTermIndex();
+    }
+    return last == null ? EntryId.NONE : new EntryId(last.getTerm(), last.getIndex());
+  }
+
+  static RaftRpcRequestProto createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(senderId.toByteString())
+        .setReplyId(receiverId.toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftFiles.RATIS_GROUP))
+        .build();
+  }
+
+  private void storeGroupId() throws IOException {
+    DirectoryIdentity identity = directory.getIdentity();
+    if (identity.groupId() != filter.getGroupId()) {
+      directory.writeIdentity(
+          new DirectoryIdentity(identity.controllerId(), filter.getGroupId(), 0));
+    }
+  }
+
+  private static List<String> getSortedIds(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+  }
+}

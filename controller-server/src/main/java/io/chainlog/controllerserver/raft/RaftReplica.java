@@ -1,0 +1,268 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.controllerserver.ControllerConfig;
+import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.controllerserver.ControllerPeer;
+import io.chainlog.controllerserver.storage.ControllerDirectory;
+import io.chainlog.controllerserver.storage.RaftFiles;
+import io.chainlog.transport.security.SecurityContext;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of the controllers' Raft group: embedded Ratis behind the startup filter. */
+public final class RaftReplica implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+  private static final long HANDOVER_TIMEOUT_MS = 1000;
+
+  /** About 7 minutes of a leader's 10 commands a second. */
+  public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 4096;
+
+  private final ControllerConfig config;
+  private final ControllerDirectory directory;
+  private final RpcFilter filter;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final LocalVoter voter;
+  private final PeerMonitor monitor;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+
+  /** The dependencies of a replica. */
+  public record Options(
+      ControllerConfig config,
+      SecurityContext security,
+      ControllerInstrumentation instrumentation,
+      int snapshotIntervalEntries) {}
+
+  /**
+   * A reading of the replica's state.
+   *
+   * @param leaderId empty if it knows no leader
+   * @param waitReason why it does not vote yet, or empty
+   */
+  public record Status(
+      long term, long commitIndex, String leaderId, boolean caughtUp, String waitReason) {}
+
+  private RaftReplica(
+      ControllerConfig config,
+      ControllerDirectory directory,
+      RpcFilter filter,
+      RaftServer server,
+      ReplicatedState state)
+      throws IOException {
+    this.config = config;
+    this.directory = directory;
+    this.filter = filter;
+    this.server = server;
+    division = server.getDivision(RaftFiles.RATIS_GROUP);
+    voter = new LocalVoter(division, directory);
+    monitor =
+        new PeerMonitor(
+            voter, config.peers().stream().map(ControllerPeer::id).toList(), state::handleFailure);
+  }
+
+  /** Loads the log and listens for peers. The replica takes no part until {@link #joinGroup}. */
+  public static RaftReplica openReplica(Options options, ReplicatedState state) throws IOException {
+    // Otherwise Ratis ends the JVM when it cannot bind its port.
+    ExitUtils.disableSystemExit();
+    ControllerConfig config = options.config();
+    var directory =
+        ControllerDirectory.openDirectory(
+            config.dataDirectory(), config.id(), config.peers().size() > 1);
+    var filter = new RpcFilter(options.instrumentation());
+    RaftServer server = null;
+    try {
+      server =
+          RaftServer.newBuilder()
+              .setServerId(RaftPeerId.valueOf(config.id()))
+              .setGroup(RaftGroup.valueOf(RaftFiles.RATIS_GROUP, toRaftPeers(config.peers())))
+              .setOption(RaftStorage.StartupOption.RECOVER)
+              .setStateMachine(new RatisStateMachine(state))
+              .setProperties(
+                  RaftSettings.createProperties(
+                      directory.getRaftFiles().getRoot(),
+                      config.getRaftListenAddress().bind(),
+                      options.snapshotIntervalEntries()))
+              .setParameters(RaftSettings.createParameters(filter, options.security()))
+              .build();
+      server.start();
+      directory.getRaftFiles().syncDirectories();
+      return new RaftReplica(config, directory, filter, server, state);
+    } catch (IOException | RuntimeException exception) {
+      try (directory) {
+        if (server != null) {
+          server.close();
+        }
+      }
+      throw new IOException(
+          "cannot start Raft on %s: %s"
+              .formatted(
+                  config.getRaftListenAddress().bind(),
+                  Throwables.getRootCause(exception).getMessage()),
+          exception);
+    }
+  }
+
+  /** Starts to answer peers and to query them. */
+  public void joinGroup() {
+    filter.attachVoter(voter);
+    monitor.startThread();
+  }
+
+  /** Appends a command if this replica leads. Only its application shows that it committed. */
+  public void submitCommand(byte[] command) {
+    var request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(RaftFiles.RATIS_GROUP)
+            .setCallId(nextCallId.getAndIncrement())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(command)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      // The server's own method of this name waits for a thread pool, which the division skips.
+      var _ = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+    } catch (IOException exception) {
+      LOGGER.warn("Dropped a command of {} bytes: {}", command.length, exception.toString());
+    }
+  }
+
+  /** Stores the id that tells this group from others, unless one is known. */
+  public void initializeGroupId(long groupId) throws IOException {
+    if (voter.getGroupId() == 0) {
+      voter.initializeGroupId(groupId);
+    }
+  }
+
+  public boolean isLeaderOf(long term) {
+    return division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
+  }
+
+  /** Returns the id of the leader that this replica knows, or empty. */
+  public String getLeaderId() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    return leaderId == null ? "" : leaderId.toString();
+  }
+
+  public Status getStatus() {
+    return new Status(
+        division.getInfo().getCurrentTerm(),
+        division.getRaftLog().getLastCommittedIndex(),
+        getLeaderId(),
+        voter.isCaughtUp(),
+        monitor.getWaitReason());
+  }
+
+  /** Returns the voters in the order of their ids. Configured addresses override stored ones. */
+  public List<ControllerPeer> getMembers() {
+    return division.getRaftConf().getCurrentPeers().stream()
+        .map(
+            peer -> {
+              String id = peer.getId().toString();
+              return config
+                  .findPeer(id)
+                  .orElseGet(
+                      () -> new ControllerPeer(id, peer.getClientAddress(), peer.getAddress()));
+            })
+        .sorted(Comparator.comparing(ControllerPeer::id))
+        .toList();
+  }
+
+  /**
+   * Changes the voters by joint consensus, once each new one has caught up. They are added as
+   * voters: a promoted listener cannot vote until the leader changes.
+   */
+  public CompletableFuture<Void> changeMembers(List<ControllerPeer> members) {
+    try {
+      return server
+          .setConfigurationAsync(
+              new SetConfigurationRequest(
+                  clientId,
+                  server.getId(),
+                  RaftFiles.RATIS_GROUP,
+                  nextCallId.getAndIncrement(),
+                  toRaftPeers(members)))
+          .thenCompose(RaftReplica::checkReply);
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  /** If this replica leads, makes its most advanced follower the leader. */
+  public CompletableFuture<Void> transferLeadership() {
+    DivisionInfo info = division.getInfo();
+    Optional<RaftPeerId> successor =
+        division.getRaftConf().getCurrentPeers().stream()
+            .map(RaftPeer::getId)
+            .filter(id -> !id.equals(server.getId()))
+            .max(Comparator.comparingLong(filter::getMatchIndex));
+    if (!info.isLeader() || successor.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    try {
+      return server
+          .transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  clientId,
+                  server.getId(),
+                  RaftFiles.RATIS_GROUP,
+                  nextCallId.getAndIncrement(),
+                  successor.get(),
+                  HANDOVER_TIMEOUT_MS))
+          .thenCompose(RaftReplica::checkReply);
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  /** Stops without a handover, as a crash would. */
+  @Override
+  public void close() throws IOException {
+    monitor.close();
+    try (directory) {
+      server.close();
+    }
+  }
+
+  private static CompletableFuture<Void> checkReply(RaftClientReply reply) {
+    return reply.isSuccess()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(reply.getException());
+  }
+
+  private static List<RaftPeer> toRaftPeers(List<ControllerPeer> peers) {
+    return peers.stream()
+        .map(
+            peer ->
+                RaftPeer.newBuilder()
+                    .setId(peer.id())
+                    .setAddress(peer.raftAddress())
+                    .setClientAddress(peer.pollAddress())
+                    .build())
+        .toList();
+  }
+}

@@ -1,0 +1,92 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.transport.HostPort;
+import io.chainlog.transport.security.SecurityContext;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Every Ratis setting that differs from its default. See journal/controller-raft.md. */
+final class RaftSettings {
+  static final long MIN_ELECTION_TIMEOUT_MS = 300;
+  static final long MAX_ELECTION_TIMEOUT_MS = 500;
+  static final long REQUEST_TIMEOUT_MS = 2000;
+
+  private RaftSettings() {}
+
+  static RaftProperties createProperties(Path storage, HostPort bind, int snapshotIntervalEntries) {
+    var properties = new RaftProperties();
+    properties.set(RaftConfigKeys.Rpc.TYPE_KEY, FilteredRpcType.class.getName());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
+    GrpcConfigKeys.Server.setHost(properties, bind.host());
+    GrpcConfigKeys.Server.setPort(properties, bind.port());
+    configureElections(properties);
+    configureLog(properties, snapshotIntervalEntries);
+    return properties;
+  }
+
+  static Parameters createParameters(RpcFilter filter, SecurityContext security) {
+    var parameters = new Parameters();
+    parameters.put(RpcFilter.class.getName(), filter, RpcFilter.class);
+    if (security.getConfig().isEnabled()) {
+      // The JDK's provider asks the managers at every handshake, so reloaded files take effect.
+      GrpcConfigKeys.TLS.setConf(
+          parameters,
+          GrpcTlsConfig.newBuilder()
+              .setKeyManager(security.createKeyManager())
+              .setTrustManager(security.createTrustManager())
+              .setMutualTls(true)
+              .setSslProvider(SslProvider.JDK)
+              .setProtocols("TLSv1.3")
+              .build());
+    }
+    return parameters;
+  }
+
+  private static void configureElections(RaftProperties properties) {
+    Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MS));
+    Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MS));
+    Rpc.setRequestTimeout(properties, toDuration(REQUEST_TIMEOUT_MS));
+    // A follower that overslept by this much was paused itself, and waits another timeout.
+    RaftServerConfigKeys.setSleepDeviationThreshold(properties, toDuration(100));
+    // By default a leader that lost its majority does not campaign for 10 s.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(500));
+    // By default a pause of 60 s closes the server.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    RaftServerConfigKeys.setStagingTimeout(properties, toDuration(10_000));
+    // By default the leader contacts a follower that was down only every 1 to 5 s.
+    Log.Appender.setRetryPolicy(properties, "1ms,3, 100ms," + Integer.MAX_VALUE);
+  }
+
+  private static void configureLog(RaftProperties properties, int snapshotIntervalEntries) {
+    // A metadata entry after each commit doubles the syncs, and delays the next command by one.
+    Log.setLogMetadataEnabled(properties, false);
+    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+    // Truncates a torn last segment. RaftFiles has verified all others before Ratis starts.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(1024L * snapshotIntervalEntries));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));
+    // By default a follower that is down keeps every log from being purged.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, 1);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotIntervalEntries);
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+  }
+
+  private static TimeDuration toDuration(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

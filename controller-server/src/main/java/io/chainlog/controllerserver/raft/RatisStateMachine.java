@@ -1,0 +1,126 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.controllerserver.storage.Snapshot;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+
+/** Passes the events of Ratis on to a {@link ReplicatedState}, and stores its snapshots. */
+final class RatisStateMachine extends BaseStateMachine {
+  private final ReplicatedState state;
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+
+  /** The last applied member list. Every term starts with one. */
+  private volatile LogEntryProto configurationEntry = LogEntryProto.getDefaultInstance();
+
+  RatisStateMachine(ReplicatedState state) {
+    this.state = state;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    reinitialize();
+  }
+
+  /** Ratis pauses the state machine to install a snapshot, and then reinitializes it. */
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::loadLatestSnapshot, IOException.class);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    state.applyCommand(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+    // Ratis also reports the leader's latest list, which may be uncommitted, with each snapshot.
+    if (index == getLastAppliedTermIndex().getIndex() + 1) {
+      configurationEntry =
+          LogEntryProto.newBuilder()
+              .setTerm(term)
+              .setIndex(index)
+              .setConfigurationEntry(members)
+              .build();
+    }
+  }
+
+  /** Runs on the thread that applies entries, so no command can pass the snapshot. */
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex lastApplied = getLastAppliedTermIndex();
+    var snapshot =
+        new Snapshot(configurationEntry, ByteString.copyFrom(state.createSnapshot().join()));
+    Path file = snapshots.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex()).toPath();
+    MD5Hash digest = snapshot.writeSnapshot(file);
+    snapshots.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(file, digest), lastApplied));
+    return lastApplied.getIndex();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    try {
+      RaftServer.Division division = getServer().join().getDivision(getGroupId());
+      state.handleLeadershipGain(division.getInfo().getCurrentTerm());
+    } catch (IOException exception) {
+      state.handleFailure(exception);
+    }
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    state.handleLeadershipLoss();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    state.handleFailure(new IOException("cannot write the Raft log: " + cause, cause));
+  }
+
+  private void loadLatestSnapshot() throws IOException {
+    SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+    if (latest != null) {
+      Snapshot snapshot = Snapshot.readSnapshot(latest.getFile().getPath());
+      configurationEntry = snapshot.configurationEntry();
+      state.restoreSnapshot(snapshot.coreState().toByteArray());
+      setLastAppliedTermIndex(latest.getTermIndex());
+    }
+  }
+}

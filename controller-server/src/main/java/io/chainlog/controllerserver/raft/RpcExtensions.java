@@ -1,0 +1,51 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.controllerserver.filter.PeerStatus;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.Message;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Protobuf fields that controllers add to the messages of Ratis, which ignores them. Every request
+ * carries the sender's group id. A status query and its reply are JSON on a vote request and its
+ * reply, so they use the connections, and the TLS, that an election will need.
+ */
+final class RpcExtensions {
+  private static final int GROUP_ID_FIELD = 1000;
+  private static final int STATUS_FIELD = 1001;
+  private static final JsonMapper MAPPER = new JsonMapper();
+
+  /** A receiver that follows no leader first advances its term to {@code fenceTerm}. */
+  record StatusQuery(PeerStatus sender, long fenceTerm) {}
+
+  private RpcExtensions() {}
+
+  static RaftRpcRequestProto addGroupId(RaftRpcRequestProto header, long groupId) {
+    var field = UnknownFieldSet.Field.newBuilder().addFixed64(groupId).build();
+    return header.toBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(GROUP_ID_FIELD, field).build())
+        .build();
+  }
+
+  static long getGroupId(RaftRpcRequestProto header) {
+    List<Long> values = header.getUnknownFields().getField(GROUP_ID_FIELD).getFixed64List();
+    return values.isEmpty() ? 0 : values.getFirst();
+  }
+
+  /** Encodes a {@link StatusQuery} or a {@link PeerStatus}. */
+  static UnknownFieldSet encodeStatus(Object value) {
+    ByteString json = ByteString.copyFrom(MAPPER.writeValueAsBytes(value));
+    var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(json).build();
+    return UnknownFieldSet.newBuilder().addField(STATUS_FIELD, field).build();
+  }
+
+  static <T> Optional<T> decodeStatus(Message message, Class<T> type) {
+    return message.getUnknownFields().getField(STATUS_FIELD).getLengthDelimitedList().stream()
+        .findFirst()
+        .map(json -> MAPPER.readValue(json.toByteArray(), type));
+  }
+}

@@ -1,0 +1,290 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.controllerserver.filter.EntryId;
+import io.chainlog.controllerserver.filter.PeerStatus;
+import io.chainlog.controllerserver.filter.StartupFilter;
+import io.chainlog.controllerserver.filter.VoteTally;
+import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */
+final class RpcFilter {
+  private final ControllerInstrumentation instrumentation;
+  private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+
+  /** Null while Ratis starts, when every request is refused. */
+  private volatile @Nullable LocalVoter startedVoter;
+
+  private @Nullable Candidacy candidacy;
+
+  private record Candidacy(long term, VoteTally tally, CountDownLatch majorityReached) {}
+
+  RpcFilter(ControllerInstrumentation instrumentation) {
+    this.instrumentation = instrumentation;
+  }
+
+  void attachVoter(LocalVoter voter) {
+    startedVoter = voter;
+  }
+
+  void registerFollower(FollowerInfo follower) {
+    followers.put(follower.getId(), follower);
+  }
+
+  /** Returns the highest index that {@code peerId} has acknowledged to this leader, or -1. */
+  long getMatchIndex(RaftPeerId peerId) {
+    FollowerInfo follower = followers.get(peerId);
+    return follower == null ? -1 : follower.getMatchIndex();
+  }
+
+  /** Completes the header of an outgoing request. */
+  RaftRpcRequestProto prepareHeader(RaftRpcRequestProto header) {
+    try {
+      instrumentation.interceptRaftRequest();
+      return RpcExtensions.addGroupId(header, getVoter().getGroupId());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Sends a vote request of Ratis, or a status query. Each has its own thread. */
+  RequestVoteReplyProto sendVoteRequest(RaftServerRpc rpc, RequestVoteRequestProto request)
+      throws IOException {
+    LocalVoter voter = getVoter();
+    if (RpcExtensions.decodeStatus(request, StatusQuery.class).isPresent()) {
+      return callPeer(rpc, request);
+    }
+    if (!voter.testFilter(allowsVote(request))) {
+      return createRefusal(request);
+    }
+    if (request.getPreVote()) {
+      return callPeer(rpc, request);
+    }
+    voter.syncTerm();
+    RequestVoteReplyProto reply = callPeer(rpc, request);
+    if (reply.getServerReply().getSuccess() && awaitConfirmationRound(voter, request)) {
+      return callPeer(rpc, request);
+    }
+    return reply;
+  }
+
+  RequestVoteReplyProto handleVoteRequest(RequestVoteRequestProto request) throws IOException {
+    instrumentation.interceptRaftRequest();
+    LocalVoter voter = getVoter();
+    Optional<StatusQuery> query = RpcExtensions.decodeStatus(request, StatusQuery.class);
+    if (query.isPresent()) {
+      return createRefusal(request).toBuilder()
+          .setUnknownFields(RpcExtensions.encodeStatus(answerQuery(voter, query.get())))
+          .build();
+    }
+    if (!voter.testFilter(allowsSender(request.getServerRequest()).and(allowsVote(request)))) {
+      return createRefusal(request);
+    }
+    RequestVoteReplyProto reply = getServer(voter).requestVote(request);
+    if (!request.getPreVote()) {
+      voter.getFiles().syncMetadata();
+    }
+    // Ratis ignores the vote of an empty log. The filter has the stricter rule, which still elects
+    // a leader when one controller is empty and another is down.
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request)
+      throws IOException {
+    LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
+    CompletableFuture<AppendEntriesReplyProto> appended =
+        getServer(voter).appendEntriesAsync(request);
+    voter.syncTerm();
+    return appended.thenApply(
+        reply -> {
+          // Ratis appends outside its lock, so a later term's vote or status may lack the entries.
+          long term = voter.getDivision().getInfo().getCurrentTerm();
+          return term > request.getLeaderTerm()
+              ? reply.toBuilder().setTerm(term).setResult(AppendResult.NOT_LEADER).build()
+              : reply;
+        });
+  }
+
+  InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
+    LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
+    InstallSnapshotReplyProto reply = getServer(voter).installSnapshot(request);
+    if (request.getSnapshotChunk().getDone()) {
+      voter.getFiles().syncSnapshots();
+    }
+    return reply;
+  }
+
+  StartLeaderElectionReplyProto handleHandover(StartLeaderElectionRequestProto request)
+      throws IOException {
+    LocalVoter voter =
+        admitLeader(request.getServerRequest(), request.getLeaderLastEntry().getTerm());
+    return getServer(voter).startLeaderElection(request);
+  }
+
+  private LocalVoter admitLeader(RaftRpcRequestProto header, long term) throws IOException {
+    instrumentation.interceptRaftRequest();
+    LocalVoter voter = getVoter();
+    if (!voter.testFilter(allowsSender(header).and(filter -> filter.allowsAppend(term)))) {
+      throw new IOException(
+          "the startup filter refuses term=%d from group=%d"
+              .formatted(term, RpcExtensions.getGroupId(header)));
+    }
+    return voter;
+  }
+
+  private PeerStatus answerQuery(LocalVoter voter, StatusQuery query) throws IOException {
+    PeerStatus sender = query.sender();
+    if (voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
+      DivisionInfo info = voter.getDivision().getInfo();
+      if (info.isLeader()) {
+        rewindFollower(voter, sender);
+      } else if (info.getLeaderId() == null && info.getCurrentTerm() < query.fenceTerm()) {
+        advanceTerm(voter, RaftPeerId.valueOf(sender.id()), query.fenceTerm());
+      }
+    }
+    return voter.createStatus();
+  }
+
+  /** Ratis never lowers a match index, and so would never resend what a follower has lost. */
+  private void rewindFollower(LocalVoter voter, PeerStatus sender) {
+    FollowerInfo follower = followers.get(RaftPeerId.valueOf(sender.id()));
+    if (follower == null) {
+      return;
+    }
+    long matchIndex = follower.getMatchIndex();
+    TermIndex matched = voter.getDivision().getRaftLog().getTermIndex(matchIndex);
+    EntryId lastEntry = sender.lastEntry();
+    if (lastEntry.index() < matchIndex
+        || (matched != null && lastEntry.term() < matched.getTerm())) {
+      // The only method that sets the match index to a lower value.
+      follower.setSnapshotIndex(-1);
+      follower.setNextIndex(Math.min(lastEntry.index(), matchIndex) + 1);
+    }
+  }
+
+  /**
+   * Ratis adopts the term of any vote request. This one names an empty log and has no candidate.
+   */
+  private static void advanceTerm(LocalVoter voter, RaftPeerId senderId, long term)
+      throws IOException {
+    var _ =
+        getServer(voter)
+            .requestVote(
+                RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(
+                        LocalVoter.createHeader(senderId, voter.getDivision().getId()))
+                    .setCandidateTerm(term)
+                    .build());
+  }
+
+  /** Records a granted vote. If it needs confirmation, waits for a majority and returns true. */
+  private boolean awaitConfirmationRound(LocalVoter voter, RequestVoteRequestProto request)
+      throws InterruptedIOException {
+    CountDownLatch majorityReached;
+    synchronized (this) {
+      if (candidacy == null || candidacy.term() < request.getCandidateTerm()) {
+        var tally = new VoteTally(voter.getDivision().getId().toString(), voter.getMembership());
+        candidacy = new Candidacy(request.getCandidateTerm(), tally, new CountDownLatch(1));
+      }
+      if (candidacy.term() != request.getCandidateTerm()) {
+        throw new InterruptedIOException("the election of a later term has started");
+      }
+      if (!candidacy.tally().requiresConfirmation()) {
+        return false;
+      }
+      candidacy.tally().recordVote(request.getServerRequest().getReplyId().toStringUtf8());
+      majorityReached = candidacy.majorityReached();
+      if (candidacy.tally().hasMajority()) {
+        majorityReached.countDown();
+      }
+    }
+    try {
+      majorityReached.await();
+      return true;
+    } catch (InterruptedException exception) {
+      // Ratis interrupts the threads of an election when it ends.
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the election has ended");
+    }
+  }
+
+  private RequestVoteReplyProto callPeer(RaftServerRpc rpc, RequestVoteRequestProto request)
+      throws IOException {
+    RaftRpcRequestProto header = prepareHeader(request.getServerRequest());
+    try {
+      return rpc.requestVote(request.toBuilder().setServerRequest(header).build());
+    } catch (StatusRuntimeException exception) {
+      // gRPC fails calls for up to 2 minutes after a refused connection. A leader's appender resets
+      // that backoff, and nothing does on a follower.
+      if (exception.getStatus().getCode() == Status.Code.UNAVAILABLE
+          && !getVoter().getDivision().getInfo().isLeader()) {
+        rpc.handleException(RaftPeerId.valueOf(header.getReplyId()), exception, true);
+      }
+      throw new IOException(exception.getMessage(), exception);
+    }
+  }
+
+  private LocalVoter getVoter() throws IOException {
+    LocalVoter voter = startedVoter;
+    if (voter == null) {
+      throw new IOException("the controller is starting");
+    }
+    return voter;
+  }
+
+  private static RaftServer getServer(LocalVoter voter) {
+    return voter.getDivision().getRaftServer();
+  }
+
+  private static Predicate<StartupFilter> allowsSender(RaftRpcRequestProto header) {
+    return filter -> filter.allowsGroup(RpcExtensions.getGroupId(header));
+  }
+
+  private static Predicate<StartupFilter> allowsVote(RequestVoteRequestProto request) {
+    TermIndexProto last = request.getCandidateLastEntry();
+    EntryId lastEntry =
+        last.getTerm() == 0 ? EntryId.NONE : new EntryId(last.getTerm(), last.getIndex());
+    return filter -> filter.allowsVote(lastEntry, request.getCandidateTerm(), request.getPreVote());
+  }
+
+  private static RequestVoteReplyProto createRefusal(RequestVoteRequestProto request) {
+    RaftRpcRequestProto header = request.getServerRequest();
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(header.getRequestorId())
+                .setReplyId(header.getReplyId())
+                .setRaftGroupId(header.getRaftGroupId()))
+        .build();
+  }
+}

@@ -1,0 +1,169 @@
+package io.chainlog.controllerserver.storage;
+
+import io.chainlog.controllerserver.filter.EntryId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A controller's locked data directory.
+ *
+ * <pre>
+ * lock            held while a process uses the directory
+ * identity        see {@link DirectoryIdentity}
+ * raft/           see {@link RaftFiles}
+ * damaged-TIME/   a former raft/ that failed verification; never read again or deleted
+ * </pre>
+ */
+public final class ControllerDirectory implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerDirectory.class);
+  private static final String IDENTITY_FILE = "identity";
+  private static final String RAFT_DIRECTORY = "raft";
+
+  private final Path root;
+  private final FileChannel lockChannel;
+  private final RaftFiles raftFiles;
+  private volatile DirectoryIdentity identity;
+
+  private ControllerDirectory(Path root, FileChannel lockChannel, DirectoryIdentity identity) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+    this.identity = identity;
+    raftFiles = new RaftFiles(root.resolve(RAFT_DIRECTORY));
+  }
+
+  /**
+   * Opens or creates a directory, ready for Ratis to start on it.
+   *
+   * @param hasPeers whether other controllers can refill it; if so a damaged log is set aside
+   */
+  public static ControllerDirectory openDirectory(Path root, String controllerId, boolean hasPeers)
+      throws IOException {
+    Files.createDirectories(root);
+    FileChannel lockChannel = lockDirectory(root);
+    try {
+      Optional<DirectoryIdentity> stored =
+          DirectoryIdentity.readIdentity(root.resolve(IDENTITY_FILE));
+      var identity = stored.orElse(new DirectoryIdentity(controllerId, 0, 0));
+      if (!identity.controllerId().equals(controllerId)) {
+        throw new IOException(
+            "data directory %s belongs to controller '%s', not '%s'"
+                .formatted(root, identity.controllerId(), controllerId));
+      }
+      var directory = new ControllerDirectory(root, lockChannel, identity);
+      directory.recoverLog(stored.isPresent(), hasPeers);
+      if (stored.isEmpty()) {
+        directory.writeIdentity(identity);
+      }
+      return directory;
+    } catch (IOException | RuntimeException exception) {
+      lockChannel.close();
+      throw exception;
+    }
+  }
+
+  /** Locks the directory of a stopped controller, and changes nothing. */
+  public static ControllerDirectory openExistingDirectory(Path root) throws IOException {
+    DirectoryIdentity identity =
+        DirectoryIdentity.readIdentity(root.resolve(IDENTITY_FILE))
+            .orElseThrow(() -> new IOException(root + " is not an intact controller directory"));
+    return new ControllerDirectory(root, lockDirectory(root), identity);
+  }
+
+  public DirectoryIdentity getIdentity() {
+    return identity;
+  }
+
+  public void writeIdentity(DirectoryIdentity newIdentity) throws IOException {
+    newIdentity.writeIdentity(root.resolve(IDENTITY_FILE));
+    identity = newIdentity;
+  }
+
+  public RaftFiles getRaftFiles() {
+    return raftFiles;
+  }
+
+  /** Returns the last entry of the log, or throws if the log is damaged. */
+  public EntryId verifyLog() throws IOException {
+    return raftFiles.verifyFiles();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private void recoverLog(boolean hasIdentity, boolean hasPeers) throws IOException {
+    try {
+      boolean empty = verifyLog().equals(EntryId.NONE);
+      // Without its identity, the log of another cluster could pass for this cluster's.
+      if (!empty && !hasIdentity && hasPeers) {
+        throw new IOException("the identity file is missing or damaged");
+      }
+      if (empty && identity.groupId() != 0 && !hasPeers) {
+        throw new IOException("the Raft log is missing");
+      }
+    } catch (AccessDeniedException exception) {
+      throw new IOException("permission denied: " + exception.getMessage(), exception);
+    } catch (IOException damage) {
+      if (!hasPeers) {
+        throw new IOException(
+            "data directory %s is damaged and no other controller has a copy: %s"
+                .formatted(root, damage.getMessage()),
+            damage);
+      }
+      Path target = root.resolve("damaged-" + System.currentTimeMillis());
+      Files.move(root.resolve(RAFT_DIRECTORY), target);
+      LOGGER.warn(
+          "Moved a damaged Raft log to {}; peers refill it: {}", target, damage.getMessage());
+    }
+    raftFiles.prepareStart();
+  }
+
+  private static FileChannel lockDirectory(Path root) throws IOException {
+    if (!Files.exists(root.resolve(IDENTITY_FILE))) {
+      checkNoForeignFiles(root);
+    }
+    var channel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    boolean locked = false;
+    try {
+      locked = channel.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      // This process holds the lock.
+    } finally {
+      if (!locked) {
+        channel.close();
+      }
+    }
+    if (!locked) {
+      throw new IOException("data directory " + root + " is in use by another process");
+    }
+    return channel;
+  }
+
+  /** Catches a path that names a node's data directory, or any other directory in use. */
+  private static void checkNoForeignFiles(Path root) throws IOException {
+    try (Stream<Path> files = Files.list(root)) {
+      Optional<String> foreignName =
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(name -> !name.matches("lock|raft|identity.*|damaged-.*|lost\\+found|\\..*"))
+              .findFirst();
+      if (foreignName.isPresent()) {
+        throw new IOException(
+            "%s is neither empty nor a controller directory: it contains '%s'"
+                .formatted(root, foreignName.get()));
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.chainlog.controllerserver.storage;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * The content of a controller directory's {@code identity} file: one line of text with a checksum.
+ *
+ * @param groupId identifies one history of the Raft log, or 0 before the first commit
+ * @param restoredTerm the term of the last entry when an operator restored from this log, or 0
+ */
+public record DirectoryIdentity(String controllerId, long groupId, long restoredTerm) {
+  private static final int FORMAT_VERSION = 1;
+  private static final Pattern LINE =
+      Pattern.compile("(chainlog-controller version=(\\d+) (.*)) crc32c=(\\p{XDigit}+)\\s*");
+  private static final Pattern FIELDS =
+      Pattern.compile("id=(\\S+) group=(-?\\d+) restored_term=(\\d+)");
+
+  /** Returns the identity, or empty if the file is absent or damaged. */
+  static Optional<DirectoryIdentity> readIdentity(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    Matcher line = LINE.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    if (!line.matches() || !computeChecksum(line.group(1)).equals(line.group(4))) {
+      return Optional.empty();
+    }
+    Matcher fields = FIELDS.matcher(line.group(3));
+    if (!line.group(2).equals(Integer.toString(FORMAT_VERSION)) || !fields.matches()) {
+      throw new IOException(
+          "%s has format version=%s, expected %d".formatted(file, line.group(2), FORMAT_VERSION));
+    }
+    return Optional.of(
+        new DirectoryIdentity(
+            fields.group(1), Long.parseLong(fields.group(2)), Long.parseLong(fields.group(3))));
+  }
+
+  void writeIdentity(Path file) throws IOException {
+    String text =
+        "chainlog-controller version="
+            + FORMAT_VERSION
+            + " id="
+            + controllerId
+            + " group="
+            + groupId
+            + " restored_term="
+            + restoredTerm;
+    String line = text + " crc32c=" + computeChecksum(text) + "\n";
+    DurableFiles.writeFile(file, line.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  private static String computeChecksum(String text) {
+    var checksum = new CRC32C();
+    checksum.update(text.getBytes(StandardCharsets.ISO_8859_1));
+    return Long.toHexString(checksum.getValue());
+  }
+}

@@ -1,0 +1,48 @@
+package io.chainlog.controllerserver.storage;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.MD5FileUtil;
+
+/**
+ * The content of a snapshot file. Its checksum is in the {@code .md5} file that Ratis expects.
+ *
+ * <pre>file := configurationEntry:length-delimited protobuf, coreState:bytes</pre>
+ *
+ * @param configurationEntry the last member list, of which Ratis's own copy has no checksum
+ * @param coreState carries the core's own format version
+ */
+public record Snapshot(LogEntryProto configurationEntry, ByteString coreState) {
+  /** Reads and verifies {@code file}. */
+  public static Snapshot readSnapshot(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    if (!computeDigest(content).equals(MD5FileUtil.readStoredMd5ForFile(file.toFile()))) {
+      throw new IOException("snapshot " + file + " does not match its checksum");
+    }
+    var input = new ByteArrayInputStream(content);
+    return new Snapshot(LogEntryProto.parseDelimitedFrom(input), ByteString.readFrom(input));
+  }
+
+  /** Writes {@code file} after its checksum, so that no crash leaves it without one. */
+  public MD5Hash writeSnapshot(Path file) throws IOException {
+    var output = new ByteArrayOutputStream();
+    configurationEntry.writeDelimitedTo(output);
+    coreState.writeTo(output);
+    byte[] content = output.toByteArray();
+    MD5Hash digest = computeDigest(content);
+    MD5FileUtil.saveMD5File(file.toFile(), digest);
+    DurableFiles.syncPath(file.resolveSibling("."));
+    DurableFiles.writeFile(file, content);
+    return digest;
+  }
+
+  private static MD5Hash computeDigest(byte[] content) {
+    return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
+  }
+}

@@ -1,0 +1,123 @@
+package io.chainlog.controllerserver.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.controllerserver.storage.ControllerDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamagedDirectoryTest {
+  private static final List<String> FILE_PATTERNS =
+      List.of(
+          "identity",
+          "raft-meta",
+          "raft-meta\\.conf",
+          "log_inprogress_\\d+",
+          "snapshot\\.\\d+_\\d+",
+          "snapshot.*md5");
+
+  @TempDir Path root;
+
+  private enum Damage {
+    FLIP_BIT,
+    TRUNCATE,
+    DELETE
+  }
+
+  @Test
+  void refillsAfterDamageToAnyFile() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES * 10);
+      for (String pattern : FILE_PATTERNS) {
+        for (Damage damage : Damage.values()) {
+          group.commitCommands(3);
+          group.assertNothingLost();
+          String follower = group.findFollowers().getFirst();
+          group.stopReplica(follower);
+          damageFile(findFile(group.getDirectory(follower), pattern), damage);
+          group.startReplica(follower);
+        }
+      }
+      group.assertNothingLost();
+      assertThat(findFile(root, "damaged-\\d+")).isDirectory();
+    }
+  }
+
+  @Test
+  void resumesAfterTornWriteOnEveryController() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.commitCommands(5);
+      group.stopAll();
+      for (String id : List.of("c0", "c1", "c2")) {
+        Path segment = findFile(group.getDirectory(id), "log_inprogress_\\d+");
+        byte[] content = Files.readAllBytes(segment);
+        // The length and the first bytes of an entry, a lost sector, and the entry's last bytes.
+        byte[] torn = Arrays.copyOf(content, content.length + 1024);
+        torn[content.length] = 100;
+        torn[content.length + 1] = 8;
+        Arrays.fill(torn, torn.length - 100, torn.length, (byte) 7);
+        Files.write(segment, torn);
+      }
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void refusesToStartOnlyControllerWithDamagedSnapshot() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5);
+      group.stopAll();
+      Path snapshot = findFile(root, "snapshot\\.\\d+_\\d+");
+      damageFile(snapshot, Damage.FLIP_BIT);
+      assertThatThrownBy(group::startAll).hasMessageContaining("no other controller has a copy");
+      assertThat(snapshot).exists();
+    }
+  }
+
+  @Test
+  void refusesDirectoryThatIsInUseOrForeign() throws IOException {
+    try (var _ = ControllerDirectory.openDirectory(root.resolve("a"), "c0", true)) {
+      assertThatThrownBy(() -> ControllerDirectory.openDirectory(root.resolve("a"), "c0", true))
+          .hasMessageContaining("in use");
+    }
+    assertThatThrownBy(() -> ControllerDirectory.openDirectory(root.resolve("a"), "c1", true))
+        .hasMessageContaining("belongs to controller 'c0'");
+    assertThatThrownBy(() -> ControllerDirectory.openDirectory(root, "c0", true))
+        .hasMessageContaining("it contains 'a'");
+  }
+
+  /** Returns the newest file with a matching name. */
+  private static Path findFile(Path directory, String pattern) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(pattern))
+          .filter(file -> !file.getParent().toString().contains("damaged-"))
+          .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
+          .orElseThrow(() -> new IOException("no file matches " + pattern));
+    }
+  }
+
+  private static void damageFile(Path file, Damage damage) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    switch (damage) {
+      case FLIP_BIT -> {
+        content[content.length - 5] ^= 1;
+        Files.write(file, content);
+      }
+      case TRUNCATE -> Files.write(file, Arrays.copyOf(content, content.length / 3));
+      case DELETE -> Files.delete(file);
+    }
+  }
+}

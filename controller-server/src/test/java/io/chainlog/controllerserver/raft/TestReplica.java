@@ -1,0 +1,82 @@
+package io.chainlog.controllerserver.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainlog.controllerserver.ControllerConfig;
+import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.transport.security.SecurityContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A real {@link RaftReplica} whose state is the list of its commands. */
+final class TestReplica implements ReplicatedState, ControllerInstrumentation, AutoCloseable {
+  final List<String> commands = new CopyOnWriteArrayList<>();
+  final RaftReplica replica;
+  volatile Throwable failure;
+  volatile boolean isolated;
+  private final SecurityContext security;
+  private volatile long leaderTerm;
+
+  TestReplica(ControllerConfig config, int snapshotIntervalEntries) throws IOException {
+    security = SecurityContext.loadContext(config.security());
+    replica =
+        RaftReplica.openReplica(
+            new RaftReplica.Options(config, security, this, snapshotIntervalEntries), this);
+    replica.joinGroup();
+  }
+
+  boolean isLeader() {
+    return replica.isLeaderOf(leaderTerm);
+  }
+
+  @Override
+  public void interceptRaftRequest() throws IOException {
+    if (isolated) {
+      throw new IOException("isolated");
+    }
+  }
+
+  @Override
+  public void applyCommand(byte[] command) {
+    String text = new String(command, UTF_8);
+    try {
+      replica.initializeGroupId((commands.isEmpty() ? text : commands.getFirst()).hashCode());
+    } catch (IOException exception) {
+      handleFailure(exception);
+    }
+    commands.add(text);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> createSnapshot() {
+    return CompletableFuture.completedFuture(String.join("\n", commands).getBytes(UTF_8));
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    commands.clear();
+    commands.addAll(new String(snapshot, UTF_8).lines().toList());
+  }
+
+  @Override
+  public void handleLeadershipGain(long term) {
+    leaderTerm = term;
+  }
+
+  @Override
+  public void handleLeadershipLoss() {}
+
+  @Override
+  public void handleFailure(Throwable cause) {
+    failure = cause;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (security) {
+      replica.close();
+    }
+  }
+}
