@@ -1,0 +1,48 @@
+package io.chainlog.bench.agent;
+
+import io.chainlog.bench.report.ReportFiles;
+import io.chainlog.bench.workload.Fault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The faults that are on in one instrumented process. The injector writes them to a file in the
+ * process's directory, so they outlast a restart and need no socket.
+ *
+ * @param snapshots the names of the disk snapshots that the process maintains
+ */
+public record FaultSwitches(
+    int syncDelayMs, boolean diskFull, Set<Fault.Traffic> isolatedFrom, Set<String> snapshots) {
+  public static final FaultSwitches NONE = new FaultSwitches(0, false, Set.of(), Set.of());
+
+  private static final String FILE_NAME = "fault-switches.json";
+
+  /** Returns the switches with both sets of faults on. */
+  public FaultSwitches combineSwitches(FaultSwitches other) {
+    return new FaultSwitches(
+        syncDelayMs + other.syncDelayMs,
+        diskFull || other.diskFull,
+        Stream.concat(isolatedFrom.stream(), other.isolatedFrom.stream())
+            .collect(Collectors.toSet()),
+        Stream.concat(snapshots.stream(), other.snapshots.stream()).collect(Collectors.toSet()));
+  }
+
+  public void writeSwitches(Path processDirectory) throws IOException {
+    Path temporaryFile = processDirectory.resolve(FILE_NAME + ".tmp");
+    ReportFiles.writeJson(temporaryFile, this);
+    Files.move(temporaryFile, getFile(processDirectory), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  boolean isIsolatedFrom(Fault.Traffic traffic) {
+    return isolatedFrom.contains(traffic) || isolatedFrom.contains(Fault.Traffic.ALL);
+  }
+
+  static Path getFile(Path processDirectory) {
+    return processDirectory.resolve(FILE_NAME);
+  }
+}

@@ -1,0 +1,59 @@
+package io.chainlog.bench.chainlog;
+
+import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.launcher.LocalProcess;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A process of the launcher as a target of faults. */
+record ChainlogProcess(LocalProcess process, boolean isController) implements TargetProcess {
+  @Override
+  public String getId() {
+    return process.getId();
+  }
+
+  @Override
+  public Optional<Long> findPid() {
+    return process.findPid().stream().boxed().findAny();
+  }
+
+  @Override
+  public Path getDirectory() {
+    return process.getDirectory();
+  }
+
+  @Override
+  public Path getDataDirectory() {
+    return process.getDataDirectory();
+  }
+
+  @Override
+  public Path getLogFile() {
+    return process.getLogFile();
+  }
+
+  @Override
+  public void startProcess() {
+    process.startProcess();
+  }
+
+  @Override
+  public void killProcess() {
+    process.killProcess();
+  }
+
+  @Override
+  public void stopProcess() {
+    process.stopProcess();
+  }
+
+  @Override
+  public void pauseProcess() {
+    process.pauseProcess();
+  }
+
+  @Override
+  public void resumeProcess() {
+    process.resumeProcess();
+  }
+}

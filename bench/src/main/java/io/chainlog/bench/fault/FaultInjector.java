@@ -1,0 +1,255 @@
+package io.chainlog.bench.fault;
+
+import io.chainlog.bench.generator.RunClock;
+import io.chainlog.bench.monitor.ClusterMonitor;
+import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.bench.traffic.EntryIds;
+import io.chainlog.bench.workload.Fault;
+import io.chainlog.bench.workload.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Fires the faults of a workload on schedule, each on its own thread. */
+public final class FaultInjector implements AutoCloseable {
+  private static final Duration RESOLVE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long POLL_INTERVAL_MS = 10;
+
+  private final Workload workload;
+  private final List<TargetProcess> processes;
+  private final ClusterMonitor monitor;
+  private final RunClock clock;
+  private final Runnable reconnectClients;
+  private final Consumer<String> progress;
+  private final ProcessFaults processFaults = new ProcessFaults();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final Queue<Future<?>> tasks = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, FiredFault> firedFaults = new ConcurrentHashMap<>();
+  private @Nullable Future<?> scheduler;
+
+  /** The start of a fault, or the snapshot that precedes a rollback. */
+  private record Step(long timeNanos, int faultIndex, boolean snapshot) {}
+
+  private interface ProcessAction {
+    void runAction(TargetProcess process) throws IOException, InterruptedException;
+  }
+
+  public FaultInjector(
+      Workload workload,
+      List<TargetProcess> processes,
+      ClusterMonitor monitor,
+      Runnable reconnectClients,
+      Consumer<String> progress) {
+    this.workload = workload;
+    this.processes = processes;
+    this.monitor = monitor;
+    this.clock = monitor.getClock();
+    this.reconnectClients = reconnectClients;
+    this.progress = progress;
+  }
+
+  public void startSchedule() {
+    scheduler = executor.submit(this::runSchedule);
+  }
+
+  /** Throws if a fault could not be injected. */
+  public void checkFailures() throws InterruptedException, ExecutionException {
+    for (Future<?> task : tasks) {
+      if (task.isDone()) {
+        task.get();
+      }
+    }
+    if (scheduler != null && scheduler.isDone()) {
+      scheduler.get();
+    }
+  }
+
+  /** Waits until every fault that has an end has ended. */
+  public void waitForEnd() throws InterruptedException, ExecutionException {
+    Objects.requireNonNull(scheduler).get();
+    waitForTasks();
+  }
+
+  public boolean hasActiveFault(TargetProcess process) {
+    return firedFaults.values().stream()
+        .anyMatch(
+            fault ->
+                fault.endNanos() == FiredFault.NEVER
+                    && fault.processIds().contains(process.getId()));
+  }
+
+  /** Returns the faults in the order in which they fired. */
+  public List<FiredFault> listFiredFaults() {
+    return firedFaults.values().stream()
+        .sorted(Comparator.comparingLong(FiredFault::firedNanos))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private boolean runSchedule() throws IOException, InterruptedException, ExecutionException {
+    long delayNanos = 0;
+    for (Step step : listSteps()) {
+      long timeNanos = step.timeNanos() + delayNanos;
+      Fault fault = workload.faults().get(step.faultIndex());
+      if (timeNanos > workload.getDurationNanos()) {
+        break;
+      }
+      clock.sleepUntil(timeNanos - ClusterMonitor.SLOW_INTERVAL_NANOS);
+      monitor.pollOftenUntil(timeNanos + ClusterMonitor.SLOW_INTERVAL_NANOS);
+      clock.sleepUntil(timeNanos);
+      if (step.snapshot()) {
+        for (TargetProcess process : listCandidates(fault)) {
+          processFaults.takeSnapshot(process, Integer.toString(step.faultIndex()));
+        }
+        continue;
+      }
+      if (fault.whenWhole()) {
+        if (!waitUntilWhole()) {
+          break;
+        }
+        delayNanos += clock.getTimeNanos() - timeNanos;
+      }
+      tasks.add(executor.submit(() -> runFault(step.faultIndex())));
+    }
+    return true;
+  }
+
+  private List<Step> listSteps() {
+    var steps = new ArrayList<Step>();
+    for (int index = 0; index < workload.faults().size(); index++) {
+      Fault fault = workload.faults().get(index);
+      if (fault.action() == Fault.Action.ROLLBACK) {
+        steps.add(new Step(Workload.convertToNanos(fault.atS() - fault.ageS()), index, true));
+      }
+      steps.add(new Step(Workload.convertToNanos(fault.atS()), index, false));
+    }
+    steps.sort(Comparator.comparingLong(Step::timeNanos));
+    return steps;
+  }
+
+  /** Returns false if the last phase ends first. */
+  private boolean waitUntilWhole() throws InterruptedException, ExecutionException {
+    waitForTasks();
+    // A restarted process needs a moment before its state shows.
+    long earliestNanos =
+        firedFaults.values().stream()
+            .filter(fault -> fault.endNanos() != FiredFault.NEVER)
+            .mapToLong(fault -> fault.endNanos() + ClusterMonitor.SLOW_INTERVAL_NANOS)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    while (!monitor.isWholeSince(earliestNanos)) {
+      if (clock.getTimeNanos() > workload.getDurationNanos()) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+    return true;
+  }
+
+  private boolean runFault(int faultIndex) throws InterruptedException, ExecutionException {
+    Fault fault = workload.faults().get(faultIndex);
+    var random = new SplittableRandom(EntryIds.mixBits(workload.seed()) + faultIndex);
+    List<TargetProcess> victims = resolveVictims(fault, random);
+    List<String> ids = victims.stream().map(TargetProcess::getId).toList();
+    long firedNanos = clock.getTimeNanos();
+    firedFaults.put(faultIndex, new FiredFault(faultIndex, firedNanos, FiredFault.NEVER, ids));
+    progress.accept(
+        "fault: %s %s %s"
+            .formatted(fault.action().getKey(), fault.formatTargets(), ids.isEmpty() ? "" : ids));
+    if (fault.action() == Fault.Action.RECONNECT_CLIENTS) {
+      reconnectClients.run();
+    }
+    String snapshotName = Integer.toString(faultIndex);
+    long corruptionSeed = random.nextLong();
+    runTogether(
+        victims,
+        victim ->
+            processFaults.runFault(
+                fault,
+                snapshotName,
+                victim,
+                new SplittableRandom(corruptionSeed + victims.indexOf(victim))));
+    boolean permanent =
+        fault.durationS() == null
+            && (fault.action() == Fault.Action.KILL || fault.action() == Fault.Action.STOP);
+    if (!permanent) {
+      firedFaults.put(
+          faultIndex, new FiredFault(faultIndex, firedNanos, clock.getTimeNanos(), ids));
+    }
+    monitor.pollOftenUntil(clock.getTimeNanos() + ClusterMonitor.SLOW_INTERVAL_NANOS);
+    if (fault.action() == Fault.Action.ROLLBACK) {
+      runTogether(
+          listCandidates(fault), process -> processFaults.discardSnapshot(process, snapshotName));
+    }
+    return true;
+  }
+
+  private List<TargetProcess> resolveVictims(Fault fault, RandomGenerator random)
+      throws InterruptedException {
+    long deadlineNanos = clock.getTimeNanos() + RESOLVE_TIMEOUT.toNanos();
+    while (true) {
+      List<TargetProcess> victims =
+          TargetResolver.resolveTargets(fault.targets(), processes, monitor.getState(), random);
+      if (!victims.isEmpty() || fault.targets().isEmpty()) {
+        return victims;
+      }
+      if (clock.getTimeNanos() > deadlineNanos) {
+        throw new IllegalStateException(
+            "target %s of the fault with at_s %s did not resolve within %d s"
+                .formatted(fault.formatTargets(), fault.atS(), RESOLVE_TIMEOUT.toSeconds()));
+      }
+      monitor.pollOftenUntil(clock.getTimeNanos() + ClusterMonitor.SLOW_INTERVAL_NANOS);
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  /**
+   * A target is unknown until its fault fires, so every process that it may select needs a
+   * snapshot.
+   */
+  private List<TargetProcess> listCandidates(Fault fault) {
+    return processes.stream().filter(process -> fault.maySelect(process.isController())).toList();
+  }
+
+  private void runTogether(List<TargetProcess> targets, ProcessAction action)
+      throws InterruptedException, ExecutionException {
+    var calls = new ArrayList<Callable<Boolean>>();
+    for (TargetProcess process : targets) {
+      calls.add(
+          () -> {
+            action.runAction(process);
+            return true;
+          });
+    }
+    for (Future<Boolean> result : executor.invokeAll(calls)) {
+      result.get();
+    }
+  }
+
+  private void waitForTasks() throws InterruptedException, ExecutionException {
+    for (Future<?> task : tasks) {
+      task.get();
+    }
+  }
+}

@@ -1,0 +1,8 @@
+package io.chainlog.bench.report;
+
+/**
+ * A reconfiguration.
+ *
+ * @param unnecessaryRemovals members that it removed for a fault although the run injected none
+ */
+public record ClusterEvent(double timeS, int log, int unnecessaryRemovals, String description) {}

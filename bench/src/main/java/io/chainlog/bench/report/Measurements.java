@@ -1,0 +1,60 @@
+package io.chainlog.bench.report;
+
+import java.io.Serializable;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The intervals of a run. Times count from the start of the first phase. Not thread-safe. */
+public final class Measurements implements Serializable {
+  private static final long serialVersionUID = 1;
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /** By phase index. */
+  public TreeMap<Integer, Interval> phases = new TreeMap<>();
+
+  /** By second. */
+  public TreeMap<Integer, Interval> seconds = new TreeMap<>();
+
+  /** By fault index. {@link Interval#appends} covers all logs. */
+  public TreeMap<Integer, Interval> faults = new TreeMap<>();
+
+  /** By fault index, the appends to the logs whose chain held a target. */
+  public TreeMap<Integer, Latencies> affectedAppends = new TreeMap<>();
+
+  /** By phase index and log. */
+  public TreeMap<Integer, Map<Integer, Latencies>> logAppends = new TreeMap<>();
+
+  public Interval getPhase(int phaseIndex) {
+    return phases.computeIfAbsent(phaseIndex, _ -> new Interval());
+  }
+
+  public Interval getSecond(long timeNanos) {
+    return seconds.computeIfAbsent((int) (timeNanos / SECOND_NANOS), _ -> new Interval());
+  }
+
+  public Interval getFault(int faultIndex) {
+    return faults.computeIfAbsent(faultIndex, _ -> new Interval());
+  }
+
+  public Latencies getAffectedAppends(int faultIndex) {
+    return affectedAppends.computeIfAbsent(faultIndex, _ -> Latencies.createHistogram());
+  }
+
+  public Latencies getLogAppends(int phaseIndex, int log) {
+    return logAppends
+        .computeIfAbsent(phaseIndex, _ -> new TreeMap<>())
+        .computeIfAbsent(log, _ -> Latencies.createHistogram());
+  }
+
+  public void addMeasurements(Measurements other) {
+    other.phases.forEach((index, interval) -> getPhase(index).addInterval(interval));
+    other.seconds.forEach(
+        (index, interval) -> getSecond(index * SECOND_NANOS).addInterval(interval));
+    other.faults.forEach((index, interval) -> getFault(index).addInterval(interval));
+    other.affectedAppends.forEach(
+        (index, appends) -> getAffectedAppends(index).addSamples(appends));
+    other.logAppends.forEach(
+        (index, logs) ->
+            logs.forEach((log, appends) -> getLogAppends(index, log).addSamples(appends)));
+  }
+}

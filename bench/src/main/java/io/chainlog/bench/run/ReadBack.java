@@ -1,0 +1,149 @@
+package io.chainlog.bench.run;
+
+import io.chainlog.bench.history.LogImage;
+import io.chainlog.bench.history.WorkerHistory;
+import io.chainlog.bench.target.Driver;
+import io.chainlog.bench.target.Failures;
+import io.chainlog.bench.traffic.EntryCodec;
+import io.chainlog.bench.traffic.EntryIds;
+import io.chainlog.bench.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Reads logs from offset 0 on every serving member after all appends have ended. */
+final class ReadBack {
+  private static final int MAX_ENTRIES_PER_READ = 16_384;
+
+  /** A member may be repairing a damaged range or rejoining its chain. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long RETRY_DELAY_MS = 200;
+
+  private final EntryCodec codec;
+  private final BlockingQueue<Driver.Reader> idleReaders = new LinkedBlockingQueue<>();
+  private final Driver.Reader queryReader;
+  private final Queue<String> errors = new ConcurrentLinkedQueue<>();
+
+  /** Holds the reads that found no entry below a latest offset, for the checker. */
+  private final WorkerHistory history = new WorkerHistory();
+
+  ReadBack(Workload workload, Driver driver, int threadCount) {
+    this.codec = new EntryCodec(workload);
+    this.queryReader = driver.createReader(0);
+    IntStream.range(0, threadCount).mapToObj(driver::createReader).forEach(idleReaders::add);
+  }
+
+  /** Returns the latest offset by log index, and 0 for the other logs and those that fail. */
+  long[] fetchEndOffsets(List<Integer> logs, int logCount) throws InterruptedException {
+    var endOffsets = new long[logCount];
+    runTasks(
+        logs,
+        log -> endOffsets[log] = callWithRetries(() -> queryReader.fetchLatestOffset(log)),
+        log -> "the latest-offset query of log " + log);
+    return endOffsets;
+  }
+
+  /** Returns one image per member that returned its whole log. */
+  List<LogImage> readLogs(List<Integer> logs) throws InterruptedException {
+    var images = new ConcurrentLinkedQueue<LogImage>();
+    runTasks(
+        logs,
+        log -> {
+          long endOffset = callWithRetries(() -> queryReader.fetchLatestOffset(log));
+          runTasks(
+              callWithRetries(() -> queryReader.listMembers(log)),
+              member -> images.add(readMember(member, log, endOffset)),
+              member -> "the read-back of log %d from %s".formatted(log, member));
+        },
+        log -> "the read-back of log " + log);
+    return List.copyOf(images);
+  }
+
+  WorkerHistory getHistory() {
+    return history;
+  }
+
+  List<String> getErrors() {
+    return List.copyOf(errors);
+  }
+
+  private LogImage readMember(String member, int log, long endOffset)
+      throws InterruptedException, ExecutionException {
+    var image = new LogImage("member " + member, log, 0);
+    Driver.EntryVisitor visitor =
+        (offset, clientIndex, requestId, buffer, index, length) ->
+            image.addEntry(
+                offset, codec.identifyEntry(clientIndex, requestId, buffer, index, length));
+    Driver.Reader reader = idleReaders.take();
+    try {
+      while (image.getNextOffset() < endOffset && image.getFirstAnomaly() == null) {
+        long offset = image.getNextOffset();
+        int count = (int) Math.min(MAX_ENTRIES_PER_READ, endOffset - offset);
+        callWithRetries(() -> reader.readEntries(member, log, offset, count, visitor));
+        if (image.getNextOffset() == offset) {
+          synchronized (history) {
+            history.addPointRead(
+                new WorkerHistory.PointRead(log, offset, EntryIds.ABSENT, EntryIds.ABSENT));
+          }
+          break;
+        }
+      }
+    } finally {
+      idleReaders.add(reader);
+    }
+    return image;
+  }
+
+  private interface Task<T> {
+    void runTask(T item) throws InterruptedException, ExecutionException;
+  }
+
+  /** Runs one task per item concurrently, and records the failures as errors. */
+  private <T> void runTasks(List<T> items, Task<T> task, Function<T, String> describer)
+      throws InterruptedException {
+    var calls = new ArrayList<Callable<Boolean>>();
+    for (T item : items) {
+      calls.add(
+          () -> {
+            try {
+              task.runTask(item);
+              return true;
+            } catch (ExecutionException | RuntimeException failure) {
+              return errors.add(
+                  describer.apply(item) + " failed: " + Failures.describeFailure(failure));
+            }
+          });
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor.invokeAll(calls);
+    }
+  }
+
+  private static <T> T callWithRetries(Supplier<CompletableFuture<T>> call)
+      throws InterruptedException, ExecutionException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return call.get().get();
+      } catch (ExecutionException failure) {
+        if (System.nanoTime() - startNanos > PROGRESS_TIMEOUT.toNanos()) {
+          throw failure;
+        }
+        Thread.sleep(RETRY_DELAY_MS);
+      }
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.chainlog.bench.traffic;
+
+import io.chainlog.bench.workload.Workload;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * Assigns logs to clients, a share of the rate to each pair of them, and clients to shards and
+ * workers. Every process computes the same plan from the workload.
+ *
+ * <p>Log {@code l} has the Zipf rank {@code l + 1}, as has client {@code c}. A log that no client
+ * uses gets no share.
+ */
+public final class TrafficPlan {
+  private final Workload workload;
+  private final Shard shard;
+
+  /** A pair's share is its client's weight times this factor of its log. */
+  private final double[] logFactors;
+
+  /** Client indexes by descending share. Dealing them out in turn balances the load. */
+  private final int[] clientsByShare;
+
+  private final int[] shardIndexByClient;
+
+  public TrafficPlan(Workload workload, Shard shard) {
+    this.workload = workload;
+    this.shard = shard;
+    this.logFactors = computeLogFactors();
+    int clientCount = workload.clients().count();
+    double[] shares = IntStream.range(0, clientCount).mapToDouble(this::getClientShare).toArray();
+    this.clientsByShare =
+        IntStream.range(0, clientCount)
+            .boxed()
+            .sorted(Comparator.comparingDouble(client -> -shares[client]))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    this.shardIndexByClient = new int[clientCount];
+    for (int rank = 0; rank < clientCount; rank++) {
+      shardIndexByClient[clientsByShare[rank]] = rank % shard.count();
+    }
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public Shard getShard() {
+    return shard;
+  }
+
+  /** Returns the distinct logs that a client appends to. */
+  public int[] listLogs(int clientIndex) {
+    var logs = new int[workload.clients().logsPerClient()];
+    long first = (long) clientIndex * logs.length;
+    Arrays.setAll(logs, index -> (int) ((first + index) % workload.cluster().logs()));
+    return logs;
+  }
+
+  /** Returns the share of the whole rate that goes from a client to one of its logs. */
+  public double getShare(int clientIndex, int log) {
+    return computeZipfWeight(clientIndex, workload.clients().skew()) * logFactors[log];
+  }
+
+  /** Returns the clients of one of this shard's {@code workerCount} workers. */
+  public int[] listClients(int workerIndex, int workerCount) {
+    return IntStream.iterate(
+            shard.index() + workerIndex * shard.count(),
+            rank -> rank < clientsByShare.length,
+            rank -> rank + workerCount * shard.count())
+        .map(rank -> clientsByShare[rank])
+        .toArray();
+  }
+
+  /** Returns the shard that runs a client of any kind, or -1 if the run has no such client. */
+  public int findShardIndex(int clientIndex) {
+    if (clientIndex >= EntryIds.FIRST_MARKER_CLIENT) {
+      int index = clientIndex - EntryIds.FIRST_MARKER_CLIENT;
+      return index < shard.count() ? index : -1;
+    }
+    if (clientIndex >= EntryIds.FIRST_PRELOAD_CLIENT) {
+      return shard.findOwnerIndex(
+          (clientIndex - EntryIds.FIRST_PRELOAD_CLIENT) / EntryIds.PRELOAD_CLIENTS_PER_LOG);
+    }
+    return clientIndex >= 0 && clientIndex < shardIndexByClient.length
+        ? shardIndexByClient[clientIndex]
+        : -1;
+  }
+
+  /** Returns whether an entry comes from a client of this shard. */
+  public boolean isLocalEntry(long entryId) {
+    return findShardIndex(EntryIds.getClientIndex(entryId)) == shard.index();
+  }
+
+  private double getClientShare(int clientIndex) {
+    return Arrays.stream(listLogs(clientIndex))
+        .mapToDouble(log -> getShare(clientIndex, log))
+        .sum();
+  }
+
+  private double[] computeLogFactors() {
+    var clientWeights = new double[workload.cluster().logs()];
+    for (int client = 0; client < workload.clients().count(); client++) {
+      double weight = computeZipfWeight(client, workload.clients().skew());
+      for (int log : listLogs(client)) {
+        clientWeights[log] += weight;
+      }
+    }
+    var factors = new double[clientWeights.length];
+    Arrays.setAll(
+        factors, log -> clientWeights[log] == 0 ? 0 : computeZipfWeight(log, workload.logSkew()));
+    double totalWeight = Arrays.stream(factors).sum();
+    Arrays.setAll(
+        factors, log -> factors[log] == 0 ? 0 : factors[log] / totalWeight / clientWeights[log]);
+    return factors;
+  }
+
+  private static double computeZipfWeight(int index, double exponent) {
+    return Math.pow(index + 1, -exponent);
+  }
+}

@@ -1,0 +1,57 @@
+package io.chainlog.bench.workload;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One scheduled fault.
+ *
+ * @param durationS null only for a process that is never restarted and for instantaneous actions
+ * @param whenWhole whether the fault waits until every chain is whole and earlier faults have ended
+ */
+public record Fault(
+    double atS,
+    Action action,
+    List<FaultTarget> targets,
+    @Nullable Double durationS,
+    double ageS,
+    int delayMs,
+    Traffic from,
+    boolean whenWhole) {
+
+  public enum Action {
+    KILL,
+    STOP,
+    PAUSE,
+    WIPE,
+    ROLLBACK,
+    CORRUPT,
+    SLOW_DISK,
+    FULL_DISK,
+    ISOLATE,
+    RECONNECT_CLIENTS;
+
+    public String getKey() {
+      return JsonFields.formatKey(this);
+    }
+  }
+
+  /** The traffic that {@link Action#ISOLATE} drops. */
+  public enum Traffic {
+    ALL,
+    CONTROLLERS,
+    NODES,
+    CLIENTS
+  }
+
+  /** Returns whether a target may resolve to a controller or, with false, to a node. */
+  public boolean maySelect(boolean controllers) {
+    return targets.stream().anyMatch(target -> target.selectsControllers() == controllers);
+  }
+
+  /** Returns the targets as the workload file writes them, separated by commas. */
+  public String formatTargets() {
+    return targets.stream().map(FaultTarget::text).collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,88 @@
+package io.chainlog.bench.workload;
+
+import io.chainlog.bench.workload.Fault.Action;
+import io.chainlog.bench.workload.Fault.Traffic;
+import io.chainlog.bench.workload.Workload.ClusterSize;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the keys {@code faults} and {@code random_faults}. */
+final class FaultParser {
+  private static final double DEFAULT_DURATION_S = 0.2;
+
+  private final ClusterSize cluster;
+  private final double runDurationS;
+
+  FaultParser(ClusterSize cluster, double runDurationS) {
+    this.cluster = cluster;
+    this.runDurationS = runDurationS;
+  }
+
+  List<Fault> readFaults(JsonFields root, long seed) {
+    var faults = new ArrayList<>(root.readObjects("faults", this::readFault));
+    if (root.findValue("random_faults") != null) {
+      faults.addAll(root.readObject("random_faults", fields -> readRandomFaults(fields, seed)));
+    }
+    faults.sort(Comparator.comparingDouble(Fault::atS));
+    return List.copyOf(faults);
+  }
+
+  private Fault readFault(JsonFields fields) {
+    double atS = fields.getRequiredNumber("at_s", 0, runDurationS);
+    Action action = fields.parseEnum("action", fields.getString("action", ""), Action.class);
+    return new Fault(
+        atS,
+        action,
+        action == Action.RECONNECT_CLIENTS ? List.of() : readTargets(fields),
+        readDuration(fields, action),
+        action == Action.ROLLBACK
+            ? fields.getRequiredNumber("age_s", 0, WorkloadParser.MAX_SECONDS)
+            : 0,
+        action == Action.SLOW_DISK ? fields.getInt("delay_ms", 0, 1, 3_600_000) : 0,
+        action == Action.ISOLATE ? fields.getEnum("from", Traffic.ALL) : Traffic.ALL,
+        fields.getBoolean("when_whole", false));
+  }
+
+  private static @Nullable Double readDuration(JsonFields fields, Action action) {
+    if (action == Action.CORRUPT || action == Action.RECONNECT_CLIENTS) {
+      return null;
+    }
+    Double durationS = fields.findNumber("duration_s", 0, WorkloadParser.MAX_SECONDS);
+    if (durationS == null && action != Action.KILL && action != Action.STOP) {
+      return DEFAULT_DURATION_S;
+    }
+    return durationS;
+  }
+
+  private List<FaultTarget> readTargets(JsonFields fields) {
+    var targets = new ArrayList<FaultTarget>();
+    for (String text : fields.getStrings("target", List.of("middle:hottest"))) {
+      FaultTarget target = FaultTarget.parseTarget(text, cluster.logs());
+      fields.require(
+          "target",
+          target != null,
+          ("head|middle|tail|syncing|chain:L with L hottest, random or 0 to %d, node:random|all or"
+                  + " controller:leader|follower|majority|all")
+              .formatted(cluster.logs() - 1));
+      targets.add(Objects.requireNonNull(target));
+    }
+    return List.copyOf(targets);
+  }
+
+  private List<Fault> readRandomFaults(JsonFields fields, long seed) {
+    List<String> allActions = Arrays.stream(Action.values()).map(Action::getKey).toList();
+    List<Action> actions =
+        fields.getStrings("actions", allActions).stream()
+            .map(text -> fields.parseEnum("actions", text, Action.class))
+            .toList();
+    return new RandomFaults(cluster, actions, seed)
+        .drawFaults(
+            fields.getNumber("start_s", 5, 0, runDurationS),
+            runDurationS,
+            fields.getNumber("mean_gap_s", 5, 0.1, WorkloadParser.MAX_SECONDS));
+  }
+}

@@ -1,0 +1,132 @@
+package io.chainlog.bench.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.chainlog.bench.workload.Workload;
+import io.chainlog.bench.workload.WorkloadParser;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TrafficTest {
+  private static final Workload SKEWED =
+      WorkloadParser.parseWorkload(
+          """
+          {"cluster": {"logs": 4}, "log_skew": 1, "clients": {"count": 101, "skew": 0.5, "logs_per_client": 2}}
+          """);
+
+  @Test
+  void logSkewFixesEachLogsShareWhateverTheClientSkew() {
+    var plan = new TrafficPlan(SKEWED, Shard.WHOLE);
+    var shares = new double[4];
+    for (int client = 0; client < 101; client++) {
+      for (int log : plan.listLogs(client)) {
+        shares[log] += plan.getShare(client, log);
+      }
+    }
+
+    assertThat(shares).containsExactly(new double[] {0.48, 0.24, 0.16, 0.12}, within(1e-9));
+    assertThat(plan.getShare(0, 0) / plan.getShare(8, 0)).isCloseTo(3, within(1e-9));
+  }
+
+  @Test
+  void assignsEveryClientAndLogToExactlyOneShard() {
+    var clients = new ArrayList<Integer>();
+    var logs = new ArrayList<Integer>();
+    for (int shardIndex = 0; shardIndex < 3; shardIndex++) {
+      var plan = new TrafficPlan(SKEWED, new Shard(shardIndex, 3));
+      Arrays.stream(plan.getShard().listOwnedLogs(4)).forEach(logs::add);
+      for (int workerIndex = 0; workerIndex <= shardIndex; workerIndex++) {
+        for (int client : plan.listClients(workerIndex, shardIndex + 1)) {
+          assertThat(plan.findShardIndex(client)).isEqualTo(shardIndex);
+          clients.add(client);
+        }
+      }
+    }
+
+    assertThat(clients)
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 101).boxed().toList());
+    assertThat(logs).containsExactlyInAnyOrder(0, 1, 2, 3);
+  }
+
+  @Test
+  void arrivalsArePoissonAtEachPhasesRate() {
+    Workload workload =
+        WorkloadParser.parseWorkload(
+            """
+            {"phases": [{"duration_s": 10, "appends_per_s": 1000}, {"duration_s": 1, "appends_per_s": 0},
+              {"duration_s": 10, "appends_per_s": 10000}]}
+            """);
+    var arrivals =
+        new PoissonArrivals(
+            workload.phases(), Workload.Phase::appendsPerS, new SplittableRandom(1));
+    var counts = new int[3];
+    int longGapCount = 0;
+    while (arrivals.getNextNanos() != PoissonArrivals.NEVER) {
+      long timeNanos = arrivals.takeArrival();
+      counts[workload.findPhaseIndex(timeNanos)]++;
+      longGapCount +=
+          workload.findPhaseIndex(timeNanos) == 2 && arrivals.getNextNanos() - timeNanos > 100_000
+              ? 1
+              : 0;
+    }
+
+    assertThat(counts[0]).isCloseTo(10_000, withinPercentage(4));
+    assertThat(counts[1]).isZero();
+    assertThat(counts[2]).isCloseTo(100_000, withinPercentage(2));
+    assertThat((double) longGapCount / counts[2]).isCloseTo(1 / Math.E, within(0.01));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sequential", "sparse", "shuffled"})
+  void recognizesItsEntriesAndEveryChangedByte(String order) {
+    var codec =
+        new EntryCodec(
+            WorkloadParser.parseWorkload(
+                "{\"clients\": {\"request_ids\": \"%s\"}, \"payload_bytes\": {\"min\": 16, \"max\": 70}}"
+                    .formatted(order)));
+    var requestIds = new ArrayList<Long>();
+    for (int sequence = 0; sequence < 200; sequence++) {
+      long entryId = EntryIds.createEntryId(7, sequence);
+      long requestId = codec.getRequestId(entryId);
+      byte[] payload = codec.createPayload(entryId, 123);
+      requestIds.add(requestId);
+
+      assertThat(payload.length).isBetween(16, 70);
+      assertThat(codec.identifyEntry(7, requestId, payload, 0, payload.length)).isEqualTo(entryId);
+      assertThat(codec.getIntendedNanos(entryId, payload, 0, payload.length)).isEqualTo(123);
+      assertThat(codec.identifyEntry(8, requestId, payload, 0, payload.length))
+          .isEqualTo(EntryIds.INVALID);
+      payload[sequence % payload.length] ^= 1;
+      assertThat(codec.identifyEntry(7, requestId, payload, 0, payload.length))
+          .isEqualTo(EntryIds.INVALID);
+    }
+
+    assertThat(requestIds).doesNotHaveDuplicates().allMatch(requestId -> requestId >= 0);
+    assertThat(requestIds.stream().sorted().toList().equals(requestIds))
+        .isEqualTo(!order.equals("shuffled"));
+    assertThat(requestIds.getLast() == 199).isEqualTo(order.equals("sequential"));
+  }
+
+  @Test
+  void payloadsAreIncompressible() {
+    var codec = new EntryCodec(WorkloadParser.parseWorkload("{}"));
+    ByteBuffer payloads = ByteBuffer.allocate(100 * 1024);
+    for (int sequence = 0; sequence < 100; sequence++) {
+      payloads.put(codec.createPayload(EntryIds.createEntryId(0, sequence), sequence));
+    }
+    try (var deflater = new Deflater(Deflater.BEST_COMPRESSION)) {
+      deflater.setInput(payloads.array());
+      deflater.finish();
+      assertThat(deflater.deflate(new byte[200 * 1024])).isGreaterThanOrEqualTo(100 * 1024);
+    }
+  }
+}
