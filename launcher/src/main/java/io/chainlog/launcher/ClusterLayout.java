@@ -18,12 +18,12 @@ record ClusterLayout(
   static final int PORTS_PER_PROCESS = 3;
   private static final int MAX_NODE_COUNT = 1000;
   private static final int MAX_LOG_COUNT = 4096;
-  private static final int MAX_CONTROLLER_COUNT = 7;
+
   private static final String FILE_NAME = "cluster.properties";
 
   ClusterLayout {
     checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
-    checkRange("controllers", controllerCount, 1, MAX_CONTROLLER_COUNT);
+    checkControllerCount(controllerCount);
     checkRange("logs", logCount, 1, MAX_LOG_COUNT);
     checkRange("chain-length", chainLength, 1, nodeCount);
     checkRange("base-port", basePort, 1, 65536 - countPorts(nodeCount, controllerCount));
@@ -37,7 +37,7 @@ record ClusterLayout(
     int nodeCount = requireNonNullElse(options.nodeCount(), 4);
     int controllerCount = requireNonNullElse(options.controllerCount(), 3);
     checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
-    checkRange("controllers", controllerCount, 1, MAX_CONTROLLER_COUNT);
+    checkControllerCount(controllerCount);
     return new ClusterLayout(
         nodeCount,
         controllerCount,
@@ -107,6 +107,12 @@ record ClusterLayout(
       throw new LauncherException(
           "the cluster in %s has %s=%d, which cannot change to %d; omit it or use another directory"
               .formatted(directory, name, stored, requested));
+    }
+  }
+
+  private static void checkControllerCount(int count) {
+    if (count != 1 && count != 3 && count != 5) {
+      throw new LauncherException("controllers=%d is not 1, 3 or 5".formatted(count));
     }
   }
 

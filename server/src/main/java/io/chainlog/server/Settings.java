@@ -14,11 +14,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one process. A source that is added later overrides the earlier ones. */
 public final class Settings {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** Properties would keep these in the value, and a node would use a wrong data directory. */
+  private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"']|\\s#");
 
   private record Value(String text, String source) {}
 
@@ -85,6 +89,10 @@ public final class Settings {
       return Optional.empty();
     }
     try {
+      if (QUOTE_OR_COMMENT.matcher(value.text()).find()) {
+        throw new IllegalArgumentException(
+            "a value takes no quotes, and a comment needs its own line");
+      }
       return Optional.of(parser.apply(value.text()));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(

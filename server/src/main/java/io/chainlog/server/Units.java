@@ -5,8 +5,10 @@ import static java.util.Map.entry;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses sizes and durations. Numbers are integers, because {@code 1.500} is ambiguous. */
 public final class Units {
@@ -32,21 +34,29 @@ public final class Units {
 
   /** Parses a size such as {@code 4096}, {@code 500MB} or {@code 2TiB}. */
   public static long parseBytes(String text) {
-    return parseQuantity(text, BYTES_PER_UNIT, "a size such as 4096, 500MB or 2TiB");
+    return parseQuantity(
+        text,
+        unit -> BYTES_PER_UNIT.get(unit.toLowerCase(Locale.ROOT)),
+        "a size such as 4096, 500MB or 2TiB");
   }
 
-  /** Parses a duration such as {@code 250ms}, {@code 30s} or {@code 7d}. */
+  /**
+   * Parses a duration such as {@code 250ms}, {@code 30s} or {@code 7d}. Units are lower case,
+   * because {@code 6M} may mean months.
+   */
   public static Duration parseDuration(String text) {
     return Duration.ofMillis(
-        parseQuantity(text, MILLISECONDS_PER_UNIT, "a duration such as 250ms, 30s, 5m, 12h or 7d"));
+        parseQuantity(
+            text, MILLISECONDS_PER_UNIT::get, "a duration such as 250ms, 30s, 5m, 12h or 7d"));
   }
 
-  private static long parseQuantity(String text, Map<String, Long> factors, String expected) {
+  private static long parseQuantity(
+      String text, Function<String, @Nullable Long> findFactor, String expected) {
     if (text.equals("0")) {
       return 0;
     }
     Matcher matcher = QUANTITY.matcher(text);
-    Long factor = matcher.matches() ? factors.get(matcher.group(2).toLowerCase(Locale.ROOT)) : null;
+    Long factor = matcher.matches() ? findFactor.apply(matcher.group(2)) : null;
     if (factor == null) {
       throw new IllegalArgumentException("'%s' is not %s".formatted(text, expected));
     }
