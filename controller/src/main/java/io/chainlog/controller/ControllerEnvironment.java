@@ -8,7 +8,7 @@ public interface ControllerEnvironment {
   /**
    * Appends a command to the consensus log if this controller leads. If it commits, every
    * controller gets it through {@link ControllerCore#applyCommand}. It may be dropped, delayed or
-   * reordered: the core submits one command at a time and submits it again after a timeout.
+   * reordered: each command is conditional, and the core submits it again after a timeout.
    */
   void submitCommand(byte[] command);
 

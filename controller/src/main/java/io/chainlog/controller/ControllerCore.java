@@ -1,0 +1,113 @@
+package io.chainlog.controller;
+
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.controller.admin.RequestCounts;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.Command;
+import io.chainlog.controller.state.StateCodec;
+import io.chainlog.protocol.Scheduler;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One controller, without threads, I/O or clocks. A driver supplies the consensus log and the
+ * connections, and calls every method on the thread of the {@link Scheduler}.
+ *
+ * <p>The replicated state changes only in {@link #applyCommand}. All that the leader learns from
+ * polls is kept in its {@link Leadership} and is rebuilt by the next leader within one poll
+ * interval.
+ */
+public final class ControllerCore {
+  private final Scheduler scheduler;
+  private final ControllerEnvironment environment;
+  private final RequestCounts requestCounts = new RequestCounts();
+  private ClusterState state = new ClusterState();
+  private @Nullable Leadership leadership;
+
+  public ControllerCore(Scheduler scheduler, ControllerEnvironment environment) {
+    this.scheduler = scheduler;
+    this.environment = environment;
+  }
+
+  /**
+   * Answers a poll at once, or after the first commit if this controller has just become leader.
+   */
+  public void handlePoll(PollConnection connection, Poll poll) {
+    requestCounts.countPoll();
+    if (leadership != null) {
+      leadership.handlePoll(connection, poll);
+      return;
+    }
+    connection.sendReply(
+        new PollReply.NotLeader(
+            environment.getControllers().stream()
+                .filter(ControllerStatus::leader)
+                .map(ControllerStatus::address)
+                .findFirst()
+                .orElse("")));
+  }
+
+  public void handleConnectionClose(PollConnection connection) {
+    if (leadership != null) {
+      leadership.handleConnectionClose(connection);
+    }
+  }
+
+  /** Calls {@code callback} exactly once, possibly before it returns. */
+  public void handleAdmin(AdminRequest request, Consumer<AdminResponse> callback) {
+    requestCounts.countAdminRequest();
+    if (leadership == null) {
+      callback.accept(Leadership.createUnavailable("this controller is not the leader"));
+    } else {
+      leadership.handleAdmin(request, callback);
+    }
+  }
+
+  /** Applies the next committed entry of the consensus log. */
+  public void applyCommand(byte[] bytes) {
+    Command command = StateCodec.decodeCommand(bytes);
+    boolean hasChangedState = state.applyCommand(command);
+    if (leadership != null) {
+      leadership.handleCommit(command, hasChangedState);
+    }
+  }
+
+  public void handleLeadershipGain() {
+    handleLeadershipLoss();
+    leadership = new Leadership(scheduler, environment, state, requestCounts);
+    leadership.startLeadership();
+  }
+
+  public void handleLeadershipLoss() {
+    Leadership ended = leadership;
+    leadership = null;
+    if (ended != null) {
+      ended.endLeadership();
+    }
+  }
+
+  /** Returns whether this controller leads and its first command has committed. */
+  public boolean isReady() {
+    return leadership != null && leadership.isReady();
+  }
+
+  /** Returns the cluster id, or 0 until a command has set it. */
+  public long getClusterId() {
+    return state.getSettings().clusterId();
+  }
+
+  /** Returns the state after all commands that were applied so far. */
+  public byte[] createSnapshot() {
+    return StateCodec.encodeSnapshot(state.createSnapshot());
+  }
+
+  /** Replaces the state. Only a follower installs snapshots, so this ends any leadership. */
+  public void restoreSnapshot(byte[] bytes) {
+    handleLeadershipLoss();
+    state = ClusterState.restoreState(StateCodec.decodeSnapshot(bytes));
+  }
+}

@@ -1,0 +1,122 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.planning.Balancer;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.session.ClusterObserver;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterSettings;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.NodeRecord;
+import io.chainlog.controller.state.ReplicaMove;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Turns an operator's request into changes, without applying them. */
+public final class AdminPlanner {
+  private final ClusterState state;
+  private final ClusterObserver observer;
+  private final long nowMs;
+
+  public AdminPlanner(ClusterState state, ClusterObserver observer, long nowMs) {
+    this.state = state;
+    this.observer = observer;
+    this.nowMs = nowMs;
+  }
+
+  public AdminOutcome planRequest(AdminRequest request) {
+    try {
+      return dispatchRequest(request);
+    } catch (AdminException exception) {
+      return AdminOutcome.createAnswer(exception.toResponse());
+    }
+  }
+
+  private AdminOutcome dispatchRequest(AdminRequest request) {
+    Placement placement = observer.createPlacement(nowMs);
+    return switch (request) {
+      case AdminRequest.ListTopics _ ->
+          AdminOutcome.createAnswer(new AdminResponse.Topics(state.getTopics()));
+      case AdminRequest.CreateTopic create -> TopicOperations.createTopic(create, state, placement);
+      case AdminRequest.SetRetention set ->
+          TopicOperations.setRetention(set, getTopic(set.topic()));
+      case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());
+      case AdminRequest.TrimLog trim ->
+          LogOperations.trimLog(trim, viewLog(trim.topic(), trim.log()));
+      case AdminRequest.AcceptDataLoss accept ->
+          LogOperations.acceptDataLoss(accept, viewLog(accept.topic(), accept.log()), placement);
+      case AdminRequest.DeleteReplica delete ->
+          LogOperations.deleteReplica(delete, viewLog(delete.topic(), delete.log()));
+      case AdminRequest.DrainNode drain ->
+          selectNode(drain.node()).drainNode(drain.preview(), placement);
+      case AdminRequest.UndrainNode undrain -> selectNode(undrain.node()).undrainNode();
+      case AdminRequest.RemoveNode remove -> selectNode(remove.node()).removeNode(remove.preview());
+      case AdminRequest.DeclareNodeLost lost -> selectNode(lost.node()).declareLost(lost.preview());
+      case AdminRequest.CheckSafeToStop check -> selectNode(check.node()).checkSafeToStop();
+      case AdminRequest.Rebalance rebalance -> rebalanceReplicas(rebalance.preview(), placement);
+      case AdminRequest.GetStatus _, AdminRequest.ReplaceController _ ->
+          throw AdminException.rejectArgument(
+              request.getClass().getSimpleName() + " does not change the chain table");
+    };
+  }
+
+  private AdminOutcome setCopyLimit(long bytesPerSecond) {
+    AdminException.checkRange("bytes_per_second", bytesPerSecond, 0, Long.MAX_VALUE);
+    ClusterSettings settings = state.getSettings();
+    return AdminOutcome.createResult(
+        false,
+        new Change.PutSettings(
+            new ClusterSettings(
+                settings.clusterId(), settings.controllerAddresses(), bytesPerSecond)),
+        bytesPerSecond == 0
+            ? "Copies have no rate limit."
+            : "Each copy is limited to %d bytes a second.".formatted(bytesPerSecond));
+  }
+
+  private AdminOutcome rebalanceReplicas(boolean preview, Placement placement) {
+    List<ChainView> views = observer.viewChains(nowMs);
+    List<Change.PutLog> changes = Balancer.planRebalance(views, placement);
+    var effects = new ArrayList<String>();
+    for (Change.PutLog change : changes) {
+      ReplicaMove move = Objects.requireNonNull(change.log().move());
+      effects.add(
+          "Log %s (%d bytes) moves from %s to %s."
+              .formatted(
+                  change.log().formatName(),
+                  views.get(change.log().chain().logId()).getLogBytes(),
+                  move.sourceNode(),
+                  move.targetNode()));
+    }
+    return AdminOutcome.createResult(
+        preview, changes, effects.isEmpty() ? List.of("No move improves the balance.") : effects);
+  }
+
+  private TopicDescriptor getTopic(String name) {
+    TopicDescriptor topic = state.findTopic(name);
+    if (topic == null) {
+      throw AdminException.rejectName("topic '%s' does not exist".formatted(name));
+    }
+    return topic;
+  }
+
+  private ChainView viewLog(String topicName, int index) {
+    List<Integer> logIds = getTopic(topicName).logIds();
+    if (index < 0 || index >= logIds.size()) {
+      throw AdminException.rejectName(
+          "topic '%s' has logs 0 to %d, not log %d".formatted(topicName, logIds.size() - 1, index));
+    }
+    return observer.viewChain(logIds.get(index), nowMs);
+  }
+
+  private NodeOperations selectNode(String nodeId) {
+    NodeRecord node = state.findNode(nodeId);
+    if (node == null || node.presence() == NodeRecord.Presence.REMOVED) {
+      throw AdminException.rejectName("node '%s' is not registered".formatted(nodeId));
+    }
+    return new NodeOperations(observer.viewNode(node, nowMs), observer.viewChains(nowMs));
+  }
+}

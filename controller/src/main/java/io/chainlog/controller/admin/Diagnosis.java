@@ -1,0 +1,145 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.admin.LogStatus.State;
+import io.chainlog.controller.planning.ChainHealth;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.CoverageRule;
+import io.chainlog.controller.planning.RecoveryPlanner;
+import io.chainlog.controller.planning.ReplicaView;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The health of a log, why it is not whole, and what an operator can do.
+ *
+ * @param resolution empty if the log recovers by itself
+ */
+record Diagnosis(State state, String reason, String resolution) {
+  private static final String ADD_NODE = "start or add a node";
+
+  static Diagnosis diagnoseLog(ChainHealth health) {
+    ChainView view = health.getView();
+    if (view.log().isFenced()) {
+      return diagnoseRecovery(view);
+    }
+    List<ReplicaView> members = health.getWorkingMembers();
+    List<String> silentIds = selectIds(members, member -> !member.node().isLive());
+    List<String> fullIds = selectIds(members, member -> member.node().isDiskFull());
+    if (!health.getFailures().isEmpty()) {
+      String reason =
+          health.getFailures().entrySet().stream()
+              .map(failure -> failure.getKey() + " failed: " + failure.getValue())
+              .collect(Collectors.joining("; "));
+      return new Diagnosis(
+          State.WAITING,
+          reason,
+          silentIds.size() == members.size()
+              ? formatRestartAdvice(view.log().getMemberIds())
+              : findRepairAdvice(view));
+    }
+    if (silentIds.size() == members.size()) {
+      return new Diagnosis(
+          State.WAITING, "no member polls the controller", formatRestartAdvice(silentIds));
+    }
+    if (!view.log().isActive()) {
+      return new Diagnosis(
+          State.WAITING, "epoch %d is not active yet".formatted(view.getEpoch()), "");
+    }
+    if (!fullIds.isEmpty()) {
+      return new Diagnosis(
+          State.WAITING,
+          "the disk is full on " + String.join(", ", fullIds),
+          "free disk space, or " + ADD_NODE);
+    }
+    if (view.isWhole()) {
+      return new Diagnosis(State.WHOLE, "", "");
+    }
+    int liveCount = members.size() - silentIds.size();
+    if (liveCount < view.topic().chainLength()) {
+      return new Diagnosis(
+          State.SHORT,
+          "%d of %d members are up".formatted(liveCount, view.topic().chainLength()),
+          findRepairAdvice(view));
+    }
+    List<String> copyingIds =
+        selectIds(members, member -> !view.isServing(member) || !member.holdsWholeLog());
+    return new Diagnosis(State.COPYING, "copying to " + String.join(", ", copyingIds), "");
+  }
+
+  private static Diagnosis diagnoseRecovery(ChainView view) {
+    var recovery = new RecoveryPlanner(view);
+    String acceptLoss = "chainlog log accept-data-loss " + formatLogFlags(view);
+    LogPosition referencePosition = view.log().referencePosition();
+    if (referencePosition != null) {
+      String referenceId = view.log().getMemberIds().getFirst();
+      if (recovery.findHead(referencePosition) != null) {
+        return new Diagnosis(
+            State.WAITING,
+            "fewer than %d members are ready".formatted(view.topic().minChainLength()),
+            findRepairAdvice(view));
+      }
+      List<String> downIds = selectIds(view.replicas().values(), holder -> !holder.node().isLive());
+      return new Diagnosis(
+          State.WAITING,
+          referenceId + " has the end of the log, and no replica has copied all of it yet",
+          "if the copy is blocked, %srun: %s"
+              .formatted(
+                  downIds.isEmpty() ? "" : "start " + String.join(" or ", downIds) + ", or ",
+                  acceptLoss));
+    }
+    return switch (recovery.evaluateAllReports()) {
+      case CoverageRule.Covered _ ->
+          new Diagnosis(State.WAITING, "collecting recovery reports", "");
+      case CoverageRule.Uncovered(long epoch, List<String> missingNodes) ->
+          missingNodes.isEmpty()
+              ? new Diagnosis(
+                  State.WAITING,
+                  "no intact replica of epoch %d is left".formatted(epoch),
+                  acceptLoss)
+              : new Diagnosis(
+                  State.WAITING,
+                  "epoch %d is not covered without a report from %s"
+                      .formatted(epoch, String.join(", ", missingNodes)),
+                  formatRestartAdvice(missingNodes));
+      case CoverageRule.BelowCommitOffset(
+              long endOffset,
+              long commitOffset,
+              List<String> missingNodes) ->
+          new Diagnosis(
+              State.WAITING,
+              "the longest replica ends at offset %d, below the commit offset %d"
+                  .formatted(endOffset, commitOffset),
+              missingNodes.isEmpty()
+                  ? acceptLoss
+                  : "start %s, or run: %s".formatted(String.join(", ", missingNodes), acceptLoss));
+    };
+  }
+
+  private static String findRepairAdvice(ChainView view) {
+    if (!view.getChain().learners().isEmpty()) {
+      return "";
+    }
+    List<String> divergedIds = selectIds(view.replicas().values(), ReplicaView::isDiverged);
+    return divergedIds.isEmpty()
+        ? ADD_NODE
+        : "%s, or run: chainlog log delete-replica %s --node %s"
+            .formatted(ADD_NODE, formatLogFlags(view), divergedIds.getFirst());
+  }
+
+  private static String formatRestartAdvice(List<String> nodeIds) {
+    return "start %s, or for each disk that is gone run: chainlog node declare-lost %s"
+        .formatted(String.join(", ", nodeIds), nodeIds.size() == 1 ? nodeIds.getFirst() : "NODE");
+  }
+
+  private static String formatLogFlags(ChainView view) {
+    return "--topic %s --log %d".formatted(view.log().topic(), view.log().index());
+  }
+
+  private static List<String> selectIds(
+      Collection<ReplicaView> replicas, Predicate<ReplicaView> condition) {
+    return replicas.stream().filter(condition).map(ReplicaView::getId).toList();
+  }
+}

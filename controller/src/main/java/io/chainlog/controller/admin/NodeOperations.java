@@ -1,0 +1,122 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.planning.ChainHealth;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.NodeRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Admin requests about one node. */
+final class NodeOperations {
+  private final NodeView node;
+
+  /** The logs of which the node is a holder. */
+  private final List<ChainView> views;
+
+  NodeOperations(NodeView node, List<ChainView> allViews) {
+    this.node = node;
+    views = allViews.stream().filter(view -> view.replicas().containsKey(node.getId())).toList();
+  }
+
+  /** Returns whether the log needs the node as a member or, if not whole, as a source. */
+  static boolean isNeeded(ChainView view, NodeView node) {
+    return view.log().dependsOnStorage(node.getIdentity())
+        || view.log().getMemberIds().contains(node.getId())
+        || (view.replicas().containsKey(node.getId()) && !view.isWhole());
+  }
+
+  AdminOutcome drainNode(boolean preview, Placement placement) {
+    var effects = new ArrayList<String>();
+    effects.add("Node %s gets no new replicas.".formatted(node.getId()));
+    for (ChainView view : views) {
+      List<String> memberIds = view.log().getMemberIds();
+      if (memberIds.contains(node.getId())) {
+        boolean hasTarget =
+            placement.getNodes().stream()
+                .anyMatch(other -> other.isAvailable() && !memberIds.contains(other.getId()));
+        effects.add(
+            "Log %s (%d bytes) moves to another node%s."
+                .formatted(
+                    view.log().formatName(),
+                    view.getLogBytes(),
+                    hasTarget ? "" : " once one is added"));
+      }
+    }
+    return AdminOutcome.createResult(
+        preview, List.of(new Change.PutNode(node.node().withDraining(true))), effects);
+  }
+
+  AdminOutcome undrainNode() {
+    return AdminOutcome.createResult(
+        false,
+        new Change.PutNode(node.node().withDraining(false)),
+        "Node %s can get replicas again.".formatted(node.getId()));
+  }
+
+  AdminOutcome removeNode(boolean preview) {
+    List<String> dependentLogs = listLogs(view -> isNeeded(view, node));
+    if (!dependentLogs.isEmpty() && !node.isLost()) {
+      throw AdminException.rejectState(
+          "%d logs still need node %s, such as %s; drain it, or declare it lost"
+              .formatted(dependentLogs.size(), node.getId(), dependentLogs.getFirst()));
+    }
+    return AdminOutcome.createResult(
+        preview,
+        new Change.PutNode(node.node().withPresence(NodeRecord.Presence.REMOVED)),
+        "Node %s is removed. Its process exits, and its data directory can never join again."
+            .formatted(node.getId()));
+  }
+
+  AdminOutcome declareLost(boolean preview) {
+    if (!node.isLost() && (node.isLive() || node.silenceMs() < Timeouts.UNREACHABLE_MS)) {
+      throw AdminException.rejectState(
+          "node %s may be running: it has been silent for only %d ms"
+              .formatted(node.getId(), node.silenceMs()));
+    }
+    var effects = new ArrayList<String>();
+    effects.add("No recovery waits for node %s.".formatted(node.getId()));
+    for (String name : listLogs(view -> view.log().dependsOnStorage(node.getIdentity()))) {
+      effects.add(
+          "Log %s may resume from one restarted disk. If that disk lost synced writes, the last acknowledged entries are lost."
+              .formatted(name));
+    }
+    return AdminOutcome.createResult(
+        preview,
+        List.of(new Change.PutNode(node.node().withPresence(NodeRecord.Presence.LOST))),
+        effects);
+  }
+
+  AdminOutcome checkSafeToStop() {
+    var reasons = new ArrayList<String>();
+    for (ChainView view : views) {
+      long otherCount =
+          new ChainHealth(view)
+              .getWorkingMembers().stream()
+                  .filter(member -> !member.getId().equals(node.getId()))
+                  .filter(
+                      member ->
+                          member.node().isUsable()
+                              && view.isServing(member)
+                              && member.holdsWholeLog())
+                  .count();
+      if (!view.log().isActive()) {
+        reasons.add("Log %s has no active epoch.".formatted(view.log().formatName()));
+      } else if (isNeeded(view, node) && otherCount < view.topic().minChainLength()) {
+        reasons.add(
+            "Log %s would have %d serving members, and min_chain_length is %d."
+                .formatted(view.log().formatName(), otherCount, view.topic().minChainLength()));
+      }
+    }
+    return AdminOutcome.createAnswer(new AdminResponse.StopSafety(reasons.isEmpty(), reasons));
+  }
+
+  private List<String> listLogs(Predicate<ChainView> condition) {
+    return views.stream().filter(condition).map(view -> view.log().formatName()).toList();
+  }
+}

@@ -1,0 +1,163 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.controller.planning.ChainHealth;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.NodeLoads;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.session.ClusterObserver;
+import io.chainlog.controller.state.ClusterState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Builds the operator's view of the cluster. */
+public final class StatusBuilder {
+  private final ClusterState state;
+  private final List<NodeView> nodes;
+  private final List<ChainView> views;
+
+  public StatusBuilder(ClusterState state, ClusterObserver observer, long nowMs) {
+    this.state = state;
+    nodes = observer.viewNodes(nowMs);
+    views = observer.viewChains(nowMs);
+  }
+
+  public ClusterStatus buildStatus(
+      List<ControllerStatus> controllers, String halt, RequestCounts counts, long afterSequence) {
+    List<LogStatus> logs = views.stream().map(StatusBuilder::buildLog).toList();
+    Map<String, Long> replicaCounts =
+        logs.stream()
+            .flatMap(log -> log.members().stream())
+            .collect(Collectors.groupingBy(LogStatus.Replica::node, Collectors.counting()));
+    var loads = new NodeLoads(state.getLogs());
+    return new ClusterStatus(
+        state.getSettings().clusterId(),
+        state.getTableVersion(),
+        halt.isEmpty() && logs.stream().allMatch(log -> log.state() == LogStatus.State.WHOLE),
+        halt,
+        state.getSettings().copyLimitBytesPerSecond(),
+        nodes.stream()
+            .map(
+                node ->
+                    buildNode(node, replicaCounts.getOrDefault(node.getId(), 0L).intValue(), loads))
+            .toList(),
+        controllers,
+        logs,
+        state.getReconfigurations(afterSequence),
+        new ClusterStatus.Counters(
+            counts.getPollCount(),
+            counts.getAdminRequestCount(),
+            state.getCommandCount(),
+            state.getReconfigurationCount(),
+            state.getRemovalCount()));
+  }
+
+  private NodeStatus buildNode(NodeView node, int replicaCount, NodeLoads loads) {
+    NodeDescriptor descriptor = node.node().descriptor();
+    Poll poll = node.poll();
+    return new NodeStatus(
+        node.getId(),
+        descriptor.clientAddress(),
+        classifyNode(node),
+        descriptor.httpAddress(),
+        descriptor.host(),
+        descriptor.rack(),
+        poll == null ? -1 : node.silenceMs(),
+        replicaCount,
+        loads.countHeads(node.getId()),
+        poll == null ? 0 : poll.replicas().stream().mapToLong(ReplicaReport::storedBytes).sum(),
+        node.getFreeDiskBytes(),
+        node.isDiskFull());
+  }
+
+  private NodeStatus.State classifyNode(NodeView node) {
+    if (node.isLost()) {
+      return NodeStatus.State.LOST;
+    }
+    if (!node.isLive()) {
+      return NodeStatus.State.DOWN;
+    }
+    if (node.isStopping()) {
+      return NodeStatus.State.STOPPING;
+    }
+    if (node.node().draining()) {
+      return views.stream().anyMatch(view -> NodeOperations.isNeeded(view, node))
+          ? NodeStatus.State.DRAINING
+          : NodeStatus.State.DRAINED;
+    }
+    return node.inBackoff() ? NodeStatus.State.BACKOFF : NodeStatus.State.UP;
+  }
+
+  private static LogStatus buildLog(ChainView view) {
+    var health = new ChainHealth(view);
+    var members = new ArrayList<LogStatus.Replica>();
+    for (ChainMember member : view.getChain().members()) {
+      ReplicaView replica = view.getReplica(member.identity());
+      LogStatus.ReplicaState replicaState;
+      if (!view.isMember(replica)
+          || !replica.node().isLive()
+          || health.getFailures().containsKey(replica.getId())) {
+        replicaState = LogStatus.ReplicaState.DOWN;
+      } else {
+        replicaState =
+            view.isServing(replica)
+                ? LogStatus.ReplicaState.SERVING
+                : LogStatus.ReplicaState.SYNCING;
+      }
+      members.add(buildReplica(replica, replicaState));
+    }
+    var others = new ArrayList<LogStatus.Replica>();
+    for (ReplicaView replica : view.replicas().values()) {
+      if (replica.isDiverged()) {
+        others.add(buildReplica(replica, LogStatus.ReplicaState.DIVERGED));
+      } else if (view.getChain().learners().contains(replica.getIdentity())) {
+        others.add(buildReplica(replica, LogStatus.ReplicaState.LEARNER));
+      }
+    }
+    ReplicaReport head =
+        view.getRegisteredMembers().stream()
+            .filter(member -> view.isHead(member) && member.node().isLive())
+            .findFirst()
+            .map(ReplicaView::report)
+            .orElse(null);
+    Diagnosis diagnosis = Diagnosis.diagnoseLog(health);
+    return new LogStatus(
+        view.log().topic(),
+        view.log().index(),
+        view.getChain().logId(),
+        view.getEpoch(),
+        diagnosis.state(),
+        view.log().isActive(),
+        view.topic().chainLength(),
+        head == null ? view.getChain().trimOffset() : head.startOffset(),
+        view.getCommitOffset(),
+        view.getLogBytes(),
+        head == null ? 0 : head.appendsPerSecond(),
+        head == null ? 0 : head.appendBytesPerSecond(),
+        members,
+        others,
+        diagnosis.reason(),
+        diagnosis.resolution());
+  }
+
+  private static LogStatus.Replica buildReplica(ReplicaView replica, LogStatus.ReplicaState state) {
+    CopyProgress copy = replica.report() == null ? CopyProgress.NONE : replica.report().copy();
+    long timeLeftMs = copy.remainingBytes() == 0 ? 0 : -1;
+    if (copy.bytesPerSecond() > 0) {
+      timeLeftMs = copy.remainingBytes() * 1000 / copy.bytesPerSecond();
+    }
+    return new LogStatus.Replica(
+        replica.getId(), state, replica.getStoredBytes(), copy, timeLeftMs);
+  }
+}

@@ -1,0 +1,115 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Admin requests about a topic. */
+final class TopicOperations {
+  private static final Pattern TOPIC_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,127}");
+  private static final int MAX_LOGS_PER_TOPIC = 4096;
+  private static final int MAX_LOGS = 16_384;
+  private static final int MAX_CHAIN_LENGTH = 7;
+
+  private TopicOperations() {}
+
+  static AdminOutcome createTopic(
+      AdminRequest.CreateTopic request, ClusterState state, Placement placement) {
+    validateRequest(request);
+    TopicDescriptor existing = state.findTopic(request.topic());
+    int firstLogId = existing == null ? state.getLogCount() : existing.logIds().getFirst();
+    var topic =
+        new TopicDescriptor(
+            request.topic(),
+            IntStream.range(firstLogId, firstLogId + request.logCount()).boxed().toList(),
+            request.chainLength(),
+            request.minChainLength(),
+            request.retentionBytes(),
+            request.retentionMs());
+    if (topic.equals(existing)) {
+      return AdminOutcome.createResult(false, List.of(), List.of(formatTopic(topic)));
+    }
+    if (existing != null) {
+      throw AdminException.rejectState(
+          "the topic exists with other settings: " + formatTopic(existing));
+    }
+    if (firstLogId + request.logCount() > MAX_LOGS) {
+      throw AdminException.rejectState(
+          "a cluster has at most %d logs, and this one has %d".formatted(MAX_LOGS, firstLogId));
+    }
+    long nodeCount = placement.getNodes().stream().filter(NodeView::isAvailable).count();
+    if (nodeCount < request.chainLength()) {
+      throw AdminException.rejectState(
+          "chain_length is %d, but only %d nodes are up"
+              .formatted(request.chainLength(), nodeCount));
+    }
+    var changes = new ArrayList<Change>();
+    changes.add(new Change.PutTopic(topic));
+    for (int logId : topic.logIds()) {
+      List<NodeIdentity> members = placement.placeChain(logId, topic.chainLength());
+      changes.add(
+          new Change.PutLog(
+              LogRecord.createLog(topic.name(), logId - firstLogId, logId, members), null));
+    }
+    return AdminOutcome.createResult(false, changes, List.of(formatTopic(topic)));
+  }
+
+  static AdminOutcome setRetention(AdminRequest.SetRetention request, TopicDescriptor topic) {
+    validateRetention(request.retentionBytes(), request.retentionMs());
+    var next =
+        new TopicDescriptor(
+            topic.name(),
+            topic.logIds(),
+            topic.chainLength(),
+            topic.minChainLength(),
+            request.retentionBytes(),
+            request.retentionMs());
+    return AdminOutcome.createResult(
+        request.preview(), new Change.PutTopic(next), formatTopic(next));
+  }
+
+  private static void validateRequest(AdminRequest.CreateTopic request) {
+    if (!TOPIC_NAME.matcher(request.topic()).matches()) {
+      throw AdminException.rejectArgument(
+          "topic name '%.140s' does not match %s".formatted(request.topic(), TOPIC_NAME));
+    }
+    AdminException.checkRange("log_count", request.logCount(), 1, MAX_LOGS_PER_TOPIC);
+    AdminException.checkRange("chain_length", request.chainLength(), 1, MAX_CHAIN_LENGTH);
+    AdminException.checkRange(
+        "min_chain_length", request.minChainLength(), 1, request.chainLength());
+    validateRetention(request.retentionBytes(), request.retentionMs());
+  }
+
+  private static void validateRetention(long retentionBytes, long retentionMs) {
+    AdminException.checkRange("retention_bytes", retentionBytes, 0, Long.MAX_VALUE);
+    AdminException.checkRange("retention_ms", retentionMs, 0, Long.MAX_VALUE);
+  }
+
+  private static String formatTopic(TopicDescriptor topic) {
+    var limits = new ArrayList<String>();
+    if (topic.retentionBytes() > 0) {
+      limits.add("beyond the last %d bytes of each log".formatted(topic.retentionBytes()));
+    }
+    if (topic.retentionMs() > 0) {
+      limits.add("older than %d ms".formatted(topic.retentionMs()));
+    }
+    return "Topic %s has %d logs on chains of %d (at least %d), and %s."
+        .formatted(
+            topic.name(),
+            topic.logIds().size(),
+            topic.chainLength(),
+            topic.minChainLength(),
+            limits.isEmpty()
+                ? "keeps all entries"
+                : "deletes entries " + String.join(" or ", limits));
+  }
+}

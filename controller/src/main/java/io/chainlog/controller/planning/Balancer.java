@@ -1,0 +1,128 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ReplicaMove;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evens out heads and replicas. Each step moves one from a node to another that has at least two
+ * fewer, which lowers the sum of the squared counts, so the steps end and never oscillate.
+ */
+public final class Balancer {
+  private static final int MAX_STEPS_PER_ROUND = 2;
+
+  private Balancer() {}
+
+  /** Returns a few head handovers, and moves back to nodes that still hold most of a replica. */
+  public static List<Change.PutLog> planRound(List<ChainView> views, Placement placement) {
+    var changes = new ArrayList<Change.PutLog>();
+    for (ChainView view : views) {
+      if (changes.size() < MAX_STEPS_PER_ROUND
+          && view.epochAgeMs() >= Timeouts.BALANCE_MS
+          && isMovable(view)) {
+        Stream<ReplicaView> returnedHolders =
+            view.replicas().values().stream()
+                .filter(holder -> holder.report() != null && isSteady(holder))
+                .filter(holder -> view.estimateBytesToCopy(holder) <= getMaxReturnBytes(view));
+        Change.PutLog change = planMove(view, returnedHolders, placement);
+        change = change != null ? change : planHandover(view, placement.getLoads());
+        if (change != null) {
+          changes.add(change);
+        }
+      }
+    }
+    return changes;
+  }
+
+  /** Returns at most one move for each log, to any node, whatever it has to copy. */
+  public static List<Change.PutLog> planRebalance(List<ChainView> views, Placement placement) {
+    var changes = new ArrayList<Change.PutLog>();
+    for (ChainView view : views) {
+      Change.PutLog change =
+          isMovable(view) ? planMove(view, placement.listCandidates(view), placement) : null;
+      if (change != null) {
+        changes.add(change);
+      }
+    }
+    return changes;
+  }
+
+  /** Half of the log, or an amount that takes a few seconds. */
+  private static long getMaxReturnBytes(ChainView view) {
+    return Math.max(view.getLogBytes() / 2, 256L << 20);
+  }
+
+  private static boolean isSteady(ReplicaView replica) {
+    return replica.node().isAvailable() && replica.node().uptimeMs() >= Timeouts.BALANCE_MS;
+  }
+
+  private static boolean isMovable(ChainView view) {
+    int chainLength = view.topic().chainLength();
+    return view.isWhole()
+        && view.getChain().members().size() == chainLength
+        && view.getChain().learners().isEmpty()
+        && new ChainHealth(view).getStayingMembers().size() == chainLength;
+  }
+
+  private static Change.@Nullable PutLog planHandover(ChainView view, NodeLoads loads) {
+    List<ReplicaView> members = view.getRegisteredMembers();
+    String headId = members.getFirst().getId();
+    int headCount = loads.countHeads(headId);
+    ReplicaView target =
+        members.stream()
+            .filter(member -> isSteady(member) && loads.countHeads(member.getId()) <= headCount - 2)
+            .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
+            .orElse(null);
+    if (target == null) {
+      return null;
+    }
+    String reason =
+        "balance: %s has %d heads and %s has %d"
+            .formatted(headId, headCount, target.getId(), loads.countHeads(target.getId()));
+    loads.addHeads(headId, -1);
+    loads.addHeads(target.getId(), 1);
+    return ChainPlanner.planHandover(new ChainHealth(view), target, reason);
+  }
+
+  private static Change.@Nullable PutLog planMove(
+      ChainView view, Stream<ReplicaView> candidates, Placement placement) {
+    NodeLoads loads = placement.getLoads();
+    long logBytes = view.getLogBytes();
+    List<ReplicaView> targets =
+        candidates
+            .filter(target -> target.node().isAvailable() && !view.isMember(target))
+            .filter(target -> !target.isDiverged() && !target.avoided())
+            .filter(target -> target.node().getFreeDiskBytes() > logBytes - target.getStoredBytes())
+            .filter(t -> !view.getChain().deletions().contains(t.getIdentity().storageId()))
+            .toList();
+    List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
+    Comparator<String> byLoad = Comparator.comparingInt(loads::countReplicas);
+    // On a tie the tail moves, because moving a head makes clients send again.
+    for (NodeView source :
+        members.stream()
+            .sorted(Comparator.comparing(NodeView::getId, byLoad))
+            .toList()
+            .reversed()) {
+      List<NodeView> peers = members.stream().filter(peer -> !peer.equals(source)).toList();
+      int maxCost = Placement.countSharedDomains(source, peers);
+      String targetId =
+          targets.stream()
+              .filter(target -> Placement.countSharedDomains(target.node(), peers) <= maxCost)
+              .map(ReplicaView::getId)
+              .min(byLoad)
+              .orElse(null);
+      if (targetId != null
+          && loads.countReplicas(targetId) <= loads.countReplicas(source.getId()) - 2) {
+        loads.addReplicas(source.getId(), -1);
+        loads.addReplicas(targetId, 1);
+        var move = new ReplicaMove(source.getId(), targetId);
+        return new Change.PutLog(view.log().editLog().setMove(move).buildLog(), null);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,120 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.controller.state.ReplicaMove;
+import java.util.List;
+import java.util.SortedMap;
+
+/** The members of a running chain that have not failed, and which of them are due to leave. */
+public final class ChainHealth {
+  /** A replica replaces a copying member only if it saves at least this much, and half the copy. */
+  private static final long MIN_SAVED_BYTES = 16L << 20;
+
+  /** How soon a member should leave, in ascending order. */
+  public enum Departure {
+    NONE,
+    /** Once another member has taken its place. */
+    AFTER_REPLACEMENT,
+    /** As soon as the chain can commit without it. */
+    IMMEDIATE
+  }
+
+  /** Whether a replica should leave, and why. */
+  public record Intent(Departure departure, String reason) {}
+
+  private final ChainView view;
+  private final SortedMap<String, String> failures;
+  private final List<ReplicaView> workingMembers;
+
+  public ChainHealth(ChainView view) {
+    this(view, FailureDetector.findFailures(view));
+  }
+
+  ChainHealth(ChainView view, SortedMap<String, String> failures) {
+    this.view = view;
+    this.failures = failures;
+    workingMembers =
+        view.getRegisteredMembers().stream()
+            .filter(member -> !failures.containsKey(member.getId()))
+            .toList();
+  }
+
+  public ChainView getView() {
+    return view;
+  }
+
+  /** Returns the evidence against each faulty member, by node id. */
+  public SortedMap<String, String> getFailures() {
+    return failures;
+  }
+
+  public List<ReplicaView> getWorkingMembers() {
+    return workingMembers;
+  }
+
+  public List<ReplicaView> getStayingMembers() {
+    return workingMembers.stream()
+        .filter(member -> getDeparture(member) == Departure.NONE)
+        .toList();
+  }
+
+  public Departure getDeparture(ReplicaView replica) {
+    return getIntent(replica).departure();
+  }
+
+  public Intent getIntent(ReplicaView replica) {
+    NodeView node = replica.node();
+    ReplicaMove move = view.log().move();
+    if (node.isStopping()) {
+      return new Intent(Departure.IMMEDIATE, "is stopping");
+    }
+    if (node.isDiskFull()) {
+      return new Intent(Departure.IMMEDIATE, "has a full disk");
+    }
+    if (node.node().draining()) {
+      return new Intent(Departure.AFTER_REPLACEMENT, "is draining");
+    }
+    if (move != null && move.sourceNode().equals(replica.getId())) {
+      return new Intent(Departure.AFTER_REPLACEMENT, "passes its replica to " + move.targetNode());
+    }
+    if (!view.massSilence() && node.silenceMs() >= Timeouts.SILENT_MEMBER_MS) {
+      return new Intent(Departure.AFTER_REPLACEMENT, "does not reach the controllers");
+    }
+    // If no member has the whole log, another node's copy would stall at the same range.
+    if (replica.durations().copyStallMs() >= Timeouts.COPY_STALL_MS
+        && workingMembers.stream().anyMatch(ReplicaView::holdsWholeLog)) {
+      return new Intent(Departure.AFTER_REPLACEMENT, "makes no progress with its copy");
+    }
+    return new Intent(Departure.NONE, "");
+  }
+
+  /** Returns the number of working members that need not leave at once. */
+  public int countLastingMembers() {
+    return (int)
+        workingMembers.stream()
+            .filter(member -> getDeparture(member) != Departure.IMMEDIATE)
+            .count();
+  }
+
+  /** Returns how many members should join. Replacements make a chain at most one member longer. */
+  public int countVacancies() {
+    int chainLength = view.topic().chainLength();
+    return Math.max(
+        0,
+        Math.min(
+            chainLength - getStayingMembers().size(), chainLength + 1 - countLastingMembers()));
+  }
+
+  /** Returns whether too few members are left to commit. */
+  public boolean isBelowMinimum() {
+    return countLastingMembers() < view.topic().minChainLength();
+  }
+
+  /** Returns whether {@code candidate} would have much less to copy than a present member. */
+  public boolean savesCopying(ReplicaView candidate) {
+    long candidateBytes = view.estimateBytesToCopy(candidate);
+    return getStayingMembers().stream()
+        .filter(member -> !view.isServing(member))
+        .anyMatch(
+            member -> view.estimateBytesToCopy(member) > 2 * candidateBytes + MIN_SAVED_BYTES);
+  }
+}

@@ -1,0 +1,243 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.planning.ChainHealth.Departure;
+import io.chainlog.controller.state.Change;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the next epoch of a running chain: one procedure for failures, joins and handovers. */
+final class ChainPlanner {
+  private final ChainView view;
+  private final ChainHealth health;
+  private final List<ReplicaView> members;
+  private final List<String> reasons = new ArrayList<>();
+  private boolean hasJoined;
+
+  private ChainPlanner(ChainHealth health) {
+    this.view = health.getView();
+    this.health = health;
+    members = new ArrayList<>(health.getWorkingMembers());
+    health.getFailures().forEach((id, evidence) -> reasons.add(id + " failed: " + evidence));
+  }
+
+  /** Returns the next epoch, or null if the present one stays. */
+  static Change.@Nullable PutLog planEpoch(ChainHealth health) {
+    Change.PutLog plan = new ChainPlanner(health).createPlan();
+    if (plan == null || plan.log().isFenced()) {
+      return plan;
+    }
+    // A member that does not reach the controllers works on in its epoch, but learns no new one.
+    var failures = new TreeMap<>(health.getFailures());
+    for (ReplicaView member : health.getWorkingMembers()) {
+      long silenceMs = member.node().silenceMs();
+      if (silenceMs >= Timeouts.UNREACHABLE_MS && !health.getView().massSilence()) {
+        failures.put(member.getId(), "it has not polled for %d ms".formatted(silenceMs));
+      } else if (!member.node().isLive() && health.getFailures().isEmpty()) {
+        return null;
+      }
+    }
+    return failures.size() == health.getFailures().size()
+        ? plan
+        : new ChainPlanner(new ChainHealth(health.getView(), failures)).createPlan();
+  }
+
+  /** Returns an epoch with the same members and {@code head} first. The chain must be whole. */
+  static Change.PutLog planHandover(ChainHealth health, ReplicaView head, String reason) {
+    var planner = new ChainPlanner(health);
+    planner.moveToFront(head);
+    planner.reasons.add(reason);
+    return planner.createEpoch(planner.listMembers());
+  }
+
+  private Change.@Nullable PutLog createPlan() {
+    ReplicaView head = chooseHead();
+    if (head == null) {
+      return planFence();
+    }
+    moveToFront(head);
+    if (view.log().isActive() || !health.getFailures().isEmpty()) {
+      admitLearners();
+      dismissMembers();
+    }
+    List<ChainMember> next = listMembers();
+    if (members.size() < view.topic().minChainLength()) {
+      if (view.isHead(head)) {
+        return null;
+      }
+      // Learners follow the head, so it must change. All others stay listed until they are ready.
+      next = new ArrayList<>(next.subList(0, 1));
+      for (ChainMember member : view.getChain().members()) {
+        if (!member.identity().equals(head.getIdentity())) {
+          next.add(member);
+        }
+      }
+    }
+    if (next.stream()
+        .map(ChainMember::identity)
+        .toList()
+        .equals(view.log().getMemberIdentities())) {
+      return null;
+    }
+    return coversAlone(head) ? createEpoch(next) : planFence();
+  }
+
+  private @Nullable ReplicaView chooseHead() {
+    // The earliest candidate has the longest log, so the fewest appends are sent again.
+    ReplicaView successor =
+        members.stream()
+            .filter(member -> !view.isHead(member) && member.node().isLive())
+            .filter(member -> member.isComplete() && coversAlone(member))
+            .min(
+                Comparator.comparing(health::getDeparture)
+                    .thenComparing(member -> !member.holdsWholeLog()))
+            .orElse(null);
+    if (members.isEmpty() || !view.isHead(members.getFirst())) {
+      return successor;
+    }
+    ReplicaView head = members.getFirst();
+    if (successor == null) {
+      return head;
+    }
+    if (head.durations().incompleteMs() >= Timeouts.INCOMPLETE_HEAD_MS) {
+      reasons.add("head %s lacks deduplication state".formatted(head.getId()));
+      return successor;
+    }
+    Departure departure = health.getDeparture(head);
+    if (health.getDeparture(successor).compareTo(departure) < 0
+        && (departure == Departure.IMMEDIATE || isReplaced(head))) {
+      reasons.add("head %s %s".formatted(head.getId(), health.getIntent(head).reason()));
+      return successor;
+    }
+    return head;
+  }
+
+  private void admitLearners() {
+    int vacancyCount = health.countVacancies();
+    List<ReplicaView> readyLearners =
+        view.getRegisteredLearners().stream()
+            .filter(view::isReadyToJoin)
+            .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
+            .toList();
+    for (ReplicaView learner : readyLearners) {
+      if (vacancyCount > 0 || (!hasJoined && health.savesCopying(learner))) {
+        vacancyCount--;
+        hasJoined = true;
+        members.add(learner);
+        reasons.add(
+            "%s joins with %d bytes to copy"
+                .formatted(learner.getId(), view.estimateBytesToCopy(learner)));
+      }
+    }
+  }
+
+  private void dismissMembers() {
+    for (ReplicaView member : List.copyOf(members.subList(1, members.size())).reversed()) {
+      boolean canLeave =
+          switch (health.getDeparture(member)) {
+            case NONE -> false;
+            case AFTER_REPLACEMENT -> isReplaced(member);
+            case IMMEDIATE -> members.size() > view.topic().minChainLength();
+          };
+      if (canLeave) {
+        members.remove(member);
+        if (!view.isHead(member)) {
+          reasons.add(member.getId() + " " + health.getIntent(member).reason());
+        }
+      }
+    }
+    while (countMembers(this::isStaying) > view.topic().chainLength()) {
+      ReplicaView surplus =
+          members.subList(1, members.size()).reversed().stream()
+              .filter(this::isStaying)
+              .max(
+                  Comparator.comparingLong(
+                      m -> m.holdsWholeLog() ? -1 : view.estimateBytesToCopy(m)))
+              .orElseThrow();
+      members.remove(surplus);
+      reasons.add("%s is surplus and has the most to copy".formatted(surplus.getId()));
+    }
+  }
+
+  /** Returns whether the other members make a full chain with as many whole copies as it has. */
+  private boolean isReplaced(ReplicaView leaving) {
+    boolean needsWholeCopies = view.isServing(leaving) && leaving.node().isLive();
+    return countMembers(
+            member ->
+                !member.getId().equals(leaving.getId())
+                    && health.getDeparture(member) != Departure.IMMEDIATE
+                    && (!needsWholeCopies || (view.isServing(member) && member.holdsWholeLog())))
+        >= view.topic().chainLength();
+  }
+
+  private boolean isStaying(ReplicaView member) {
+    return health.getDeparture(member) == Departure.NONE;
+  }
+
+  private long countMembers(Predicate<ReplicaView> condition) {
+    return members.stream().filter(condition).count();
+  }
+
+  private void moveToFront(ReplicaView head) {
+    members.remove(head);
+    members.addFirst(head);
+  }
+
+  private boolean coversAlone(ReplicaView member) {
+    return CoverageRule.coversAlone(view.log().epochs(), member.getIdentity());
+  }
+
+  private List<ChainMember> listMembers() {
+    var next = new ArrayList<ChainMember>();
+    for (ReplicaView member : members) {
+      boolean isServing =
+          next.isEmpty()
+              || (view.isMember(member) ? view.isServing(member) : member.holdsWholeLog());
+      next.add(
+          new ChainMember(
+              member.getIdentity(),
+              isServing ? ChainMember.State.SERVING : ChainMember.State.SYNCING));
+    }
+    return next;
+  }
+
+  private Change.PutLog createEpoch(List<ChainMember> next) {
+    Reconfiguration.Kind kind;
+    if (!health.getFailures().isEmpty()) {
+      kind = Reconfiguration.Kind.FAILURE;
+    } else {
+      kind = hasJoined ? Reconfiguration.Kind.JOIN : Reconfiguration.Kind.PLANNED;
+    }
+    return new Change.PutLog(view.log().editLog().startEpoch(next).buildLog(), createCause(kind));
+  }
+
+  private Change.@Nullable PutLog planFence() {
+    List<NodeIdentity> identities = view.log().getMemberIdentities();
+    // If no member's node can report, a fence gains nothing, and the chain may still be working.
+    boolean canAnyReport =
+        identities.stream()
+            .map(identity -> view.getReplica(identity).node())
+            .anyMatch(node -> node.isLive() || node.isLost());
+    // A head that still polls may be chosen again, and must not be fenced in a tight loop.
+    boolean isHeadLive =
+        view.isRegistered(identities.getFirst())
+            && view.getReplica(identities.getFirst()).node().isLive();
+    if (!canAnyReport || (isHeadLive && view.epochAgeMs() < Timeouts.REFENCE_MS)) {
+      return null;
+    }
+    reasons.add("no complete member covers the log alone");
+    return new Change.PutLog(
+        view.log().editLog().fenceEpoch().buildLog(), createCause(Reconfiguration.Kind.FENCE));
+  }
+
+  private Change.Cause createCause(Reconfiguration.Kind kind) {
+    return new Change.Cause(
+        kind, List.copyOf(health.getFailures().keySet()), String.join("; ", reasons));
+  }
+}

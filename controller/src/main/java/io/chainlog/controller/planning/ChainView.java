@@ -1,0 +1,118 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.controller.state.LogRecord;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+
+/**
+ * The whole input of the decisions about one log.
+ *
+ * @param version the table version at which the chain configuration last changed
+ * @param recordedCommitOffset the highest commit offset that the controllers have recorded
+ * @param epochAgeMs the time for which this leader has known the present epoch
+ * @param massSilence whether many nodes fell silent together, so that silence proves nothing
+ * @param replicas every holder, by node id
+ */
+public record ChainView(
+    LogRecord log,
+    TopicDescriptor topic,
+    long version,
+    long recordedCommitOffset,
+    long epochAgeMs,
+    boolean massSilence,
+    SortedMap<String, ReplicaView> replicas) {
+
+  public ChainView withLog(LogRecord next) {
+    return new ChainView(
+        next, topic, version, recordedCommitOffset, epochAgeMs, massSilence, replicas);
+  }
+
+  public ChainConfiguration getChain() {
+    return log.chain();
+  }
+
+  public long getEpoch() {
+    return log.chain().epoch();
+  }
+
+  /** Returns the view of the node's registered process, which may not be {@code identity}. */
+  public ReplicaView getReplica(NodeIdentity identity) {
+    return Objects.requireNonNull(replicas.get(identity.nodeId()), identity.nodeId());
+  }
+
+  /** Returns whether {@code identity} is its node's registered process. */
+  public boolean isRegistered(NodeIdentity identity) {
+    return getReplica(identity).getIdentity().equals(identity);
+  }
+
+  /** Returns the members that have not restarted, from head to tail. */
+  public List<ReplicaView> getRegisteredMembers() {
+    return selectRegistered(log.getMemberIdentities());
+  }
+
+  public List<ReplicaView> getRegisteredLearners() {
+    return selectRegistered(getChain().learners());
+  }
+
+  private List<ReplicaView> selectRegistered(List<NodeIdentity> identities) {
+    return identities.stream().filter(this::isRegistered).map(this::getReplica).toList();
+  }
+
+  public boolean isMember(ReplicaView replica) {
+    return getChain().findMemberIndex(replica.getIdentity()) >= 0;
+  }
+
+  public boolean isHead(ReplicaView replica) {
+    return getChain().findMemberIndex(replica.getIdentity()) == 0;
+  }
+
+  public boolean isServing(ReplicaView replica) {
+    int index = getChain().findMemberIndex(replica.getIdentity());
+    return index >= 0 && getChain().members().get(index).state() == ChainMember.State.SERVING;
+  }
+
+  public boolean isReadyToJoin(ReplicaView learner) {
+    return learner.node().isUsable()
+        && learner.hasStatus(getEpoch(), ReplicaReport.Status.READY_TO_JOIN);
+  }
+
+  public boolean isStalledLearner(ReplicaView learner) {
+    return learner.durations().learnerMs() >= Timeouts.LEARNER_MS && !isReadyToJoin(learner);
+  }
+
+  /** Returns whether the epoch is active on a full chain of live members with the whole log. */
+  public boolean isWhole() {
+    return log.isActive()
+        && getRegisteredMembers().stream()
+                .filter(member -> member.node().isLive() && isServing(member))
+                .filter(member -> member.holdsWholeLog() && !member.isDiverged())
+                .count()
+            >= topic.chainLength();
+  }
+
+  public long getLogBytes() {
+    return getRegisteredMembers().stream().mapToLong(ReplicaView::getStoredBytes).max().orElse(0);
+  }
+
+  public long estimateBytesToCopy(ReplicaView replica) {
+    return Math.max(0, getLogBytes() - replica.getStoredBytes());
+  }
+
+  /** Returns the highest commit offset that is recorded or that an active member reports. */
+  public long getCommitOffset() {
+    long offset = recordedCommitOffset;
+    for (ReplicaView member : getRegisteredMembers()) {
+      ReplicaReport report = member.findReport(getEpoch());
+      if (report != null && report.status() == ReplicaReport.Status.ACTIVE) {
+        offset = Math.max(offset, report.commitOffset());
+      }
+    }
+    return offset;
+  }
+}

@@ -1,0 +1,126 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.controller.state.ReplicaMove;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the learners of a log: former members first, then spares. */
+final class LearnerPlanner {
+  /** A stalled learner stays while others are recruited, because it may only be slow. */
+  private static final int MAX_STALLED_LEARNERS = 2;
+
+  private final ChainView view;
+  private final ChainHealth health;
+  private final Placement placement;
+  private final boolean isUrgent;
+
+  private LearnerPlanner(ChainHealth health, Placement placement) {
+    this.view = health.getView();
+    this.health = health;
+    this.placement = placement;
+    isUrgent = view.log().isFenced() || health.isBelowMinimum();
+  }
+
+  static List<NodeIdentity> planLearners(ChainHealth health, Placement placement) {
+    return new LearnerPlanner(health, placement).chooseLearners();
+  }
+
+  private List<NodeIdentity> chooseLearners() {
+    if (view.getChain().members().isEmpty()) {
+      return List.of();
+    }
+    List<ReplicaView> learners =
+        view.getRegisteredLearners().stream().filter(this::canRemainLearner).toList();
+    if (view.log().isFenced()) {
+      return recruitLearners(learners, view.topic().chainLength() - 1);
+    }
+    if (health.countVacancies() > 0) {
+      return recruitLearners(learners, health.countVacancies());
+    }
+    // Until the epoch is active, the members may still report a failed one again.
+    return view.log().isActive()
+        ? chooseCheaperReplica()
+        : learners.stream().map(ReplicaView::getIdentity).toList();
+  }
+
+  private List<NodeIdentity> recruitLearners(List<ReplicaView> learners, int vacancyCount) {
+    long stalledCount = learners.stream().filter(view::isStalledLearner).count();
+    long missingCount = vacancyCount - (learners.size() - stalledCount);
+    var chosen = new ArrayList<NodeView>();
+    for (ReplicaView learner : learners) {
+      if (view.isStalledLearner(learner) && stalledCount > MAX_STALLED_LEARNERS) {
+        stalledCount--;
+      } else {
+        chosen.add(learner.node());
+      }
+    }
+    for (; missingCount > 0; missingCount--) {
+      NodeView candidate = findCandidate(chosen);
+      if (candidate == null) {
+        break;
+      }
+      chosen.add(candidate);
+    }
+    return chosen.stream().map(NodeView::getIdentity).toList();
+  }
+
+  private @Nullable NodeView findCandidate(List<NodeView> learners) {
+    var peers = new ArrayList<>(learners);
+    health.getStayingMembers().forEach(member -> peers.add(member.node()));
+    // A fenced log needs a complete head first, and a spare would have to copy everything.
+    boolean allowsSpare =
+        view.log().isFenced()
+            ? learners.size() + 1 < view.topic().minChainLength()
+                || view.getRegisteredLearners().stream().allMatch(view::isStalledLearner)
+            : isUrgent || view.epochAgeMs() >= Timeouts.SPARE_DELAY_MS;
+    boolean isPlanned = !isUrgent && health.countLastingMembers() >= view.topic().chainLength();
+    ReplicaMove move = view.log().move();
+    Stream<ReplicaView> candidates =
+        allowsSpare ? placement.listCandidates(view) : view.replicas().values().stream();
+    return placement.assignReplica(
+        view,
+        peers,
+        candidates
+            .filter(candidate -> isCandidate(candidate, learners))
+            .filter(candidate -> allowsSpare || candidate.report() != null)
+            .filter(candidate -> !isPlanned || placement.hasCopyCapacity(candidate.getId()))
+            .filter(c -> !isPlanned || move == null || move.targetNode().equals(c.getId())));
+  }
+
+  /** Returns a replica that should replace a member which has much more to copy, if one exists. */
+  private List<NodeIdentity> chooseCheaperReplica() {
+    return view.replicas().values().stream()
+        .filter(replica -> isCandidate(replica, List.of()) && !replica.avoided())
+        .filter(health::savesCopying)
+        .min(Comparator.comparingLong(view::estimateBytesToCopy))
+        .map(replica -> List.of(replica.getIdentity()))
+        .orElse(List.of());
+  }
+
+  private boolean isCandidate(ReplicaView replica, List<NodeView> learners) {
+    NodeView node = replica.node();
+    return node.isLive()
+        && canRemainLearner(replica)
+        && (isUrgent || node.isAvailable())
+        && !view.isMember(replica)
+        && learners.stream().noneMatch(learner -> learner.getId().equals(replica.getId()))
+        && !view.getChain().deletions().contains(node.getIdentity().storageId())
+        && (isUrgent || node.getFreeDiskBytes() > view.estimateBytesToCopy(replica));
+  }
+
+  /** A full or draining node is used only for a replica that it has and that the log needs. */
+  private boolean canRemainLearner(ReplicaView replica) {
+    NodeView node = replica.node();
+    boolean isLeaving = node.isDiskFull() || node.node().draining();
+    return !node.isLost()
+        && !node.isStopping()
+        && !node.disconnected()
+        && node.silenceMs() < Timeouts.LIVE_MS
+        && !replica.isDiverged()
+        && (!isLeaving || (isUrgent && replica.report() != null));
+  }
+}

@@ -1,0 +1,76 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.ReplicaMove;
+import org.jspecify.annotations.Nullable;
+
+/** The decision about one log, as a function of its {@link ChainView}. */
+public final class LogPlanner {
+  private LogPlanner() {}
+
+  /**
+   * The result of a decision.
+   *
+   * @param change null if the log stays as it is
+   * @param settled whether only a new report, and not the next moments, can call for a change
+   */
+  public record Plan(Change.@Nullable PutLog change, boolean settled) {}
+
+  public static Plan planLog(ChainView original, Placement placement) {
+    ChainView view = original.withLog(Bookkeeper.recordActivation(original));
+    view = view.withLog(Bookkeeper.recordReplicas(view));
+    view = view.withLog(cancelObsoleteMove(view, placement));
+    var health = new ChainHealth(view);
+    Change.PutLog change =
+        view.log().isFenced()
+            ? new RecoveryPlanner(view).planRecovery()
+            : ChainPlanner.planEpoch(health);
+    if (change == null) {
+      LogRecord log =
+          view.log()
+              .editLog()
+              .setLearners(LearnerPlanner.planLearners(health, placement))
+              .buildLog();
+      change = log.equals(original.log()) ? null : new Change.PutLog(log, null);
+    }
+    return new Plan(change, isSettled(health));
+  }
+
+  private static LogRecord cancelObsoleteMove(ChainView view, Placement placement) {
+    ReplicaMove move = view.log().move();
+    if (move == null) {
+      return view.log();
+    }
+    boolean isTargetFit =
+        placement.getNodes().stream()
+            .filter(node -> node.getId().equals(move.targetNode()))
+            .anyMatch(
+                node ->
+                    node.silenceMs() < Timeouts.UNREACHABLE_MS
+                        && !node.isDiskFull()
+                        && !node.node().draining());
+    ReplicaView target = view.replicas().get(move.targetNode());
+    boolean isTargetStuck =
+        target != null
+            && (target.isDiverged() || target.avoided() || view.isStalledLearner(target));
+    return isTargetFit && !isTargetStuck && view.log().getMemberIds().contains(move.sourceNode())
+        ? view.log()
+        : view.log().editLog().setMove(null).buildLog();
+  }
+
+  private static boolean isSettled(ChainHealth health) {
+    ChainView view = health.getView();
+    return view.log().isActive()
+        && health.getFailures().isEmpty()
+        && health.countLastingMembers() >= view.topic().chainLength()
+        && view.getChain().learners().isEmpty()
+        && health.getWorkingMembers().stream()
+            .allMatch(
+                member ->
+                    member.node().isLive()
+                        && member.report() != null
+                        && member.report().suspicions().isEmpty()
+                        && (member.isComplete() || !view.isHead(member)));
+  }
+}

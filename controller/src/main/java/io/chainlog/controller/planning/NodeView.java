@@ -1,0 +1,67 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
+import io.chainlog.controller.state.NodeRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A registered node as the leader sees it at one instant.
+ *
+ * @param poll the latest poll of the registered incarnation, or null if this leader has had none
+ * @param disconnected whether the connection of that poll has closed
+ * @param silenceMs the time without a poll during which the leader itself was running
+ * @param uptimeMs for how long it has polled this leader without an interruption
+ * @param inBackoff whether it was removed from chains repeatedly and recently
+ */
+public record NodeView(
+    NodeRecord node,
+    @Nullable Poll poll,
+    boolean disconnected,
+    long silenceMs,
+    long uptimeMs,
+    boolean inBackoff) {
+
+  public NodeIdentity getIdentity() {
+    return node.getIdentity();
+  }
+
+  public String getId() {
+    return getIdentity().nodeId();
+  }
+
+  public boolean isLive() {
+    return poll != null && !disconnected && silenceMs < Timeouts.LIVE_MS && !isLost();
+  }
+
+  public boolean isLost() {
+    return node.presence() != NodeRecord.Presence.EXPECTED;
+  }
+
+  public boolean isStopping() {
+    return poll != null && poll.stopping();
+  }
+
+  public boolean isDiskFull() {
+    return poll != null && poll.diskFull();
+  }
+
+  public long getFreeDiskBytes() {
+    return poll == null ? 0 : poll.freeDiskBytes();
+  }
+
+  /** Returns whether its latest poll reflects the table at {@code version}. */
+  public boolean hasTable(long version) {
+    return poll != null && poll.tableVersion() >= version;
+  }
+
+  /** Returns whether it can be a member if the chain cannot commit without it. */
+  public boolean isUsable() {
+    return isLive() && !isStopping();
+  }
+
+  /** Returns whether it is fit for a new role. */
+  public boolean isAvailable() {
+    return isUsable() && !isDiskFull() && !node.draining() && !inBackoff;
+  }
+}

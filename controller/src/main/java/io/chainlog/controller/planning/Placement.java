@@ -1,0 +1,124 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.controller.state.LogRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses nodes for replicas during one round of decisions, and counts its own choices so that they
+ * spread. It reads the nodes and the logs only once a choice needs them.
+ */
+public final class Placement {
+  /** Copies for a drain or a rebalance wait while their target has this many. Repairs never do. */
+  private static final int MAX_PLANNED_COPIES_PER_NODE = 2;
+
+  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
+
+  private final Supplier<List<NodeView>> nodeSupplier;
+  private final Supplier<List<LogRecord>> logSupplier;
+  private @Nullable List<NodeView> nodes;
+  private @Nullable NodeLoads loads;
+
+  public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<List<LogRecord>> logSupplier) {
+    this.nodeSupplier = nodeSupplier;
+    this.logSupplier = logSupplier;
+  }
+
+  public List<NodeView> getNodes() {
+    if (nodes == null) {
+      nodes = nodeSupplier.get();
+    }
+    return nodes;
+  }
+
+  public NodeLoads getLoads() {
+    if (loads == null) {
+      loads = new NodeLoads(logSupplier.get());
+    }
+    return loads;
+  }
+
+  /** Returns the members of a new log. At least {@code chainLength} nodes must be available. */
+  public List<NodeIdentity> placeChain(int logId, int chainLength) {
+    NodeLoads counts = getLoads();
+    var candidates = new ArrayList<>(getNodes().stream().filter(NodeView::isAvailable).toList());
+    var members = new ArrayList<NodeView>();
+    Comparator<NodeView> order =
+        Comparator.<NodeView>comparingInt(node -> countSharedDomains(node, members))
+            .thenComparingInt(node -> members.isEmpty() ? counts.countHeads(node.getId()) : 0)
+            .thenComparingInt(node -> counts.countReplicas(node.getId()))
+            // A node that is owed a head will get that replica too.
+            .thenComparingInt(node -> -counts.countHeads(node.getId()))
+            .thenComparingInt(node -> hashPair(logId, node));
+    while (members.size() < chainLength) {
+      NodeView member = Collections.min(candidates, order);
+      candidates.removeIf(node -> node.getId().equals(member.getId()));
+      members.add(member);
+      counts.addReplicas(member.getId(), 1);
+    }
+    counts.addHeads(members.getFirst().getId(), 1);
+    return members.stream().map(NodeView::getIdentity).toList();
+  }
+
+  /** Returns every live node's part in the log, which is empty unless it is a holder. */
+  Stream<ReplicaView> listCandidates(ChainView view) {
+    return getNodes().stream()
+        .filter(NodeView::isLive)
+        .map(
+            node -> {
+              ReplicaView holder = view.replicas().get(node.getId());
+              return holder != null ? holder : new ReplicaView(node, null, NO_DURATIONS, false);
+            });
+  }
+
+  /** Chooses the best candidate to join {@code peers}, and counts the choice. */
+  @Nullable NodeView assignReplica(
+      ChainView view, List<NodeView> peers, Stream<ReplicaView> candidates) {
+    int logId = view.getChain().logId();
+    ReplicaView best =
+        candidates
+            .min(
+                Comparator.comparing(ReplicaView::avoided)
+                    .thenComparingInt(replica -> countSharedDomains(replica.node(), peers))
+                    .thenComparingLong(replica -> -replica.getStoredBytes())
+                    .thenComparing(replica -> replica.report() == null)
+                    .thenComparingInt(replica -> getLoads().countReplicas(replica.getId()))
+                    .thenComparingInt(replica -> hashPair(logId, replica.node())))
+            .orElse(null);
+    if (best == null) {
+      return null;
+    }
+    getLoads().addReplicas(best.getId(), 1);
+    getLoads().addCopy(best.getId());
+    return best.node();
+  }
+
+  boolean hasCopyCapacity(String nodeId) {
+    return getLoads().countCopies(nodeId) < MAX_PLANNED_COPIES_PER_NODE;
+  }
+
+  /** Returns a cost in which one shared host outweighs any number of shared racks. */
+  static int countSharedDomains(NodeView node, List<NodeView> peers) {
+    NodeDescriptor own = node.node().descriptor();
+    int cost = 0;
+    for (NodeView peer : peers) {
+      NodeDescriptor other = peer.node().descriptor();
+      cost += !own.host().isEmpty() && own.host().equals(other.host()) ? 100 : 0;
+      cost += !own.rack().isEmpty() && own.rack().equals(other.rack()) ? 1 : 0;
+    }
+    return cost;
+  }
+
+  /** Breaks ties differently for each log, so that the chains of one node have varied peers. */
+  private static int hashPair(int logId, NodeView node) {
+    int hash = (node.getId().hashCode() + logId * 0x9E3779B9) * 0x85EBCA6B;
+    return (hash ^ (hash >>> 15)) * 0xC2B2AE35;
+  }
+}

@@ -1,0 +1,202 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.EpochRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leads a fenced log back to a running epoch. Once the reports satisfy the {@link CoverageRule}, a
+ * complete replica at the highest position becomes head. If there is none, or too few members, the
+ * highest replica becomes the reference, and learners align with it until there are.
+ */
+public final class RecoveryPlanner {
+  private final ChainView view;
+
+  /** The live holders that have learned the fenced epoch, in order of preference as head. */
+  private final List<ReplicaView> reporters;
+
+  public RecoveryPlanner(ChainView view) {
+    this.view = view;
+    List<String> lastOrder =
+        view.log().epochs().getLast().members().stream().map(NodeIdentity::nodeId).toList();
+    reporters =
+        view.replicas().values().stream()
+            .filter(this::hasReported)
+            .sorted(
+                Comparator.comparing(ReplicaView::avoided)
+                    .thenComparing(replica -> replica.node().isStopping())
+                    .thenComparing(replica -> !lastOrder.contains(replica.getId()))
+                    .thenComparingInt(replica -> lastOrder.indexOf(replica.getId())))
+            .toList();
+  }
+
+  /** Returns the next state of the log, or null if it waits. */
+  Change.@Nullable PutLog planRecovery() {
+    LogPosition referencePosition = view.log().referencePosition();
+    if (referencePosition != null) {
+      Change.PutLog epoch = planEpoch(referencePosition);
+      return epoch != null ? epoch : replaceReference();
+    }
+    if (view.epochAgeMs() < Timeouts.REPORT_WAIT_MS && isReportExpected()) {
+      return null;
+    }
+    // The node that caused the fence may have the longest log and yet reach no other node.
+    CoverageRule.Verdict verdict = evaluateReports(replica -> !replica.avoided());
+    if (!(verdict instanceof CoverageRule.Covered)) {
+      verdict = evaluateAllReports();
+    }
+    if (!(verdict instanceof CoverageRule.Covered(LogPosition position))) {
+      return null;
+    }
+    Change.PutLog epoch = planEpoch(position);
+    if (epoch != null) {
+      return epoch;
+    }
+    ReplicaView reference =
+        reporters.stream()
+            .filter(replica -> getPosition(replica).equals(position))
+            .min(Comparator.comparing(ReplicaView::avoided).thenComparing(r -> !isComplete(r)))
+            .orElseThrow();
+    return new Change.PutLog(
+        view.log().editLog().setReference(createMember(reference), position).buildLog(), null);
+  }
+
+  public CoverageRule.Verdict evaluateAllReports() {
+    return evaluateReports(replica -> true);
+  }
+
+  /** Returns the reporter with the highest position among all, or among the complete ones. */
+  public @Nullable ReplicaView findLongestReplica(boolean mustBeComplete) {
+    return reporters.stream()
+        .filter(replica -> !mustBeComplete || isComplete(replica))
+        .max(Comparator.comparing(this::getPosition).thenComparing(this::isComplete))
+        .orElse(null);
+  }
+
+  public LogPosition getPosition(ReplicaView reporter) {
+    return reporter.report() == null ? LogPosition.ZERO : reporter.report().durablePosition();
+  }
+
+  /** Returns the preferred complete replica at or past {@code position}. */
+  public @Nullable ReplicaView findHead(LogPosition position) {
+    return reporters.stream()
+        .filter(replica -> isComplete(replica) && !getPosition(replica).isBefore(position))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private CoverageRule.Verdict evaluateReports(Predicate<ReplicaView> isIncluded) {
+    return CoverageRule.evaluateReports(
+        view.log().epochs(),
+        reporters.stream().filter(isIncluded).map(this::createReport).toList(),
+        this::isDiskLost,
+        view.recordedCommitOffset());
+  }
+
+  private Change.@Nullable PutLog planEpoch(LogPosition position) {
+    ReplicaView head = findHead(position);
+    if (head == null) {
+      return null;
+    }
+    var members = new ArrayList<ChainMember>();
+    members.add(new ChainMember(head.getIdentity(), ChainMember.State.SERVING));
+    reporters.stream()
+        .filter(replica -> !replica.getId().equals(head.getId()) && canJoin(replica))
+        .limit(view.topic().chainLength() - 1L)
+        .forEach(replica -> members.add(createMember(replica)));
+    if (members.size() < view.topic().minChainLength()) {
+      return null;
+    }
+    String reason =
+        "%s is complete at epoch %d, offset %d, the highest position in the reports of %s"
+            .formatted(
+                head.getId(),
+                position.epoch(),
+                position.offset(),
+                reporters.stream().map(ReplicaView::getId).sorted().toList());
+    return new Change.PutLog(
+        view.log().editLog().startEpoch(members).buildLog(),
+        new Change.Cause(Reconfiguration.Kind.RECOVERY, List.of(), reason));
+  }
+
+  /** A former member joins directly, unless it caused the fence. Others first prove their link. */
+  private boolean canJoin(ReplicaView replica) {
+    return replica.node().isUsable()
+        && (view.isMember(replica)
+            || view.isReadyToJoin(replica)
+            || (view.log().dependsOnStorage(replica.getIdentity()) && !replica.avoided()));
+  }
+
+  /** Fences again if the reference is gone, or if nobody reaches it and the others suffice. */
+  private Change.@Nullable PutLog replaceReference() {
+    NodeIdentity identity = view.getChain().members().getFirst().identity();
+    ReplicaView reference = view.getReplica(identity);
+    var learners = view.getRegisteredLearners();
+    String fault;
+    if (!view.isRegistered(identity)
+        || reference.node().isLost()
+        || reference.node().silenceMs() >= Timeouts.UNREACHABLE_MS) {
+      fault = "restarted or stopped polling";
+    } else if (learners.stream().anyMatch(view::isStalledLearner)
+        && learners.stream().noneMatch(view::isReadyToJoin)
+        && !reference.avoided()
+        && evaluateReports(replica -> !view.isMember(replica)) instanceof CoverageRule.Covered) {
+      fault = "is not reached by its learners";
+    } else {
+      return null;
+    }
+    return new Change.PutLog(
+        view.log().editLog().fenceEpoch().buildLog(),
+        new Change.Cause(
+            Reconfiguration.Kind.FENCE,
+            List.of(identity.nodeId()),
+            "reference %s %s".formatted(identity.nodeId(), fault)));
+  }
+
+  private boolean isReportExpected() {
+    return view.replicas().values().stream()
+        .filter(replica -> view.log().dependsOnStorage(replica.getIdentity()))
+        .anyMatch(replica -> replica.node().isLive() && !hasReported(replica));
+  }
+
+  /** A holder that knows the fenced epoch and has no replica reports an empty log. */
+  private boolean hasReported(ReplicaView replica) {
+    return replica.node().isLive()
+        && !replica.isDiverged()
+        && (replica.report() == null
+            ? replica.node().hasTable(view.version())
+            : replica.findReport(view.getEpoch()) != null);
+  }
+
+  private boolean isDiskLost(NodeIdentity member) {
+    ReplicaView replica = view.getReplica(member);
+    return replica.node().isLost() || !EpochRecord.isSameStorage(replica.getIdentity(), member);
+  }
+
+  private boolean isComplete(ReplicaView reporter) {
+    return reporter.report() == null || reporter.isComplete();
+  }
+
+  private CoverageRule.Report createReport(ReplicaView reporter) {
+    ReplicaReport report = reporter.report();
+    return new CoverageRule.Report(
+        reporter.getIdentity(),
+        getPosition(reporter),
+        report == null ? 0 : report.commitOffset(),
+        report != null && report.damagedSuffix());
+  }
+
+  /** Its log may lag or differ, so it answers no client before it is active in the new epoch. */
+  private static ChainMember createMember(ReplicaView replica) {
+    return new ChainMember(replica.getIdentity(), ChainMember.State.SYNCING);
+  }
+}

@@ -1,0 +1,58 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.ReplicaReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's part in one log, as the leader sees it at one instant.
+ *
+ * @param report from the latest poll of the registered incarnation, or null if that has none
+ * @param avoided whether this process recently stalled on this log, or caused its fence
+ */
+public record ReplicaView(
+    NodeView node, @Nullable ReplicaReport report, Durations durations, boolean avoided) {
+
+  /**
+   * For how long each condition has held, or 0.
+   *
+   * @param suspicionMs between the first and the latest report with the present suspicions
+   * @param copyStallMs between the last progress of an unfinished copy and the latest report
+   * @param learnerMs since it became a learner of the present epoch
+   */
+  public record Durations(long suspicionMs, long incompleteMs, long copyStallMs, long learnerMs) {}
+
+  public String getId() {
+    return node.getId();
+  }
+
+  public NodeIdentity getIdentity() {
+    return node.getIdentity();
+  }
+
+  /** Returns the report if it was made in {@code epoch}. */
+  public @Nullable ReplicaReport findReport(long epoch) {
+    return report != null && report.epoch() == epoch ? report : null;
+  }
+
+  public boolean hasStatus(long epoch, ReplicaReport.Status status) {
+    return report != null && report.epoch() == epoch && report.status() == status;
+  }
+
+  public boolean isDiverged() {
+    return report != null && report.status() == ReplicaReport.Status.DIVERGED;
+  }
+
+  /** Returns whether it can deduplicate appends, which a head must. */
+  public boolean isComplete() {
+    return report != null && report.complete();
+  }
+
+  public boolean holdsWholeLog() {
+    return report != null && report.complete() && report.missingRanges().isEmpty();
+  }
+
+  public long getStoredBytes() {
+    return report == null ? 0 : report.storedBytes();
+  }
+}

@@ -1,0 +1,63 @@
+package io.chainlog.controller.planning;
+
+/** The controller's timeouts. They trade availability against churn; safety depends on none. */
+public final class Timeouts {
+  /** Silence towards the controller that confirms one member's suspicion: a poll is overdue. */
+  public static final long OVERDUE_POLL_MS = 150;
+
+  /** The same for a member that suspects all others, and so may be the isolated one itself. */
+  public static final long MISSED_POLL_MS = 250;
+
+  /** The age after which a poll's suspicions no longer count. */
+  public static final long SUSPICION_EXPIRY_MS = 300;
+
+  /** How long a suspicion that nothing confirms must last before a member is removed for it. */
+  public static final long UNCONFIRMED_SUSPICION_MS = 150;
+
+  /** How long all members must suspect each other before that counts as a partition. */
+  public static final long MUTUAL_SUSPICION_MS = 2000;
+
+  /** Silence after which a node is given no new role. */
+  public static final long LIVE_MS = 500;
+
+  /** Silence after which a node is assumed unable to learn a new epoch. */
+  public static final long UNREACHABLE_MS = 1000;
+
+  /** Silence after which a head is replaced. It stops admitting appends after 3 s. */
+  public static final long SILENT_HEAD_MS = 1500;
+
+  /** Silence after which a working middle or tail is replaced. */
+  public static final long SILENT_MEMBER_MS = 10_000;
+
+  /** How long silence alone decides nothing after many nodes fell silent together. */
+  public static final long MASS_SILENCE_MS = 5000;
+
+  /** How long a head may report incomplete deduplication state before it is replaced. */
+  public static final long INCOMPLETE_HEAD_MS = 200;
+
+  /** How long a short chain waits for a former member before it recruits a spare. */
+  public static final long SPARE_DELAY_MS = 1500;
+
+  /** How long a learner may take to become ready before another one is recruited. */
+  public static final long LEARNER_MS = 2000;
+
+  /** How long a member's copy may make no progress before the member is replaced. */
+  public static final long COPY_STALL_MS = 30_000;
+
+  /** How long a node that stalled on a log is the last choice for it. */
+  public static final long AVOIDANCE_MS = 60_000;
+
+  /** How long a recovery waits for the reports of live members that it does not need. */
+  public static final long REPORT_WAIT_MS = 200;
+
+  /** The shortest time between a fence and the previous epoch while the head still polls. */
+  public static final long REFENCE_MS = 1000;
+
+  /** How long a chain and a node must be undisturbed before a head or a replica moves. */
+  public static final long BALANCE_MS = 10_000;
+
+  /** How long a chain must be whole, and a former member up, before its replica is deleted. */
+  public static final long DELETION_MS = 60_000;
+
+  private Timeouts() {}
+}

@@ -1,0 +1,148 @@
+package io.chainlog.controller.session;
+
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.NodeRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Combines the replicated state, the polls and the leader's timers into views for decisions. */
+public final class ClusterObserver {
+  private static final int MIN_MASS_SILENCE_COUNT = 3;
+
+  private final ClusterState state;
+  private final NodeRegistry registry;
+  private final RemovalBackoff backoff = new RemovalBackoff();
+
+  /** By log id. */
+  private final List<LogTimers> logTimers = new ArrayList<>();
+
+  private boolean massSilence;
+
+  public ClusterObserver(ClusterState state, NodeRegistry registry, long nowMs) {
+    this.state = state;
+    this.registry = registry;
+    state.getLogs().forEach(log -> logTimers.add(new LogTimers(log, nowMs)));
+  }
+
+  public void handleLogChange(Change.PutLog change, long nowMs) {
+    int logId = change.log().chain().logId();
+    if (logId == logTimers.size()) {
+      logTimers.add(new LogTimers(change.log(), nowMs));
+      return;
+    }
+    logTimers.get(logId).recordChange(change, nowMs);
+    Change.Cause cause = change.cause();
+    if (cause != null && cause.kind() == Reconfiguration.Kind.FAILURE) {
+      cause.failedNodes().forEach(nodeId -> backoff.recordRemoval(nodeId, nowMs));
+    }
+  }
+
+  /** Checks whether a third of the nodes have recently stopped polling, and lists their logs. */
+  public void detectSilence(long nowMs, IntConsumer affectedLogs) {
+    int silentCount = 0;
+    int pollingCount = 0;
+    for (NodeRecord node : state.getNodes()) {
+      NodeSession session = registry.findSession(node.getIdentity().nodeId());
+      long silenceMs = registry.measureSilenceMs(session, nowMs);
+      if (silenceMs < Timeouts.LIVE_MS) {
+        pollingCount++;
+      } else if (silenceMs < Timeouts.MASS_SILENCE_MS
+          && node.presence() == NodeRecord.Presence.EXPECTED) {
+        silentCount++;
+        if (session != null) {
+          session.listLogs(affectedLogs);
+        }
+      }
+    }
+    massSilence = silentCount >= MIN_MASS_SILENCE_COUNT && 2 * silentCount >= pollingCount;
+  }
+
+  /** Returns the ids of the nodes that report a replica but are not its holders, by log id. */
+  public SortedMap<Integer, List<String>> findUnlistedHolders() {
+    var unlisted = new TreeMap<Integer, List<String>>();
+    for (NodeSession session : registry.getSessions()) {
+      String nodeId = session.getIdentity().nodeId();
+      NodeRecord node = state.findNode(nodeId);
+      if (node == null || node.presence() != NodeRecord.Presence.EXPECTED) {
+        continue;
+      }
+      session.listLogs(
+          logId -> {
+            if (!state.getLog(logId).chain().holders().contains(nodeId)) {
+              unlisted.computeIfAbsent(logId, _ -> new ArrayList<>()).add(nodeId);
+            }
+          });
+    }
+    return unlisted;
+  }
+
+  public NodeView viewNode(NodeRecord node, long nowMs) {
+    String nodeId = node.getIdentity().nodeId();
+    NodeSession session = registry.findSession(nodeId);
+    return new NodeView(
+        node,
+        session == null ? null : session.getPoll(),
+        session != null && session.isDisconnected(),
+        registry.measureSilenceMs(session, nowMs),
+        session == null ? 0 : nowMs - session.getLiveSinceMs(),
+        backoff.isInBackoff(nodeId, nowMs));
+  }
+
+  /** Returns the nodes that were not removed, in order of id. */
+  public List<NodeView> viewNodes(long nowMs) {
+    return state.getNodes().stream()
+        .filter(node -> node.presence() != NodeRecord.Presence.REMOVED)
+        .map(node -> viewNode(node, nowMs))
+        .toList();
+  }
+
+  public ChainView viewChain(int logId, long nowMs) {
+    LogRecord log = state.getLog(logId);
+    LogTimers timers = logTimers.get(logId);
+    var replicas = new TreeMap<String, ReplicaView>();
+    for (String nodeId : log.chain().holders()) {
+      NodeView node = viewNode(Objects.requireNonNull(state.findNode(nodeId), nodeId), nowMs);
+      NodeSession session = registry.findSession(nodeId);
+      ReplicaTracker tracker = session == null ? null : session.findReplica(logId);
+      long learnerMs = timers.measureLearnerMs(node.getIdentity(), nowMs);
+      replicas.put(
+          nodeId,
+          new ReplicaView(
+              node,
+              tracker == null ? null : tracker.getReport(),
+              tracker == null
+                  ? new ReplicaView.Durations(0, 0, 0, learnerMs)
+                  : tracker.getDurations(learnerMs),
+              timers.isAvoided(node.getIdentity(), nowMs)));
+    }
+    return new ChainView(
+        log,
+        state.getTopicOfLog(log).value(),
+        state.getLogVersion(logId),
+        state.getCommitOffset(logId),
+        timers.measureEpochAgeMs(nowMs),
+        massSilence,
+        replicas);
+  }
+
+  public List<ChainView> viewChains(long nowMs) {
+    return IntStream.range(0, state.getLogCount()).mapToObj(id -> viewChain(id, nowMs)).toList();
+  }
+
+  public Placement createPlacement(long nowMs) {
+    return new Placement(() -> viewNodes(nowMs), state::getLogs);
+  }
+}

@@ -1,0 +1,70 @@
+package io.chainlog.controller.session;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.LogRecord;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The leader's memory of when a log's epoch and learners began, and which processes stalled. */
+final class LogTimers {
+  private final Map<NodeIdentity, Long> learnerStartTimesMs = new HashMap<>();
+  private final Map<NodeIdentity, Long> avoidanceEndTimesMs = new HashMap<>();
+  private LogRecord log;
+  private long epochStartMs;
+
+  LogTimers(LogRecord log, long nowMs) {
+    this.log = log;
+    epochStartMs = nowMs;
+    log.chain().learners().forEach(learner -> learnerStartTimesMs.put(learner, nowMs));
+  }
+
+  void recordChange(Change.PutLog change, long nowMs) {
+    ChainConfiguration next = change.log().chain();
+    avoidanceEndTimesMs.values().removeIf(endMs -> endMs <= nowMs);
+    for (NodeIdentity learner : log.chain().learners()) {
+      if (next.epoch() == log.chain().epoch()
+          && !next.learners().contains(learner)
+          && measureLearnerMs(learner, nowMs) >= Timeouts.LEARNER_MS) {
+        avoidanceEndTimesMs.put(learner, nowMs + Timeouts.AVOIDANCE_MS);
+      }
+    }
+    Change.Cause cause = change.cause();
+    if (cause != null) {
+      for (ChainMember member : log.chain().members()) {
+        if (next.findMemberIndex(member.identity()) < 0 && isToBeAvoided(member, cause)) {
+          avoidanceEndTimesMs.put(member.identity(), nowMs + Timeouts.AVOIDANCE_MS);
+        }
+      }
+      epochStartMs = nowMs;
+      learnerStartTimesMs.clear();
+    }
+    learnerStartTimesMs.keySet().retainAll(next.learners());
+    next.learners().forEach(learner -> learnerStartTimesMs.putIfAbsent(learner, nowMs));
+    log = change.log();
+  }
+
+  /** It caused a fence, or a learner displaced it during its copy. */
+  private static boolean isToBeAvoided(ChainMember member, Change.Cause cause) {
+    return switch (cause.kind()) {
+      case FENCE -> cause.failedNodes().contains(member.identity().nodeId());
+      case JOIN -> member.state() == ChainMember.State.SYNCING;
+      case FAILURE, PLANNED, RECOVERY -> false;
+    };
+  }
+
+  long measureEpochAgeMs(long nowMs) {
+    return nowMs - epochStartMs;
+  }
+
+  long measureLearnerMs(NodeIdentity identity, long nowMs) {
+    return nowMs - learnerStartTimesMs.getOrDefault(identity, nowMs);
+  }
+
+  boolean isAvoided(NodeIdentity identity, long nowMs) {
+    return nowMs < avoidanceEndTimesMs.getOrDefault(identity, nowMs);
+  }
+}

@@ -1,0 +1,205 @@
+package io.chainlog.controller.session;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
+import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.EpochRecord;
+import io.chainlog.controller.state.NodeRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's sessions with node processes, and the rules by which a process gets its node id.
+ *
+ * <p>Incarnations are random, so a poll does not tell whether it comes from a newer process or was
+ * delayed. An unregistered process therefore takes over an id only when the registered one has
+ * stopped polling, and a retired one only after it has kept polling for a while.
+ */
+public final class NodeRegistry {
+  /** How long a retired incarnation must poll to show that it is not a delayed message. */
+  private static final long RETIRED_POLLING_MS = 2000;
+
+  /** How long two processes must both poll before the unregistered one is rejected. */
+  private static final long DUPLICATE_POLLING_MS = 3000;
+
+  private static final int MAX_NODE_ID_LENGTH = 255;
+
+  private final ClusterState state;
+  private final IntConsumer changedLogs;
+
+  /** The sessions of registered processes, by node id. */
+  private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
+
+  private final Map<NodeIdentity, NodeSession> applicants = new LinkedHashMap<>();
+
+  /** Applicants that have earned their node id, by that id. */
+  private final Map<String, NodeDescriptor> admissions = new LinkedHashMap<>();
+
+  /** The silence of a node that has not polled this leader counts from here. */
+  private long observationStartMs;
+
+  /** {@code changedLogs} gets the id of each log whose reports may call for a decision. */
+  public NodeRegistry(ClusterState state, long nowMs, IntConsumer changedLogs) {
+    this.state = state;
+    this.changedLogs = changedLogs;
+    observationStartMs = nowMs;
+  }
+
+  /** Returns why the process must exit, or null. */
+  public @Nullable String findRejection(Poll poll, long nowMs) {
+    NodeIdentity identity = poll.node().identity();
+    String nodeId = identity.nodeId();
+    if (nodeId.isEmpty()
+        || nodeId.length() > MAX_NODE_ID_LENGTH
+        || nodeId.chars().anyMatch(Character::isISOControl)) {
+      return "node id must have 1 to %d characters and no control character"
+          .formatted(MAX_NODE_ID_LENGTH);
+    }
+    long clusterId = state.getSettings().clusterId();
+    if (poll.clusterId() != 0 && poll.clusterId() != clusterId) {
+      return "the data directory of node %s belongs to cluster %016x, not to cluster %016x"
+          .formatted(nodeId, poll.clusterId(), clusterId);
+    }
+    NodeRecord node = state.findNode(nodeId);
+    if (node != null
+        && node.presence() == NodeRecord.Presence.REMOVED
+        && EpochRecord.isSameStorage(node.getIdentity(), identity)) {
+      return "node %s was removed from the cluster; it can return with an empty data directory"
+          .formatted(nodeId);
+    }
+    NodeSession applicant = applicants.get(identity);
+    NodeSession owner = sessions.get(nodeId);
+    if (applicant != null
+        && owner != null
+        && nowMs - owner.getPollTimeMs() < Timeouts.LIVE_MS
+        && owner.getPollTimeMs() - Math.max(applicant.getFirstPollTimeMs(), owner.getLiveSinceMs())
+            >= DUPLICATE_POLLING_MS) {
+      return "node id %s is in use by the running process at %s"
+          .formatted(nodeId, owner.getPoll().node().clientAddress());
+    }
+    return null;
+  }
+
+  /**
+   * Records and answers a poll that was not rejected.
+   *
+   * @param nextSequence the sequence of the next command that the leader will submit
+   * @param committedSequence the highest sequence of its commands that have committed
+   */
+  public void handlePoll(
+      PollConnection connection, Poll poll, long nowMs, long nextSequence, long committedSequence) {
+    NodeIdentity identity = poll.node().identity();
+    NodeRecord node = state.findNode(identity.nodeId());
+    boolean isRegistered = node != null && node.getIdentity().equals(identity);
+    NodeSession session =
+        isRegistered
+            ? sessions.computeIfAbsent(identity.nodeId(), _ -> new NodeSession(poll, nowMs))
+            : applicants.computeIfAbsent(identity, _ -> new NodeSession(poll, nowMs));
+    if (session.isOutdated(connection, poll)) {
+      return;
+    }
+    session.recordPoll(connection, poll, nowMs, changedLogs);
+    session.awaitConfirmation(nextSequence);
+    if (node == null
+        || (isRegistered
+            ? node.presence() == NodeRecord.Presence.LOST
+            : canTakeOver(session, node, nowMs))) {
+      admissions.put(identity.nodeId(), poll.node());
+    }
+    if (isRegistered) {
+      session.sendUpdate(state, committedSequence);
+    } else {
+      session.sendAcknowledgement(state);
+    }
+  }
+
+  private boolean canTakeOver(NodeSession applicant, NodeRecord node, long nowMs) {
+    NodeSession owner = sessions.get(node.getIdentity().nodeId());
+    long pollingMs = applicant.getPollTimeMs() - applicant.getLiveSinceMs();
+    boolean isOwnerSilent = measureSilenceMs(owner, nowMs) >= Timeouts.LIVE_MS;
+    if (node.retiredIncarnations().contains(applicant.getIdentity().incarnation())) {
+      return isOwnerSilent && pollingMs >= RETIRED_POLLING_MS;
+    }
+    return (owner != null && owner.isDisconnected()) || (isOwnerSilent && pollingMs > 0);
+  }
+
+  /** Returns the registrations that are due, and forgets them. The next poll renews a lost one. */
+  public List<Change> takeRegistrations() {
+    var changes = new ArrayList<Change>();
+    admissions.forEach(
+        (nodeId, descriptor) -> {
+          NodeRecord node = state.findNode(nodeId);
+          changes.add(
+              new Change.PutNode(
+                  node == null
+                      ? NodeRecord.createNode(descriptor)
+                      : node.registerProcess(descriptor)));
+        });
+    admissions.clear();
+    return changes;
+  }
+
+  /** Gives the node id to the process that {@code node} names. */
+  public void handleNodeChange(NodeRecord node) {
+    String nodeId = node.getIdentity().nodeId();
+    // An admission was decided against the previous owner.
+    admissions.remove(nodeId);
+    NodeSession previous = sessions.get(nodeId);
+    if (previous != null) {
+      previous.listLogs(changedLogs);
+      if (!previous.getIdentity().equals(node.getIdentity())) {
+        sessions.remove(nodeId);
+      }
+    }
+    NodeSession applicant = applicants.remove(node.getIdentity());
+    if (applicant != null) {
+      sessions.put(nodeId, applicant);
+      applicant.listLogs(changedLogs);
+    }
+  }
+
+  public void handleConnectionClose(PollConnection connection) {
+    for (NodeSession session : sessions.values()) {
+      if (session.usesConnection(connection)) {
+        session.recordDisconnect(changedLogs);
+      }
+    }
+    applicants.values().removeIf(applicant -> applicant.usesConnection(connection));
+  }
+
+  /** Sends the table's changes to every registered process. */
+  public void pushUpdates(long committedSequence) {
+    sessions.values().forEach(session -> session.sendUpdate(state, committedSequence));
+  }
+
+  /** Discards the silence that was measured while the leader itself did not run. */
+  public void discountPause(long pauseMs) {
+    observationStartMs += pauseMs;
+    sessions.values().forEach(session -> session.discountPause(pauseMs));
+  }
+
+  public void expireApplicants(long nowMs) {
+    applicants.values().removeIf(session -> nowMs - session.getPollTimeMs() > DUPLICATE_POLLING_MS);
+  }
+
+  long measureSilenceMs(@Nullable NodeSession session, long nowMs) {
+    return nowMs - (session == null ? observationStartMs : session.getPollTimeMs());
+  }
+
+  @Nullable NodeSession findSession(String nodeId) {
+    return sessions.get(nodeId);
+  }
+
+  Collection<NodeSession> getSessions() {
+    return sessions.values();
+  }
+}

@@ -1,0 +1,7 @@
+package io.chainlog.controller.state;
+
+import java.util.List;
+
+/** The cluster-wide values of the table. {@code clusterId} is 0 until the first leader sets it. */
+public record ClusterSettings(
+    long clusterId, List<String> controllerAddresses, long copyLimitBytesPerSecond) {}

@@ -1,0 +1,163 @@
+package io.chainlog.controller.state;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a changed {@link LogRecord}, in which every member and every learner is a holder. */
+public final class LogEditor {
+  private final LogRecord original;
+  private final SortedSet<String> holders;
+  private final SortedSet<Long> deletions;
+  private final List<EpochRecord> epochs;
+  private long epoch;
+  private long activeEpoch;
+  private ChainConfiguration.Mode mode;
+  private List<ChainMember> members;
+  private List<NodeIdentity> learners;
+  private boolean requiresLeaseWait;
+  private long trimOffset;
+  private @Nullable LogPosition referencePosition;
+  private @Nullable ReplicaMove move;
+
+  LogEditor(LogRecord log) {
+    var chain = log.chain();
+    original = log;
+    holders = new TreeSet<>(chain.holders());
+    deletions = new TreeSet<>(chain.deletions());
+    epochs = new ArrayList<>(log.epochs());
+    epoch = chain.epoch();
+    activeEpoch = log.activeEpoch();
+    mode = chain.mode();
+    members = chain.members();
+    learners = chain.learners();
+    requiresLeaseWait = chain.requiresLeaseWait();
+    trimOffset = chain.trimOffset();
+    referencePosition = log.referencePosition();
+    move = log.move();
+  }
+
+  /** Starts a running epoch. A lease wait stays required until an epoch has become active. */
+  public LogEditor startEpoch(List<ChainMember> nextMembers) {
+    requiresLeaseWait = original.isFenced() || (requiresLeaseWait && activeEpoch != epoch);
+    epoch++;
+    mode = ChainConfiguration.Mode.RUNNING;
+    members = List.copyOf(nextMembers);
+    referencePosition = null;
+    var identities = members.stream().map(ChainMember::identity).toList();
+    learners = learners.stream().filter(learner -> !identities.contains(learner)).toList();
+    epochs.removeIf(earlier -> Set.copyOf(earlier.members()).equals(Set.copyOf(identities)));
+    epochs.add(new EpochRecord(epoch, identities));
+    return this;
+  }
+
+  /** Starts a fenced epoch, and withdraws deletions because any replica may be needed. */
+  public LogEditor fenceEpoch() {
+    epoch++;
+    mode = ChainConfiguration.Mode.FENCED;
+    members = List.of();
+    learners = List.of();
+    requiresLeaseWait = false;
+    referencePosition = null;
+    move = null;
+    deletions.clear();
+    return this;
+  }
+
+  public LogEditor setReference(ChainMember reference, LogPosition position) {
+    members = List.of(reference);
+    referencePosition = position;
+    return this;
+  }
+
+  /** Starts a fenced epoch in which {@code reference} defines the log, whatever was committed. */
+  public LogEditor resetToReplica(ChainMember reference, LogPosition position) {
+    fenceEpoch().setReference(reference, position);
+    epochs.clear();
+    epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
+    trimOffset = Math.min(trimOffset, position.offset());
+    return this;
+  }
+
+  public LogEditor recordActivation(long activatedEpoch) {
+    activeEpoch = Math.max(activeEpoch, activatedEpoch);
+    epochs.removeIf(earlier -> earlier.epoch() < activeEpoch);
+    return this;
+  }
+
+  public LogEditor setMemberState(NodeIdentity identity, ChainMember.State state) {
+    members =
+        members.stream()
+            .map(
+                member ->
+                    member.identity().equals(identity) ? new ChainMember(identity, state) : member)
+            .toList();
+    return this;
+  }
+
+  public LogEditor setLearners(List<NodeIdentity> value) {
+    learners = List.copyOf(value);
+    return this;
+  }
+
+  public LogEditor addHolder(String nodeId) {
+    holders.add(nodeId);
+    return this;
+  }
+
+  public LogEditor removeHolder(String nodeId) {
+    holders.remove(nodeId);
+    return this;
+  }
+
+  public LogEditor orderDeletion(long storageId) {
+    deletions.add(storageId);
+    return this;
+  }
+
+  public LogEditor withdrawDeletion(long storageId) {
+    deletions.remove(storageId);
+    return this;
+  }
+
+  public LogEditor raiseTrimOffset(long offset) {
+    trimOffset = Math.max(trimOffset, offset);
+    return this;
+  }
+
+  public LogEditor setMove(@Nullable ReplicaMove value) {
+    move = value;
+    return this;
+  }
+
+  public LogRecord buildLog() {
+    members.forEach(member -> holders.add(member.identity().nodeId()));
+    learners.forEach(learner -> holders.add(learner.nodeId()));
+    var chain =
+        new ChainConfiguration(
+            original.chain().logId(),
+            epoch,
+            mode,
+            members,
+            learners,
+            List.copyOf(holders),
+            requiresLeaseWait,
+            trimOffset,
+            List.copyOf(deletions));
+    return new LogRecord(
+        original.topic(),
+        original.index(),
+        chain,
+        activeEpoch,
+        List.copyOf(epochs),
+        referencePosition,
+        move);
+  }
+}

@@ -1,0 +1,75 @@
+package io.chainlog.controller.state;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the controllers have decided about one log. Nodes see only {@code chain}.
+ *
+ * @param index the log's index in its topic
+ * @param activeEpoch the last epoch known to be active, or 0
+ * @param epochs the running epochs from the last one known to be active to the current one: the
+ *     input of the coverage rule. Of epochs with equal member sets, only the last is kept.
+ * @param referencePosition in a fenced epoch that has a reference, the position that it reported
+ */
+public record LogRecord(
+    String topic,
+    int index,
+    ChainConfiguration chain,
+    long activeEpoch,
+    List<EpochRecord> epochs,
+    @Nullable LogPosition referencePosition,
+    @Nullable ReplicaMove move) {
+
+  /** Returns an empty log in epoch 1. */
+  public static LogRecord createLog(
+      String topic, int index, int logId, List<NodeIdentity> identities) {
+    var members = identities.stream().map(id -> new ChainMember(id, ChainMember.State.SERVING));
+    var chain =
+        new ChainConfiguration(
+            logId,
+            1,
+            ChainConfiguration.Mode.RUNNING,
+            members.toList(),
+            List.of(),
+            identities.stream().map(NodeIdentity::nodeId).sorted().toList(),
+            false,
+            0,
+            List.of());
+    return new LogRecord(
+        topic, index, chain, 0, List.of(new EpochRecord(1, identities)), null, null);
+  }
+
+  public boolean isFenced() {
+    return chain.mode() == ChainConfiguration.Mode.FENCED;
+  }
+
+  public boolean isActive() {
+    return activeEpoch == chain.epoch();
+  }
+
+  public String formatName() {
+    return topic + "/" + index;
+  }
+
+  public List<NodeIdentity> getMemberIdentities() {
+    return chain.members().stream().map(ChainMember::identity).toList();
+  }
+
+  public List<String> getMemberIds() {
+    return chain.members().stream().map(member -> member.identity().nodeId()).toList();
+  }
+
+  /** Returns whether the coverage rule may need the data directory of {@code identity}. */
+  public boolean dependsOnStorage(NodeIdentity identity) {
+    return epochs.stream().anyMatch(epoch -> epoch.containsStorage(identity));
+  }
+
+  public LogEditor editLog() {
+    return new LogEditor(this);
+  }
+}

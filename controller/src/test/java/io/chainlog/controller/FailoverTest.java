@@ -1,0 +1,212 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.Reconfiguration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Times are those of the model: 5 ms for a commit, 10 ms for a step of a node. */
+class FailoverTest {
+  private static final long LOG_BYTES = 8L << 30;
+
+  private final ModelCluster cluster = ModelCluster.startCluster(5, 1, LOG_BYTES);
+  private final ModelNode head = cluster.getMember(0);
+  private final ModelNode middle = cluster.getMember(1);
+  private final ModelNode tail = cluster.getMember(2);
+
+  @Test
+  void changesNothingInSteadyState() {
+    cluster.runFor(600_000);
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void removesCrashedMiddleOnFirstReportAndRecruitsSpare() {
+    middle.killProcess();
+    cluster.waitUntilChain(40, head, tail);
+    Reconfiguration change = cluster.getChanges().getFirst();
+    assertThat(change.kind()).isEqualTo(Reconfiguration.Kind.FAILURE);
+    assertThat(change.removed()).containsExactly(middle.id);
+    assertThat(change.reason()).contains("DISCONNECTED");
+
+    cluster.waitUntil(2000, () -> cluster.getLog().state() == LogStatus.State.COPYING);
+    assertThat(cluster.getLog().members().getLast().state())
+        .isEqualTo(LogStatus.ReplicaState.SYNCING);
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void promotesSuccessorOfCrashedHeadWithoutFence() {
+    head.killProcess();
+    cluster.waitUntilChain(40, middle, tail);
+    assertThat(middle.chains.get(0).requiresLeaseWait()).isFalse();
+    assertThat(cluster.getChanges()).hasSize(1);
+  }
+
+  @Test
+  void readmitsPausedMemberWithoutCopy() {
+    middle.paused = true;
+    cluster.waitUntilChain(145, head, tail);
+    cluster.runFor(60);
+    middle.paused = false;
+    cluster.waitUntilChain(200, head, tail, middle);
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void handsOverStoppingHead() {
+    head.stopping = true;
+    head.sendPoll();
+    cluster.waitUntilChain(25, middle, tail);
+    assertThat(cluster.getChanges().getFirst().kind()).isEqualTo(Reconfiguration.Kind.PLANNED);
+    assertThat(cluster.getStatus().counters().removals()).isZero();
+  }
+
+  @Test
+  void removesIsolatedHeadAndNotThoseThatItAccuses() {
+    cluster.isolateFromNodes(head);
+    cluster.waitUntilChain(145, middle, tail);
+    cluster.waitUntil(3000, () -> cluster.getMemberIds().size() == 3);
+    assertThat(cluster.getMemberIds()).doesNotContain(head.id);
+  }
+
+  @Test
+  void removesMemberThatAloneHearsNobody() {
+    tail.unheardNodes.addAll(List.of(head.id, middle.id));
+    cluster.waitUntilChain(400, head, middle);
+  }
+
+  @Test
+  void keepsHeadWhenOneLinkBreaks() {
+    cluster.cutLink(head, middle);
+    cluster.waitUntilChain(400, head, tail);
+  }
+
+  @Test
+  void removesMemberWithStalledDisk() {
+    middle.diskStalled = true;
+    cluster.waitUntilChain(145, head, tail);
+    cluster.runFor(1000);
+    assertThat(cluster.getMemberIds()).hasSize(2);
+  }
+
+  @Test
+  void removesNobodyWhenAllMembersStall() {
+    cluster.nodes.forEach(node -> node.paused = true);
+    cluster.runFor(3000);
+    cluster.nodes.forEach(node -> node.paused = false);
+    cluster.runFor(1000);
+    cluster.cutLink(head, middle);
+    cluster.isolateFromNodes(tail);
+    cluster.runFor(1000);
+    cluster.nodes.forEach(node -> node.unheardNodes.clear());
+    cluster.runFor(1000);
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void ignoresSilenceDuringItsOwnPause() {
+    cluster.scheduler.skipTime(20_000);
+    head.cutOffFromController = true;
+    cluster.runFor(300);
+    head.cutOffFromController = false;
+    cluster.runFor(1000);
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void movesHeadThatCannotReachControllersBeforeItStopsAdmitting() {
+    head.cutOffFromController = true;
+    cluster.waitUntilChain(2000, middle, tail);
+  }
+
+  @Test
+  void keepsMiddleThatCannotReachControllersUntilItIsReplaced() {
+    middle.cutOffFromController = true;
+    cluster.runFor(9000);
+    assertThat(cluster.getChanges()).isEmpty();
+    cluster.runFor(3000);
+    assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(middle.id);
+  }
+
+  @Test
+  void keepsDeadMembersListedUntilLearnerIsReady() {
+    List<ModelNode> spares =
+        cluster.nodes.stream().filter(node -> node.replicas.isEmpty()).toList();
+    spares.forEach(node -> node.diskStalled = true);
+    head.killProcess();
+    middle.killProcess();
+    cluster.runFor(5000);
+    assertThat(cluster.getMemberIds()).startsWith(tail.id).hasSizeGreaterThanOrEqualTo(2);
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WAITING);
+
+    spares.getFirst().diskStalled = false;
+    cluster.waitUntilChain(100, tail, spares.getFirst());
+  }
+
+  @Test
+  void prefersReturningMemberToSpareThatHasStarted() {
+    middle.killProcess();
+    cluster.waitUntil(2000, () -> cluster.getLog().state() == LogStatus.State.COPYING);
+    middle.startProcess();
+    cluster.waitUntilChain(300, head, tail, middle);
+    assertThat(cluster.copiedBytes).isLessThan(LOG_BYTES / 10);
+  }
+
+  @Test
+  void replacesMemberWhoseCopyMakesNoProgress() {
+    cluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
+    middle.killProcess();
+    cluster.waitUntil(2000, () -> cluster.getLog().state() == LogStatus.State.COPYING);
+    ModelNode stalled = cluster.getMember(2);
+    ModelNode other = cluster.getSpare();
+    other.copyBytesPerSecond = LOG_BYTES;
+    cluster.waitUntilWhole(35_000);
+    assertThat(cluster.getMemberIds()).contains(other.id).doesNotContain(stalled.id);
+  }
+
+  @Test
+  void backsOffFromFlappingNode() {
+    cluster.nodes.stream().filter(node -> node.replicas.isEmpty()).forEach(ModelNode::killProcess);
+    for (int cycle = 0; cycle < 100; cycle++) {
+      tail.paused = true;
+      cluster.runFor(200);
+      tail.paused = false;
+      cluster.runFor(400);
+    }
+    assertThat(cluster.getStatus().counters().removals()).isBetween(3L, 8L);
+    cluster.waitUntilWhole(33_000);
+  }
+
+  @Test
+  void replacesHeadThatStaysIncomplete() {
+    head.copyBytesPerSecond = 0;
+    head.replicas.get(0).storedBytes--;
+    cluster.waitUntilChain(400, middle, head, tail);
+  }
+
+  @Test
+  void decidesWithReportsThatReachNewLeader() {
+    byte[] snapshot = cluster.core.createSnapshot();
+    head.killProcess();
+    cluster.replaceLeader(snapshot);
+    cluster.runFor(10);
+    cluster.waitUntilChain(150, middle, tail);
+  }
+
+  @Test
+  void deletesFormerReplicaOnlyAfterChainIsWhole() {
+    cluster.nodes.forEach(node -> node.copyBytesPerSecond = LOG_BYTES / 100);
+    cluster.isolateFromNodes(middle);
+    cluster.runFor(95_000);
+    assertThat(middle.replicas).containsKey(0);
+    cluster.waitUntilWhole(10_000);
+    cluster.runFor(65_000);
+    assertThat(middle.replicas).isEmpty();
+    assertThat(head.chains.get(0).holders())
+        .containsExactlyInAnyOrderElementsOf(cluster.getMemberIds());
+    assertThat(head.chains.get(0).deletions()).isEmpty();
+  }
+}

@@ -1,0 +1,169 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.Reconfiguration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+
+/** One {@link ControllerCore} on a consensus log that commits after 5 ms, with model nodes. */
+final class ModelCluster implements ControllerEnvironment {
+  static final String TOPIC = "events";
+
+  final ManualScheduler scheduler = new ManualScheduler();
+  final List<byte[]> committedCommands = new ArrayList<>();
+  final List<ModelNode> nodes = new ArrayList<>();
+  ControllerCore core = new ControllerCore(scheduler, this);
+  boolean hasMajority = true;
+  long logBytes;
+  long endOffset;
+  long copiedBytes;
+
+  private final Map<String, ModelNode> nodesById = new HashMap<>();
+  private final Random random = new Random(1);
+
+  /** Starts a leader and registers nodes n0, n1 and so on. */
+  ModelCluster(int nodeCount) {
+    core.handleLeadershipGain();
+    for (int index = 0; index < nodeCount; index++) {
+      addNode();
+    }
+    runFor(300);
+  }
+
+  /**
+   * Returns a cluster with whole chains of 3 and at least 2, whose logs each hold 1,000 entries.
+   */
+  static ModelCluster startCluster(int nodeCount, int logCount, long logBytes) {
+    var cluster = new ModelCluster(nodeCount);
+    cluster.createTopic(logCount);
+    cluster.logBytes = logBytes;
+    cluster.endOffset = 1000;
+    cluster.nodes.forEach(
+        node -> node.replicas.values().forEach(replica -> replica.storedBytes = logBytes));
+    cluster.runFor(2000);
+    return cluster;
+  }
+
+  ModelNode addNode() {
+    var node = new ModelNode(this, "n" + nodes.size());
+    nodes.add(node);
+    nodesById.put(node.id, node);
+    node.startProcess();
+    return node;
+  }
+
+  void createTopic(int logCount) {
+    assertThat(sendAdmin(new AdminRequest.CreateTopic(TOPIC, logCount, 3, 2, 0, 0)))
+        .isInstanceOf(AdminResponse.Result.class);
+    waitUntilWhole(1000);
+  }
+
+  @Override
+  public void submitCommand(byte[] command) {
+    if (hasMajority) {
+      scheduler.scheduleMs(5, () -> commitCommand(command));
+    }
+  }
+
+  void commitCommand(byte[] command) {
+    committedCommands.add(command);
+    core.applyCommand(command);
+  }
+
+  @Override
+  public List<ControllerStatus> getControllers() {
+    return List.of(new ControllerStatus("c0", "c0:1", true));
+  }
+
+  @Override
+  public long generateRandomLong() {
+    return random.nextLong();
+  }
+
+  /** Replaces the leader by a controller that starts from {@code snapshot}. */
+  void replaceLeader(byte[] snapshot) {
+    core.handleLeadershipLoss();
+    core = new ControllerCore(scheduler, this);
+    core.restoreSnapshot(snapshot);
+    core.handleLeadershipGain();
+  }
+
+  void runFor(long durationMs) {
+    scheduler.runFor(durationMs);
+  }
+
+  void waitUntil(long timeoutMs, BooleanSupplier condition) {
+    for (long elapsedMs = 0; !condition.getAsBoolean(); elapsedMs += 5) {
+      assertThat(elapsedMs).as(() -> "timeout in " + getLog() + getChanges()).isLessThan(timeoutMs);
+      runFor(5);
+    }
+  }
+
+  void waitUntilWhole(long timeoutMs) {
+    waitUntil(timeoutMs, () -> getStatus().whole());
+  }
+
+  /** Waits until log 0 is active on exactly these nodes, in this order. */
+  void waitUntilChain(long timeoutMs, ModelNode... members) {
+    List<String> expectedIds = Arrays.stream(members).map(node -> node.id).toList();
+    waitUntil(timeoutMs, () -> getLog().active() && getMemberIds().equals(expectedIds));
+  }
+
+  AdminResponse sendAdmin(AdminRequest request) {
+    var responses = new ArrayList<AdminResponse>();
+    core.handleAdmin(AdminJson.decodeRequest(AdminJson.encodeJson(request)), responses::add);
+    waitUntil(1000, () -> !responses.isEmpty());
+    return responses.getFirst();
+  }
+
+  ClusterStatus getStatus() {
+    return ((AdminResponse.Status) sendAdmin(new AdminRequest.GetStatus(0))).status();
+  }
+
+  LogStatus getLog() {
+    return getStatus().logs().getFirst();
+  }
+
+  List<Reconfiguration> getChanges() {
+    return getStatus().changes();
+  }
+
+  List<String> getMemberIds() {
+    return getLog().members().stream().map(LogStatus.Replica::node).toList();
+  }
+
+  ModelNode getNode(String id) {
+    return nodesById.get(id);
+  }
+
+  /** Returns the member of log 0 at {@code index} from the head. */
+  ModelNode getMember(int index) {
+    return getNode(getMemberIds().get(index));
+  }
+
+  /** Returns the first node that holds no replica of log 0. */
+  ModelNode getSpare() {
+    return nodes.stream().filter(node -> !node.replicas.containsKey(0)).findFirst().orElseThrow();
+  }
+
+  void isolateFromNodes(ModelNode node) {
+    nodes.stream().filter(other -> !other.equals(node)).forEach(other -> cutLink(node, other));
+  }
+
+  void cutLink(ModelNode first, ModelNode second) {
+    first.unheardNodes.add(second.id);
+    second.unheardNodes.add(first.id);
+  }
+}
