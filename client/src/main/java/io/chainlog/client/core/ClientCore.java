@@ -98,11 +98,15 @@ public final class ClientCore {
   }
 
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
-    return Query.startQuery(
-            pool,
-            routes.targetAnyNode(),
-            id -> new Request.GetTopic(id, topic),
-            Response.Topic.class)
+    return routes
+        .resolveTopic(topic)
+        .thenCompose(
+            logs ->
+                Query.startQuery(
+                    pool,
+                    routes.targetAnyNode(),
+                    id -> new Request.GetTopic(id, topic),
+                    Response.Topic.class))
         .thenApply(
             answer -> {
               answer.logs().forEach(routes::shareRoute);

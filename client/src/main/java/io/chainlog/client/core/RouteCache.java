@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread's copy of the routes that the runtime's {@link RouteResolver} knows. */
 final class RouteCache {
+  private static final int MAX_TOPIC_LENGTH = 255;
+
   private final CoreContext context;
   private final RouteResolver resolver;
   private final Map<String, List<LogState>> topics = new HashMap<>();
@@ -41,6 +43,13 @@ final class RouteCache {
     List<LogState> logs = topics.get(topic);
     if (logs != null) {
       return CompletableFuture.completedFuture(logs);
+    }
+    if (topic.length() > MAX_TOPIC_LENGTH) {
+      // A node would close the shared connection on which an oversized request arrives.
+      return CompletableFuture.failedFuture(
+          new ChainlogException(
+              ErrorCode.UNKNOWN_TOPIC,
+              "topic name has length=%d, limit=%d".formatted(topic.length(), MAX_TOPIC_LENGTH)));
     }
     if (context.isClosed) {
       return CompletableFuture.failedFuture(ClientCore.createClosedFailure());

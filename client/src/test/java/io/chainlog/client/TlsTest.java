@@ -1,0 +1,80 @@
+package io.chainlog.client;
+
+import static io.chainlog.client.testing.SimulatedNetwork.LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.testing.LoopbackServer;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TlsTest {
+  @TempDir private Path directory;
+
+  private static X509Bundle createAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private static LoopbackServer startServer(X509Bundle authority, String ipAddress)
+      throws Exception {
+    X509Bundle node =
+        new CertificateBuilder()
+            .subject("CN=node")
+            .addSanIpAddress(ipAddress)
+            .buildIssuedBy(authority);
+    return new LoopbackServer(SslContextBuilder.forServer(node.toKeyManagerFactory()).build());
+  }
+
+  private AppendResult appendOnce(LoopbackServer server, X509Bundle trusted) throws Exception {
+    Path caFile = Files.writeString(directory.resolve("ca.crt"), trusted.getCertificatePEM());
+    ClientOptions options =
+        server.createOptions().setTrustedCertificates(caFile).setCredential("token\r\n").build();
+    try (var client = ChainlogClient.connect(options, "truck")) {
+      return client.appendAndWait(LOG, new byte[100_000]);
+    }
+  }
+
+  private void assertRejected(LoopbackServer server, X509Bundle trusted) throws Exception {
+    AppendResult result = appendOnce(server, trusted);
+
+    assertThat(result.errorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(result.message()).contains(server.getAddress());
+    assertThat(server.<Integer>inspectCluster(fake -> fake.received.size())).isZero();
+  }
+
+  @Test
+  void presentsItsCredentialToATrustedNode() throws Exception {
+    X509Bundle authority = createAuthority();
+    try (var server = startServer(authority, "127.0.0.1")) {
+      assertThat(appendOnce(server, authority).offset()).isZero();
+      assertThat(server.<Request>inspectCluster(fake -> fake.received.get(0).request()))
+          .isEqualTo(new Request.Hello(0, 1, "token"));
+    }
+  }
+
+  @Test
+  void sendsNothingToANodeOfAnotherAuthority() throws Exception {
+    try (var server = startServer(createAuthority(), "127.0.0.1")) {
+      assertRejected(server, createAuthority());
+    }
+  }
+
+  @Test
+  void sendsNothingToANodeWhoseCertificateNamesAnotherHost() throws Exception {
+    X509Bundle authority = createAuthority();
+    try (var server = startServer(authority, "127.0.0.2")) {
+      assertRejected(server, authority);
+    }
+  }
+}

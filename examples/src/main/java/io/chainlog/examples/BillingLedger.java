@@ -1,0 +1,98 @@
+package io.chainlog.examples;
+
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Charges and each log's next offset in one SQLite database. They change in the same transaction,
+ * so after a crash the reader resumes exactly after the last charge that was kept.
+ */
+final class BillingLedger implements AutoCloseable {
+  private static final Pattern EVENT = Pattern.compile("([^,]+),\\s*([0-9]{1,15})\\s*");
+
+  private final Connection database;
+
+  BillingLedger(Path file) throws SQLException {
+    database = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
+    try (Statement statement = database.createStatement()) {
+      statement.executeUpdate(
+          """
+          PRAGMA journal_mode = WAL;
+          PRAGMA synchronous = FULL;
+          CREATE TABLE IF NOT EXISTS charges (parcel_id TEXT, cents INTEGER);
+          CREATE TABLE IF NOT EXISTS invalid_events (log TEXT, log_offset INTEGER, payload BLOB);
+          CREATE TABLE IF NOT EXISTS positions (log TEXT PRIMARY KEY, next_offset INTEGER);
+          """);
+    }
+    database.setAutoCommit(false);
+  }
+
+  long loadNextOffset(LogName log) throws SQLException {
+    executeUpdate("INSERT OR IGNORE INTO positions VALUES (?, 0)", log.toString());
+    long nextOffset;
+    try (PreparedStatement query =
+        database.prepareStatement("SELECT next_offset FROM positions WHERE log = ?")) {
+      query.setString(1, log.toString());
+      try (ResultSet row = query.executeQuery()) {
+        row.next();
+        nextOffset = row.getLong(1);
+      }
+    }
+    database.commit();
+    return nextOffset;
+  }
+
+  /** Charges consecutive entries whose payloads are {@code PARCEL_ID,CENTS}, all or none. */
+  void chargeEntries(LogName log, List<LogEntry> entries) throws SQLException {
+    long firstOffset = entries.get(0).getOffset();
+    int updatedRowCount =
+        executeUpdate(
+            "UPDATE positions SET next_offset = ? WHERE log = ? AND next_offset = ?",
+            firstOffset + entries.size(),
+            log.toString(),
+            firstOffset);
+    if (updatedRowCount != 1) {
+      throw new SQLException("another process has billed log=" + log + " offset=" + firstOffset);
+    }
+    for (LogEntry entry : entries) {
+      Matcher event = EVENT.matcher(new String(entry.getPayload(), StandardCharsets.UTF_8));
+      if (event.matches()) {
+        executeUpdate(
+            "INSERT INTO charges VALUES (?, ?)", event.group(1), Long.parseLong(event.group(2)));
+      } else {
+        executeUpdate(
+            "INSERT INTO invalid_events VALUES (?, ?, ?)",
+            log.toString(),
+            entry.getOffset(),
+            entry.getPayload());
+      }
+    }
+    database.commit();
+  }
+
+  /** Rolls back an unfinished transaction. */
+  @Override
+  public void close() throws SQLException {
+    database.close();
+  }
+
+  private int executeUpdate(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = database.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setObject(index + 1, parameters[index]);
+      }
+      return statement.executeUpdate();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.chainlog.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.Destination;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalClusterOptions;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BillingReaderTest {
+  private static final int PARCEL_COUNT = 30_000;
+
+  @TempDir private Path directory;
+
+  @Test
+  void billsEachParcelOnceAcrossCrashes() throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
+            .setNodeCount(3)
+            .setLogCount(2)
+            .build();
+    try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+      appendParcels(cluster);
+      var random = new Random(1);
+      for (int crash = 0; crash < 6; crash++) {
+        runUntilKilled(cluster, () -> true, random.nextInt(20_000_000));
+      }
+      assertThat(queryNumber("SELECT count(*) FROM charges")).isBetween(1L, PARCEL_COUNT - 1L);
+
+      runUntilKilled(
+          cluster, () -> queryNumber("SELECT sum(next_offset) FROM positions") > PARCEL_COUNT, 0);
+    }
+
+    assertThat(queryNumber("SELECT count(*) FROM charges")).isEqualTo(PARCEL_COUNT);
+    assertThat(queryNumber("SELECT count(DISTINCT parcel_id) FROM charges"))
+        .isEqualTo(PARCEL_COUNT);
+    assertThat(queryNumber("SELECT sum(cents) FROM charges")).isEqualTo(250L * PARCEL_COUNT);
+    assertThat(queryNumber("SELECT count(*) FROM invalid_events")).isEqualTo(1);
+  }
+
+  private static void appendParcels(LocalCluster cluster) {
+    try (var client = ChainlogClient.connect(cluster.createClientOptions().build(), "scanner")) {
+      IntStream.rangeClosed(0, PARCEL_COUNT)
+          .mapToObj(index -> index == 7 ? "no price" : "parcel-" + index + ",250")
+          .map(event -> client.append(Destination.ofKey("default", event), event.getBytes(UTF_8)))
+          .toList()
+          .forEach(result -> result.join().getOffsetOrThrow());
+    }
+  }
+
+  /** Sends SIGKILL {@code delayNanos} after the first transaction at which the condition holds. */
+  private void runUntilKilled(LocalCluster cluster, Callable<Boolean> condition, long delayNanos)
+      throws Exception {
+    Process reader = startReader(cluster);
+    var _ =
+        CompletableFuture.runAsync(
+            reader::destroyForcibly, CompletableFuture.delayedExecutor(60, TimeUnit.SECONDS));
+    try (BufferedReader output = reader.inputReader(UTF_8)) {
+      do {
+        assertThat(output.readLine()).startsWith("log=");
+      } while (!condition.call());
+      LockSupport.parkNanos(delayNanos);
+    } finally {
+      reader.destroyForcibly().waitFor();
+    }
+  }
+
+  private Process startReader(LocalCluster cluster) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-Djava.io.tmpdir=" + directory,
+            "-cp",
+            System.getProperty("java.class.path"),
+            BillingReader.class.getName(),
+            String.join(",", cluster.getBootstrap()),
+            "default",
+            directory.resolve("billing.db").toString())
+        .redirectErrorStream(true)
+        .start();
+  }
+
+  private long queryNumber(String sql) throws SQLException {
+    try (var database = DriverManager.getConnection("jdbc:sqlite:" + directory + "/billing.db");
+        var statement = database.createStatement();
+        var row = statement.executeQuery(sql)) {
+      row.next();
+      return row.getLong(1);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.chainlog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** One message of every type, with seeded random fields. */
+final class MessageSamples {
+  private final Random random;
+
+  MessageSamples(long seed) {
+    random = new Random(seed);
+  }
+
+  static byte[] encodeFrame(Object message) {
+    ByteBuf frame = Unpooled.buffer();
+    if (message instanceof Request request) {
+      RequestCodec.encodeRequest(request, frame);
+    } else {
+      ResponseCodec.encodeResponse((Response) message, frame);
+    }
+    return ByteBufUtil.getBytes(frame);
+  }
+
+  List<Request> createRequests() {
+    int id = random.nextInt();
+    int logId = random.nextInt();
+    return List.of(
+        new Request.Hello(id, random.nextInt(), createText()),
+        new Request.Ping(id),
+        new Request.GetTopic(id, createText()),
+        new Request.GetRoute(id, logId),
+        new Request.Append(id, logId, random.nextLong(), createEntry()),
+        new Request.Read(id, logId, random.nextLong(), random.nextInt(), random.nextInt()),
+        new Request.GetOffsetRange(id, logId),
+        new Request.FindTimestamp(id, logId, random.nextLong()),
+        new Request.GetHighestRequestId(id, logId, createText()),
+        new Request.FindRequest(id, logId, createText(), random.nextLong()),
+        new Request.Subscribe(id, logId, random.nextLong(), random.nextInt()),
+        new Request.GrantCredit(id, logId, random.nextInt()),
+        new Request.Unsubscribe(id, logId),
+        new Request.Admin(id, createText()));
+  }
+
+  List<Response> createResponses() {
+    int id = random.nextInt();
+    List<ErrorCode> codes = List.of(ErrorCode.values());
+    ErrorCode code = codes.get(random.nextInt(codes.size()));
+    List<RecordBatch> batches =
+        Stream.generate(this::createBatch).limit(random.nextInt(3)).toList();
+    return List.of(
+        new Response.Welcome(id, random.nextLong(), createText(), random.nextInt()),
+        new Response.Pong(id),
+        new Response.Topic(id, createText(), List.of(createRoute(), createRoute())),
+        new Response.Route(id, createRoute()),
+        new Response.Acknowledged(id, random.nextLong(), random.nextLong()),
+        new Response.Refused(id, code, createText(), random.nextBoolean() ? createRoute() : null),
+        new Response.OutcomeUnknown(id, createRoute()),
+        new Response.Entries(id, batches, random.nextLong()),
+        new Response.OffsetRange(id, random.nextLong(), random.nextLong()),
+        new Response.QueryResult(id, random.nextLong()),
+        new Response.Admin(id, createText()));
+  }
+
+  Stream<byte[]> createFrames() {
+    return Stream.concat(createRequests().stream(), createResponses().stream())
+        .map(MessageSamples::encodeFrame);
+  }
+
+  RecordBatch createBatch() {
+    int entryCount = random.nextInt(4);
+    ByteBuf bytes = Unpooled.buffer().writeZero(RecordBatch.HEADER_BYTES);
+    Stream.generate(this::createEntry).limit(entryCount).forEach(bytes::writeBytes);
+    return RecordBatch.sealBatch(
+        ByteBufUtil.getBytes(bytes), entryCount, random.nextInt(9), random.nextInt(999), 5);
+  }
+
+  private LogRoute createRoute() {
+    List<String> addresses = Stream.generate(this::createText).limit(random.nextInt(4)).toList();
+    return new LogRoute(random.nextInt(), random.nextLong(), addresses);
+  }
+
+  private byte[] createEntry() {
+    var payload = new byte[random.nextInt(40)];
+    random.nextBytes(payload);
+    byte[] clientId = ("c" + createText()).getBytes(StandardCharsets.UTF_8);
+    return EntryFormat.encodeEntry(clientId, random.nextLong() >>> 1, payload);
+  }
+
+  private String createText() {
+    int[] codePoints = {0, 'a', '\n', 0xe9, 0x8377, 0x1f69a};
+    var text = new StringBuilder();
+    random
+        .ints(random.nextInt(8), 0, codePoints.length)
+        .forEach(index -> text.appendCodePoint(codePoints[index]));
+    return text.toString();
+  }
+}
