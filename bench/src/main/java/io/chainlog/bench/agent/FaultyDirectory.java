@@ -54,7 +54,7 @@ final class FaultyDirectory implements StorageDirectory {
   }
 
   @Override
-  public void createFile(String name, long allocatedBytes) throws IOException {
+  public void createFile(String name) throws IOException {
     if (switches.get().diskFull()) {
       throw new DiskFullException(name);
     }
@@ -63,8 +63,16 @@ final class FaultyDirectory implements StorageDirectory {
           if (!snapshots.isEmpty()) {
             delegate.deleteFile(name); // Emptying it would empty a snapshot's link too.
           }
-          delegate.createFile(name, allocatedBytes);
+          delegate.createFile(name);
         });
+  }
+
+  @Override
+  public void resizeFile(String name, long size) throws IOException {
+    if (switches.get().diskFull() && size > delegate.getFileSize(name)) {
+      throw new DiskFullException(name);
+    }
+    runChange(() -> delegate.resizeFile(name, size));
   }
 
   @Override

@@ -14,11 +14,11 @@ public interface StorageDirectory {
   /** Returns the names of all files in ascending order. */
   List<String> listFiles() throws IOException;
 
-  /**
-   * Creates a file of {@code allocatedBytes} zeros, with disk space for them. An existing file of
-   * that name is emptied first.
-   */
-  void createFile(String name, long allocatedBytes) throws IOException;
+  /** Creates an empty file, or empties an existing one. */
+  void createFile(String name) throws IOException;
+
+  /** Shortens a file, or extends it with zeros and disk space for them. */
+  void resizeFile(String name, long size) throws IOException;
 
   /** Deletes a file if it exists. */
   void deleteFile(String name) throws IOException;

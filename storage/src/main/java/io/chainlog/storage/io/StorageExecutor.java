@@ -11,9 +11,9 @@ public interface StorageExecutor {
     WRITER,
     /** Writes batches that were copied from a peer or moved by compaction. */
     COPY,
-    /** Writes checkpoints and allocates files. */
+    /** Writes checkpoints and deletes files. */
     CHECKPOINT,
-    /** Merges, scrubs and trims. */
+    /** Merges, scrubs and compacts. */
     BACKGROUND,
     /** Serves reads and lookups, concurrently and in any order. */
     READER

@@ -71,11 +71,17 @@ public final class MemoryDirectory implements StorageDirectory {
   }
 
   @Override
-  public void createFile(String name, long allocatedBytes) throws IOException {
-    if (allocatedBytes > getFreeBytes()) {
+  public void createFile(String name) {
+    files.put(name, new MemoryFile());
+  }
+
+  @Override
+  public void resizeFile(String name, long size) throws IOException {
+    MemoryFile file = getFile(name);
+    if (size - file.getSize() > getFreeBytes()) {
       throw new DiskFullException(name);
     }
-    files.put(name, new MemoryFile(allocatedBytes));
+    file.setSize(size);
   }
 
   @Override

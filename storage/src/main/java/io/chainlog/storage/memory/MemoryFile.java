@@ -22,8 +22,13 @@ final class MemoryFile {
   private long size;
   private long syncedSize;
 
-  MemoryFile(long size) {
-    this.size = size;
+  /** Sets the size. A reduction is durable at once. */
+  void setSize(long newSize) {
+    if (newSize < size) {
+      Arrays.fill(bytes, (int) Math.min(newSize, bytes.length), bytes.length, (byte) 0);
+    }
+    size = newSize;
+    syncedSize = Math.min(syncedSize, newSize);
   }
 
   long getSize() {
@@ -86,15 +91,14 @@ final class MemoryFile {
       }
     }
     if (random.nextInt(4) == 0) {
-      size = random.nextLong(syncedSize, size + 1);
-      bytes = Arrays.copyOf(bytes, (int) Math.min(bytes.length, size));
-      writtenBytes = Math.min(writtenBytes, bytes.length);
+      setSize(random.nextLong(syncedSize, size + 1));
     }
     syncBytes();
   }
 
   MemoryFile copySyncedState() {
-    var copy = new MemoryFile(syncedSize);
+    var copy = new MemoryFile();
+    copy.size = syncedSize;
     byte[] syncedBytes = bytes.clone();
     for (UndoRecord undo : undoRecords.reversed()) {
       System.arraycopy(undo.oldBytes, 0, syncedBytes, undo.position, undo.oldBytes.length);

@@ -1,0 +1,43 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.protocol.RecordBatch;
+import java.util.ArrayDeque;
+
+/** Bounds the committed batches that all logs keep in memory, and evicts them in commit order. */
+final class BatchCache {
+  /** The heap that a cached batch uses besides its bytes. */
+  private static final int OVERHEAD_BYTES = 48;
+
+  private final long capacityBytes;
+
+  /** One element for each cached batch. */
+  private final ArrayDeque<SharedFileLog> owners = new ArrayDeque<>();
+
+  private long usedBytes;
+
+  BatchCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  void addBatches(SharedFileLog log, int batchCount, long byteCount) {
+    for (int count = 0; count < batchCount; count++) {
+      owners.add(log);
+    }
+    usedBytes += byteCount + (long) batchCount * OVERHEAD_BYTES;
+    evictBatches();
+  }
+
+  /** Evicts the oldest batches, but stops at one that cannot be read from disk yet. */
+  void evictBatches() {
+    while (usedBytes > capacityBytes) {
+      SharedFileLog log = owners.element();
+      RecordBatch batch = log.state.batches.getBatch(0);
+      if (batch.getEndOffset() > log.getDurablePosition().offset() && !log.isDeleted()) {
+        return;
+      }
+      owners.remove();
+      log.state.batches.removeFirst();
+      usedBytes -= batch.getByteCount() + OVERHEAD_BYTES;
+    }
+  }
+}

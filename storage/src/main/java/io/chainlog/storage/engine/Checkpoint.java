@@ -1,0 +1,193 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.format.MirroredFileReader;
+import io.chainlog.storage.format.MirroredFileWriter;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.format.StoreFile.Kind;
+import io.chainlog.storage.index.DataFile;
+import io.chainlog.storage.index.Segment;
+import io.chainlog.storage.io.StorageDirectory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** An immutable copy of the store's state at the start of a stream file, and its file format. */
+record Checkpoint(
+    long clusterId,
+    long streamNumber,
+    long nextFileNumber,
+    List<DataFile> dataFiles,
+    List<HintRun> hintRuns,
+    List<StoreFile> clientFiles,
+    List<LogSnapshot> logs) {
+  /** The version of the whole directory. */
+  private static final int FORMAT_VERSION = 1;
+
+  private static final int MAX_ITEM_BYTES = 64;
+
+  record LogSnapshot(
+      int logId,
+      long startOffset,
+      long commitOffset,
+      long endOffset,
+      long lastTimestampMs,
+      boolean damagedSuffix,
+      List<LogPosition> markers,
+      List<OffsetRange> uncoveredRanges,
+      List<Segment> segments) {
+
+    static LogSnapshot copyLog(LogState log) {
+      return new LogSnapshot(
+          log.logId,
+          log.startOffset,
+          log.commitOffset,
+          log.endOffset,
+          log.lastTimestampMs,
+          log.damagedSuffix,
+          log.history.markers(),
+          log.uncoveredOffsets.listRanges(),
+          new ArrayList<>(log.segments.getSegments()));
+    }
+  }
+
+  private interface ItemEncoder<T> {
+    void encodeItem(T item, ByteBuffer buffer) throws IOException;
+  }
+
+  private interface ItemDecoder<T> {
+    T decodeItem(ByteBuffer buffer) throws IOException;
+  }
+
+  void writeFile(StorageDirectory directory, StoreFile file) throws IOException {
+    var writer = new MirroredFileWriter(directory, file);
+    ByteBuffer header = writer.beginItem(MAX_ITEM_BYTES).putInt(FORMAT_VERSION);
+    header.putLong(clusterId).putLong(streamNumber).putLong(nextFileNumber);
+    var fileIndexes = new HashMap<DataFile, Integer>();
+    writeList(
+        writer,
+        dataFiles,
+        (dataFile, buffer) -> {
+          fileIndexes.put(dataFile, fileIndexes.size());
+          buffer.put((byte) (dataFile.file.kind() == Kind.COPY ? 1 : 0));
+          buffer.putLong(dataFile.file.number()).putInt(dataFile.length);
+          buffer.putInt(dataFile.batchBytes).putInt(dataFile.rowCount);
+        });
+    writeList(
+        writer,
+        hintRuns,
+        (run, buffer) -> buffer.putLong(run.file().number()).putLong(run.rowCount()));
+    writeList(writer, clientFiles, (clientFile, buffer) -> buffer.putLong(clientFile.number()));
+    writeList(writer, logs, (log, buffer) -> writeLog(writer, log, buffer, fileIndexes));
+    writer.finishFile();
+  }
+
+  /**
+   * Returns the state in a checkpoint file, without clients and without uncommitted batches.
+   *
+   * @throws io.chainlog.protocol.MalformedDataException if the file is incomplete or damaged
+   * @throws IOException if its format version is not supported
+   */
+  static StoreState readState(StorageDirectory directory, StoreFile file) throws IOException {
+    MirroredFileReader reader = MirroredFileReader.openFile(directory, file);
+    ByteBuffer header = reader.readItem();
+    int version = header.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "file=%s has formatVersion=%d, but this release reads only formatVersion=%d"
+              .formatted(file.name(), version, FORMAT_VERSION));
+    }
+    var state = new StoreState(file.storageId());
+    state.clusterId = header.getLong();
+    state.streamNumber = header.getLong();
+    state.nextFileNumber = header.getLong();
+    List<DataFile> dataFiles = readList(reader, buffer -> readDataFile(state, buffer));
+    state.hints.replaceRuns(
+        List.of(),
+        readList(
+            reader,
+            buffer -> new HintRun(state.getFile(Kind.HINTS, buffer.getLong()), buffer.getLong())));
+    state.clientFiles.addAll(
+        readList(reader, buffer -> state.getFile(Kind.CLIENTS, buffer.getLong())));
+    readList(reader, buffer -> readLog(reader, state, buffer, dataFiles));
+    return state;
+  }
+
+  private static void writeLog(
+      MirroredFileWriter writer,
+      LogSnapshot log,
+      ByteBuffer header,
+      Map<DataFile, Integer> fileIndexes)
+      throws IOException {
+    header.putInt(log.logId).putLong(log.startOffset).putLong(log.commitOffset);
+    header.putLong(log.endOffset).putLong(log.lastTimestampMs);
+    header.put((byte) (log.damagedSuffix ? 1 : 0));
+    writeList(
+        writer,
+        log.markers,
+        (marker, buffer) -> buffer.putLong(marker.epoch()).putLong(marker.offset()));
+    writeList(
+        writer,
+        log.uncoveredRanges,
+        (range, buffer) -> buffer.putLong(range.fromOffset()).putLong(range.toOffset()));
+    writeList(
+        writer,
+        log.segments,
+        (segment, buffer) ->
+            segment.encodeSegment(
+                buffer.putInt(Objects.requireNonNull(fileIndexes.get(segment.getDataFile())))));
+  }
+
+  private static DataFile readDataFile(StoreState state, ByteBuffer buffer) {
+    Kind kind = buffer.get() == 1 ? Kind.COPY : Kind.STREAM;
+    DataFile dataFile = state.addDataFile(state.getFile(kind, buffer.getLong()));
+    dataFile.length = buffer.getInt();
+    dataFile.batchBytes = buffer.getInt();
+    dataFile.rowCount = buffer.getInt();
+    dataFile.indexed = true;
+    return dataFile;
+  }
+
+  private static LogState readLog(
+      MirroredFileReader reader, StoreState state, ByteBuffer header, List<DataFile> dataFiles)
+      throws IOException {
+    LogState log = state.openLog(header.getInt());
+    log.startOffset = header.getLong();
+    log.commitOffset = header.getLong();
+    log.endOffset = header.getLong();
+    log.lastTimestampMs = header.getLong();
+    log.damagedSuffix = header.get() == 1;
+    log.history =
+        new EpochHistory(
+            readList(reader, buffer -> new LogPosition(buffer.getLong(), buffer.getLong())));
+    readList(reader, buffer -> new OffsetRange(buffer.getLong(), buffer.getLong()))
+        .forEach(range -> log.uncoveredOffsets.addRange(range.fromOffset(), range.toOffset()));
+    readList(reader, buffer -> Segment.decodeSegment(buffer, dataFiles.get(buffer.getInt())))
+        .forEach(log.segments::addSegment);
+    return log;
+  }
+
+  private static <T> void writeList(
+      MirroredFileWriter writer, List<T> items, ItemEncoder<T> encoder) throws IOException {
+    writer.beginItem(Integer.BYTES).putInt(items.size());
+    for (T item : items) {
+      encoder.encodeItem(item, writer.beginItem(MAX_ITEM_BYTES));
+    }
+  }
+
+  private static <T> List<T> readList(MirroredFileReader reader, ItemDecoder<T> decoder)
+      throws IOException {
+    var items = new ArrayList<T>();
+    for (int remaining = reader.readItem().getInt(); remaining > 0; remaining--) {
+      items.add(decoder.decodeItem(reader.readItem()));
+    }
+    return items;
+  }
+}

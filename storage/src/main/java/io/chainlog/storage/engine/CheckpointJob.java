@@ -1,0 +1,165 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.storage.dedup.ClientSnapshot;
+import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.dedup.HintTable;
+import io.chainlog.storage.format.RowFileWriter;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.format.StoreFile.Kind;
+import io.chainlog.storage.index.BatchRun;
+import io.chainlog.storage.index.DataFile;
+import io.chainlog.storage.index.Segment;
+import io.chainlog.storage.io.StorageDirectory;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One checkpoint, in four steps: a snapshot on the core thread, the writes, the change to the state
+ * in memory, and the deletion of what only earlier checkpoints referred to.
+ */
+final class CheckpointJob {
+  private static final int MAX_CLIENT_FILE_COUNT = 16;
+
+  private final StoreState state;
+  private final StoreFile file;
+  private final Checkpoint checkpoint;
+  private final Map<DataFile, List<BatchRun>> runsOfNewFiles = new LinkedHashMap<>();
+  private final List<ClientSnapshot> clientSnapshots = new ArrayList<>();
+  private final List<StoreFile> obsoleteFiles;
+  private @Nullable StoreFile clientFile;
+  private @Nullable FrozenHints frozenHints;
+
+  private record FrozenHints(HintTable table, HintRun run) {}
+
+  /** Takes the snapshot. All data files but the empty {@code streamFile} have ended. */
+  CheckpointJob(StoreState state, DataFile streamFile, int hintTableEntries) {
+    this.state = state;
+    this.file = state.allocateFile(Kind.CHECKPOINT);
+    List<DataFile> dataFiles = selectLiveFiles(streamFile);
+    var logs = state.logs.values().stream().map(Checkpoint.LogSnapshot::copyLog).toList();
+    logs.forEach(log -> reserveIndexRows(log.segments()));
+    snapshotClients();
+    var hintRuns = new ArrayList<>(state.hints.getRuns());
+    if (state.hints.getActiveHintCount() > 0) {
+      HintTable table = state.hints.freezeTable(hintTableEntries);
+      var run = new HintRun(state.allocateFile(Kind.HINTS), table.getHintCount());
+      frozenHints = new FrozenHints(table, run);
+      hintRuns.add(run);
+    }
+    this.checkpoint =
+        new Checkpoint(
+            state.clusterId,
+            state.streamNumber,
+            state.nextFileNumber,
+            dataFiles,
+            hintRuns,
+            List.copyOf(state.clientFiles),
+            logs);
+    this.obsoleteFiles = List.copyOf(state.retiredFiles);
+    state.retiredFiles.clear();
+    state.retiredFiles.addAll(List.of(file, file.getCompanion()));
+  }
+
+  StoreFile getFile() {
+    return file;
+  }
+
+  /** Makes the checkpoint durable, after all files that it refers to. The stream is synced. */
+  void writeFiles(StorageDirectory directory) throws IOException {
+    for (Map.Entry<DataFile, List<BatchRun>> entry : runsOfNewFiles.entrySet()) {
+      DataFile dataFile = entry.getKey();
+      if (dataFile.file.kind() == Kind.COPY) {
+        directory.syncFile(dataFile.file.name());
+      }
+      var writer = new RowFileWriter(directory, dataFile.indexFile, BatchRun.COLUMN_COUNT);
+      for (BatchRun run : entry.getValue()) {
+        run.writeRows(writer);
+      }
+      writer.finishFile();
+    }
+    if (frozenHints != null) {
+      frozenHints.run.writeTable(directory, frozenHints.table);
+    }
+    if (clientFile != null) {
+      ClientSnapshot.writeFile(directory, clientFile, clientSnapshots);
+    }
+    directory.syncDirectory();
+    checkpoint.writeFile(directory, file);
+    directory.syncDirectory();
+  }
+
+  /** Switches lookups and reads from memory to the new files. */
+  void installFiles() {
+    runsOfNewFiles.forEach(
+        (dataFile, runs) -> {
+          dataFile.indexed = true;
+          runs.forEach(BatchRun::releaseRows);
+        });
+    if (frozenHints != null) {
+      state.hints.replaceFrozenTable(frozenHints.run);
+    }
+  }
+
+  /** Deletes obsolete files, and frees the space that was preallocated for ended files. */
+  void freeSpace(StorageDirectory directory) throws IOException {
+    for (StoreFile obsoleteFile : obsoleteFiles) {
+      directory.deleteFile(obsoleteFile.name());
+    }
+    for (DataFile dataFile : runsOfNewFiles.keySet()) {
+      try {
+        if (directory.getFileSize(dataFile.file.name()) > dataFile.length) {
+          directory.resizeFile(dataFile.file.name(), dataFile.length);
+        }
+      } catch (NoSuchFileException _) {
+        // The scrub reports the file.
+      }
+    }
+  }
+
+  private List<DataFile> selectLiveFiles(DataFile streamFile) {
+    var liveFiles = new ArrayList<DataFile>();
+    for (DataFile dataFile : List.copyOf(state.dataFiles)) {
+      if (dataFile.liveBytes > 0) {
+        liveFiles.add(dataFile);
+      } else if (!dataFile.equals(streamFile)) {
+        state.dataFiles.remove(dataFile);
+        state.retiredFiles.addAll(List.of(dataFile.file, dataFile.indexFile));
+      }
+    }
+    return liveFiles;
+  }
+
+  private void reserveIndexRows(List<Segment> segments) {
+    for (Segment segment : segments) {
+      if (segment.run().reserveRows()) {
+        runsOfNewFiles
+            .computeIfAbsent(segment.getDataFile(), _ -> new ArrayList<>())
+            .add(segment.run());
+      }
+    }
+  }
+
+  private void snapshotClients() {
+    boolean full = state.needsAllClients || state.clientFiles.size() >= MAX_CLIENT_FILE_COUNT;
+    state.needsAllClients = false;
+    if (full) {
+      state.clientFiles.forEach(old -> state.retiredFiles.addAll(List.of(old, old.getCompanion())));
+      state.clientFiles.clear();
+    }
+    for (LogState log : state.logs.values()) {
+      ClientSnapshot snapshot = log.clients.takeSnapshot(log.logId, full);
+      if (snapshot.getClientCount() > 0) {
+        clientSnapshots.add(snapshot);
+      }
+    }
+    if (!clientSnapshots.isEmpty()) {
+      clientFile = state.allocateFile(Kind.CLIENTS);
+      state.clientFiles.add(clientFile);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.format.Frame;
+import io.chainlog.storage.format.RecordType;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.index.DataFile;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes copied and relocated batches to copy files. Recovery never replays those: a checkpoint
+ * syncs the file and makes the batches durable together with their deduplication state.
+ */
+final class CopyWriter {
+  private static final int MAX_WRITE_BYTES = 2 << 20;
+
+  /** Bounds the time for which one completion occupies the core thread. */
+  private static final int MAX_WRITE_ENTRIES = 8192;
+
+  /**
+   * Batches to store.
+   *
+   * @param source the file out of which they move, or null if they fill missing ranges
+   */
+  private record Request(
+      SharedFileLog log, List<RecordBatch> batches, @Nullable DataFile source, Runnable callback) {
+
+    /** Is checked before the write and again after it, because the log may change in between. */
+    boolean needsBatch(RecordBatch batch) {
+      LogState state = log.state;
+      if (log.isDeleted() || !state.isOwnBatch(batch)) {
+        return false;
+      }
+      return source != null
+          ? state.segments.isStoredIn(source, batch.getFirstOffset())
+          : batch.getFirstOffset() >= state.startOffset
+              && batch.getEndOffset() <= state.commitOffset
+              && !state.segments.overlapsRange(batch.getFirstOffset(), batch.getEndOffset());
+    }
+  }
+
+  private record Placement(Request request, RecordBatch batch, int position) {}
+
+  private final SharedFileStore store;
+  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private @Nullable DataFile openFile;
+  private int recordCount;
+  private boolean writing;
+
+  CopyWriter(SharedFileStore store) {
+    this.store = store;
+  }
+
+  void storeBatches(
+      SharedFileLog log, List<RecordBatch> batches, @Nullable DataFile source, Runnable callback) {
+    requests.add(new Request(log, List.copyOf(batches), source, callback));
+    startWrite();
+  }
+
+  boolean isWriting() {
+    return writing;
+  }
+
+  boolean isFileFull() {
+    return openFile != null && store.isFileFull(openFile.length, recordCount);
+  }
+
+  /** Starts a new file for later batches. No write may be running. */
+  void endFile() {
+    openFile = null;
+    recordCount = 0;
+  }
+
+  /** Writes queued batches, unless they must wait for a checkpoint or for disk space. */
+  void startWrite() {
+    if (writing || requests.isEmpty() || store.isDiskFull() || store.checkpointer.isOverdue()) {
+      return;
+    }
+    boolean isNewFile = openFile == null;
+    if (openFile == null) {
+      openFile = store.state.addDataFile(store.state.allocateFile(StoreFile.Kind.COPY));
+    }
+    DataFile dataFile = openFile;
+    var taken = new ArrayList<Request>();
+    List<Placement> placements = takeRequests(dataFile.length, taken);
+    int position = dataFile.length;
+    writing = true;
+    store.tasks.runAction(
+        Lane.COPY,
+        () -> {
+          if (isNewFile) {
+            store.directory.createFile(dataFile.file.name());
+          }
+          store.directory.writeFile(
+              dataFile.file.name(), position, encodeParts(dataFile, placements));
+        },
+        () -> completeWrite(dataFile, placements, taken));
+  }
+
+  private List<Placement> takeRequests(int startPosition, List<Request> taken) {
+    var placements = new ArrayList<Placement>();
+    int position = startPosition;
+    int entryCount = 0;
+    while (!requests.isEmpty()
+        && position - startPosition < MAX_WRITE_BYTES
+        && entryCount < MAX_WRITE_ENTRIES) {
+      Request request = requests.remove();
+      taken.add(request);
+      for (RecordBatch batch : request.batches) {
+        if (request.needsBatch(batch)) {
+          placements.add(new Placement(request, batch, position + Frame.BYTES));
+          position += Frame.BYTES + batch.getByteCount();
+          entryCount += batch.getEntryCount();
+        }
+      }
+    }
+    return placements;
+  }
+
+  private static List<byte[]> encodeParts(DataFile dataFile, List<Placement> placements) {
+    var parts = new ArrayList<byte[]>();
+    for (Placement placement : placements) {
+      int logId = placement.request.log.getLogId();
+      var frame = new Frame(RecordType.BATCH, logId, 0, placement.batch.getByteCount(), 0);
+      parts.add(frame.encodeFrame(dataFile.file, placement.position - Frame.BYTES));
+      parts.add(placement.batch.getBytes());
+    }
+    return parts;
+  }
+
+  private void completeWrite(DataFile dataFile, List<Placement> placements, List<Request> taken) {
+    writing = false;
+    for (Placement placement : placements) {
+      dataFile.length = placement.position + placement.batch.getByteCount();
+      recordCount++;
+      if (placement.request.needsBatch(placement.batch)) {
+        placement.request.log.addCopiedBatch(placement.batch, dataFile, placement.position);
+      }
+    }
+    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.SOON);
+    for (Request request : taken) {
+      if (request.source == null && request.log.getMissingRanges().isEmpty()) {
+        store.checkpointer.requestCheckpoint(Checkpointer.Urgency.NOW);
+      }
+    }
+    store.checkpointer.startIfDue();
+    startWrite();
+    taken.forEach(request -> request.callback.run());
+  }
+}

@@ -1,0 +1,92 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.storage.dedup.HintIndex;
+import io.chainlog.storage.dedup.HintMerge;
+import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Keeps the number of hint runs logarithmic by merging runs of a similar size. Merges of different
+ * sizes take turns, so a long one does not let small runs accumulate.
+ */
+final class HintMerger {
+  private static final int FAN_IN = 4;
+  private static final int HINT_BYTES = HintRun.COLUMN_COUNT * Long.BYTES;
+
+  private final SharedFileStore store;
+  private final Set<HintRun> mergingRuns = new HashSet<>();
+
+  HintMerger(SharedFileStore store) {
+    this.store = store;
+  }
+
+  void startMerges() {
+    var runsByLevel = new TreeMap<Integer, List<HintRun>>();
+    for (HintRun run : store.state.hints.getRuns()) {
+      if (!mergingRuns.contains(run)) {
+        runsByLevel.computeIfAbsent(computeLevel(run), _ -> new ArrayList<>()).add(run);
+      }
+    }
+    for (List<HintRun> runs : runsByLevel.values()) {
+      long outputBytes = HINT_BYTES * runs.stream().mapToLong(HintRun::rowCount).sum();
+      if (runs.size() >= FAN_IN && store.hasSpaceFor(outputBytes)) {
+        startMerge(runs);
+      }
+    }
+  }
+
+  private int computeLevel(HintRun run) {
+    int level = 0;
+    for (long limit = store.options.hintTableEntries(); run.rowCount() >= 2 * limit; level++) {
+      limit *= FAN_IN;
+    }
+    return level;
+  }
+
+  private void startMerge(List<HintRun> inputs) {
+    var startOffsetsByTag = new TreeMap<Integer, Long>();
+    for (LogState log : store.state.logs.values()) {
+      startOffsetsByTag.merge(HintIndex.getLogTag(log.logId), log.startOffset, Math::min);
+    }
+    mergingRuns.addAll(inputs);
+    StoreFile outputFile = store.state.allocateFile(StoreFile.Kind.HINTS);
+    runStep(new HintMerge(store.directory, inputs, outputFile, startOffsetsByTag));
+  }
+
+  private void runStep(HintMerge merge) {
+    store.tasks.runRead(
+        Lane.BACKGROUND,
+        merge::mergeRows,
+        finished -> {
+          if (finished) {
+            finishMerge(merge);
+          } else {
+            runStep(merge);
+          }
+        },
+        () -> {
+          store.state.abandonHintRun(Objects.requireNonNull(merge.getDamagedInput()));
+          finishMerge(merge);
+        });
+  }
+
+  private void finishMerge(HintMerge merge) {
+    StoreState state = store.state;
+    merge.getInputs().forEach(mergingRuns::remove);
+    if (state.hints.getRuns().containsAll(merge.getInputs())) {
+      state.hints.replaceRuns(merge.getInputs(), List.of(merge.getOutput()));
+      merge.getInputs().forEach(run -> state.retiredFiles.add(run.file()));
+    } else {
+      state.retiredFiles.add(merge.getOutput().file());
+    }
+    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.LATER);
+    startMerges();
+  }
+}

@@ -1,0 +1,172 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.index.Segment;
+import io.chainlog.storage.index.SegmentReader;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and searches one log. An operation takes one segment at a time and looks at the log again
+ * after each, because trimming, repair and compaction continue while it waits for the disk.
+ */
+final class LogReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
+
+  private interface SegmentTask<T> {
+    T runOn(SegmentReader reader) throws IOException;
+  }
+
+  private final SharedFileStore store;
+  private final SharedFileLog log;
+  private final LogState state;
+
+  LogReader(SharedFileStore store, SharedFileLog log, LogState state) {
+    this.store = store;
+    this.log = log;
+    this.state = state;
+  }
+
+  void readBatches(
+      long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
+    var read = new BatchRead(fromOffset, toOffset, maxBytes, callback);
+    if (!read.startDiskRead()) {
+      log.deferTask(read::continueRead);
+    }
+  }
+
+  /** Searches from the batch boundary {@code fromOffset}, before which all batches are older. */
+  void findTimestamp(long timestampMs, long fromOffset, LongConsumer callback) {
+    long offset = Math.max(fromOffset, state.startOffset);
+    Segment segment = state.segments.findNextSegment(offset);
+    while (segment != null && segment.getLastTimestampMs() < timestampMs) {
+      offset = segment.toOffset();
+      segment = state.segments.findNextSegment(offset);
+    }
+    long olderEndOffset = offset;
+    if (offset >= state.commitOffset || segment == null) {
+      callback.accept(offset >= state.commitOffset ? state.commitOffset : -1);
+      return;
+    }
+    Segment candidate = segment;
+    runOnSegment(
+        candidate,
+        reader -> reader.findTimestamp(timestampMs),
+        found -> {
+          if (found == candidate.toOffset()) {
+            findTimestamp(timestampMs, found, callback);
+          } else if (found == candidate.fromOffset() && found > olderEndOffset) {
+            callback.accept(-1);
+          } else {
+            callback.accept(Math.clamp(found, state.startOffset, state.commitOffset));
+          }
+        },
+        () -> findTimestamp(timestampMs, fromOffset, callback));
+  }
+
+  void findSizeBoundary(long byteCount, LongConsumer callback) {
+    long remainingBytes = byteCount;
+    for (Segment segment : state.segments.getSegments().reversed()) {
+      if (segment.byteCount() >= remainingBytes) {
+        long segmentBytes = Math.max(0, remainingBytes);
+        runOnSegment(
+            segment,
+            reader -> reader.findSizeBoundary(segmentBytes),
+            found -> callback.accept(Math.clamp(found, state.startOffset, state.endOffset)),
+            () -> findSizeBoundary(byteCount, callback));
+        return;
+      }
+      remainingBytes -= segment.byteCount();
+    }
+    callback.accept(state.startOffset);
+  }
+
+  /** Runs {@code retry} instead of {@code callback} once a damaged index has been replaced. */
+  private <T> void runOnSegment(
+      Segment segment, SegmentTask<T> task, Consumer<T> callback, Runnable retry) {
+    var reader = new SegmentReader(store.directory, segment);
+    store.tasks.runRead(
+        Lane.READER,
+        () -> task.runOn(reader),
+        result -> log.runUnlessDeleted(() -> callback.accept(result)),
+        () -> store.compactor.repairFile(segment.getDataFile(), () -> log.runUnlessDeleted(retry)));
+  }
+
+  private final class BatchRead {
+    private final long toOffset;
+    private final Consumer<List<RecordBatch>> callback;
+    private final List<RecordBatch> batches = new ArrayList<>();
+    private long offset;
+    private long remainingBytes;
+
+    BatchRead(long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
+      this.offset = fromOffset;
+      this.toOffset = toOffset;
+      this.remainingBytes = Math.max(1, maxBytes);
+      this.callback = callback;
+    }
+
+    void continueRead() {
+      for (RecordBatch batch; needsBatch() && (batch = log.findCachedBatch(offset)) != null; ) {
+        addBatch(batch);
+      }
+      if (!startDiskRead()) {
+        callback.accept(batches);
+      }
+    }
+
+    /** Returns false unless the next batch is needed and only on disk. */
+    boolean startDiskRead() {
+      Segment segment = state.segments.findSegment(offset);
+      RecordBatch cached = state.batches.findNextBatch(offset);
+      // A cached batch may not be written yet, so the disk read ends before it.
+      long limit = cached == null ? toOffset : Math.min(toOffset, cached.getFirstOffset());
+      if (!needsBatch() || segment == null || limit <= offset) {
+        return false;
+      }
+      long fromOffset = offset;
+      long maxBytes = remainingBytes;
+      runOnSegment(
+          segment,
+          reader -> reader.readBatches(fromOffset, limit, maxBytes),
+          result -> {
+            result.batches().forEach(this::addBatch);
+            result.damagedRanges().forEach(range -> removeDamagedBatch(segment, range));
+            continueRead();
+          },
+          this::continueRead);
+      return true;
+    }
+
+    private boolean needsBatch() {
+      return offset >= state.startOffset && offset < toOffset && remainingBytes > 0;
+    }
+
+    private void addBatch(RecordBatch batch) {
+      batches.add(batch);
+      offset = batch.getEndOffset();
+      remainingBytes -= batch.getByteCount();
+    }
+  }
+
+  private void removeDamagedBatch(Segment segment, OffsetRange range) {
+    if (state.segments.isStoredIn(segment.getDataFile(), range.fromOffset())) {
+      if (!segment.getDataFile().damaged) {
+        LOGGER.warn(
+            "logId={}: the batch at offset={} in file={} is damaged",
+            state.logId,
+            range.fromOffset(),
+            segment.getDataFile().file.name());
+      }
+      state.segments.removeRange(range.fromOffset(), range.toOffset());
+      store.compactor.repairFile(segment.getDataFile(), () -> {});
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.LookupResult;
+import io.chainlog.storage.StoredEntry;
+import io.chainlog.storage.dedup.HintIndex;
+import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.format.RowTable;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the committed entry of a request. It checks the hints in memory and then those in runs,
+ * each by reading its entry. Concurrent lookups share one task, so a miss costs no thread handoff.
+ */
+final class RequestFinder {
+  private static final int MAX_TASK_COUNT = 4;
+  private static final int MAX_LOOKUPS_PER_TASK = 256;
+
+  private final SharedFileStore store;
+  private final ArrayDeque<Lookup> waitingLookups = new ArrayDeque<>();
+  private int taskCount;
+
+  RequestFinder(SharedFileStore store) {
+    this.store = store;
+  }
+
+  void findRequest(
+      SharedFileLog log, byte[] clientId, long requestId, Consumer<LookupResult> callback) {
+    log.deferTask(() -> new Lookup(log, clientId, requestId, callback).checkNextOffset());
+  }
+
+  private void startTask() {
+    if (taskCount == MAX_TASK_COUNT || waitingLookups.isEmpty()) {
+      return;
+    }
+    var lookups = new ArrayList<Lookup>();
+    while (lookups.size() < MAX_LOOKUPS_PER_TASK && !waitingLookups.isEmpty()) {
+      lookups.add(waitingLookups.remove());
+    }
+    taskCount++;
+    store.tasks.runAction(
+        Lane.READER,
+        () -> searchRuns(lookups),
+        () -> {
+          taskCount--;
+          startTask();
+          lookups.forEach(lookup -> lookup.log.runUnlessDeleted(lookup::completeRunSearch));
+        });
+  }
+
+  private void searchRuns(List<Lookup> lookups) throws IOException {
+    var openRuns = new LinkedHashMap<HintRun, RowTable>();
+    for (Lookup lookup : lookups) {
+      for (HintRun run : lookup.runs) {
+        try {
+          RowTable rows = openRuns.computeIfAbsent(run, _ -> run.openRows(store.directory));
+          run.findOffsets(rows, lookup.key, lookup.offsets);
+        } catch (MalformedDataException e) {
+          lookup.unreadableRun = run;
+          break;
+        }
+      }
+    }
+  }
+
+  private final class Lookup {
+    final SharedFileLog log;
+    final byte[] clientId;
+    final long requestId;
+    final Consumer<LookupResult> callback;
+    final long key;
+
+    /** The hints that remain to be checked. */
+    final List<Long> offsets = new ArrayList<>();
+
+    /** The runs that remain to be searched, from the same moment as the hints in memory. */
+    List<HintRun> runs = List.of();
+
+    @Nullable HintRun unreadableRun;
+
+    /** Whether the request is absent if no hint leads to it. */
+    boolean exact;
+
+    Lookup(SharedFileLog log, byte[] clientId, long requestId, Consumer<LookupResult> callback) {
+      this.log = log;
+      this.clientId = clientId;
+      this.requestId = requestId;
+      this.callback = callback;
+      long clientHash = log.state.clients.hashClientId(clientId, 0, clientId.length);
+      this.key = HintIndex.computeKey(log.getLogId(), clientHash, requestId);
+      this.exact = log.state.uncoveredOffsets.isEmpty();
+      if (requestId <= log.getHighestRequestId(clientId, 0, clientId.length)) {
+        store.state.hints.findRecentOffsets(key, offsets);
+        this.runs = store.state.hints.getRuns();
+      }
+    }
+
+    void checkNextOffset() {
+      while (!offsets.isEmpty()) {
+        long offset = offsets.removeLast();
+        if (offset >= log.getStartOffset() && offset < log.getCommitOffset()) {
+          log.readBatches(offset, offset + 1, 1, batches -> checkEntry(offset, batches));
+          return;
+        }
+      }
+      if (!runs.isEmpty()) {
+        waitingLookups.add(this);
+        startTask();
+      } else if (!exact) {
+        callback.accept(new LookupResult.Undetermined());
+      } else if (requestId <= log.state.clients.getHighestTrimmedId(clientId)) {
+        callback.accept(new LookupResult.Expired());
+      } else {
+        callback.accept(new LookupResult.Absent());
+      }
+    }
+
+    void completeRunSearch() {
+      runs = List.of();
+      if (unreadableRun == null) {
+        checkNextOffset();
+      } else {
+        // Either the run is damaged, or a merge has replaced it since the lookup started.
+        store.state.abandonHintRun(unreadableRun);
+        findRequest(log, clientId, requestId, callback);
+      }
+    }
+
+    private void checkEntry(long offset, List<RecordBatch> batches) {
+      if (batches.isEmpty()) {
+        exact &= offset < log.getStartOffset();
+      } else {
+        RecordBatch batch = batches.getFirst();
+        int entryIndex = batch.findEntryIndex(offset);
+        if (isRequestedEntry(batch.getBytes(), entryIndex)) {
+          callback.accept(new LookupResult.Found(new StoredEntry(offset, batch, entryIndex)));
+          return;
+        }
+      }
+      checkNextOffset();
+    }
+
+    private boolean isRequestedEntry(byte[] bytes, int entryIndex) {
+      int idIndex = entryIndex + EntryFormat.HEADER_BYTES;
+      int idEnd = EntryFormat.getPayloadIndex(bytes, entryIndex);
+      return EntryFormat.getRequestId(bytes, entryIndex) == requestId
+          && Arrays.equals(bytes, idIndex, idEnd, clientId, 0, clientId.length);
+    }
+  }
+}

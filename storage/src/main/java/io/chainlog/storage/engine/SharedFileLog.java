@@ -1,0 +1,327 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.InvariantViolationError;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.LookupResult;
+import io.chainlog.storage.format.RecordType;
+import io.chainlog.storage.index.DataFile;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One log of a {@link SharedFileStore}. Each change is checked, queued as a record and applied. */
+final class SharedFileLog implements LogStore {
+  final LogState state;
+  private final SharedFileStore store;
+  private final LogReader reader;
+  private final LogSweeper sweeper;
+  private LogPosition durablePosition;
+
+  /** What the running round makes durable. A truncation lowers it. */
+  private LogPosition syncingPosition;
+
+  private boolean inQueuedRound;
+
+  /** The commit offset in the last queued record. */
+  private long recordedCommitOffset;
+
+  /** The checkpoint that makes the last fill of an uncovered range durable. */
+  private long fillCheckpointSequence;
+
+  private boolean deleted;
+
+  SharedFileLog(SharedFileStore store, LogState state) {
+    this.store = store;
+    this.state = state;
+    this.durablePosition = state.getEndPosition();
+    this.syncingPosition = durablePosition;
+    this.recordedCommitOffset = state.commitOffset;
+    this.reader = new LogReader(store, this, state);
+    this.sweeper = new LogSweeper(store, this, state);
+  }
+
+  @Override
+  public int getLogId() {
+    return state.logId;
+  }
+
+  @Override
+  public long getStartOffset() {
+    return state.startOffset;
+  }
+
+  @Override
+  public long getCommitOffset() {
+    return state.commitOffset;
+  }
+
+  @Override
+  public long getEndOffset() {
+    return state.endOffset;
+  }
+
+  @Override
+  public EpochHistory getEpochHistory() {
+    return state.history;
+  }
+
+  @Override
+  public LogPosition getDurablePosition() {
+    return durablePosition;
+  }
+
+  @Override
+  public long getStoredBytes() {
+    return state.segments.getByteCount();
+  }
+
+  @Override
+  public long getUncommittedBytes() {
+    return state.uncommittedBytes;
+  }
+
+  @Override
+  public void appendBatch(RecordBatch batch) {
+    long lastEpoch = state.history.getLastEpoch();
+    boolean hasValidEpoch =
+        batch.isMarker() ? batch.getEpoch() > lastEpoch : batch.getEpoch() == lastEpoch;
+    checkChange(hasValidEpoch && batch.getFirstOffset() == state.endOffset, "append", batch);
+    if (batch.isMarker()) {
+      appendMarker(new LogPosition(batch.getEpoch(), batch.getFirstOffset()));
+    } else {
+      int position = store.stream.appendBatch(state.logId, batch, state.commitOffset);
+      recordedCommitOffset = state.commitOffset;
+      state.appendBatch(batch, store.stream.getDataFile(), position);
+      joinQueuedRound();
+    }
+  }
+
+  @Override
+  public void truncateAfter(LogPosition position) {
+    if (position.equals(state.getEndPosition())) {
+      return;
+    }
+    EpochHistory kept = state.history.truncateAfter(position.epoch());
+    LogPosition nextMarker = state.history.findMarkerAfter(position.epoch());
+    long lowestOffset = kept.markers().isEmpty() ? 0 : kept.markers().getLast().offset();
+    checkChange(
+        kept.getLastEpoch() == position.epoch()
+            && position.offset() >= Math.max(state.commitOffset, lowestOffset)
+            && position.offset() <= (nextMarker == null ? state.endOffset : nextMarker.offset()),
+        "truncate after",
+        position);
+    queueRecord(RecordType.TRUNCATE, position.epoch(), position.offset());
+    state.truncateAfter(position);
+    durablePosition = position.isBefore(durablePosition) ? position : durablePosition;
+    syncingPosition = position.isBefore(syncingPosition) ? position : syncingPosition;
+  }
+
+  @Override
+  public void skipTo(EpochHistory history, long joinOffset) {
+    checkChange(
+        history.truncateAfter(state.history.getLastEpoch()).equals(state.history),
+        "skip to",
+        history);
+    // Each step leaves a valid log, because a crash may keep only the first few.
+    for (LogPosition marker;
+        (marker = history.findMarkerAfter(state.history.getLastEpoch())) != null; ) {
+      skipEntries(marker.offset());
+      appendMarker(marker);
+    }
+    skipEntries(joinOffset);
+  }
+
+  @Override
+  public void commitTo(long commitOffset) {
+    if (commitOffset > state.commitOffset) {
+      checkChange(commitOffset <= state.endOffset, "commit to", commitOffset);
+      raiseCommitOffset(commitOffset);
+    }
+  }
+
+  @Override
+  public @Nullable RecordBatch findCachedBatch(long offset) {
+    RecordBatch batch = state.batches.findNextBatch(offset);
+    return batch != null && batch.getFirstOffset() <= offset && offset >= state.startOffset
+        ? batch
+        : null;
+  }
+
+  @Override
+  public void readBatches(
+      long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
+    reader.readBatches(fromOffset, toOffset, maxBytes, callback);
+  }
+
+  @Override
+  public List<OffsetRange> getMissingRanges() {
+    return state.listMissingRanges();
+  }
+
+  @Override
+  public void fillBatches(List<RecordBatch> batches, Runnable callback) {
+    store.copyWriter.storeBatches(this, batches, null, () -> runUnlessDeleted(callback));
+  }
+
+  @Override
+  public boolean isComplete() {
+    return state.uncoveredOffsets.isEmpty() && store.checkpointer.isDurable(fillCheckpointSequence);
+  }
+
+  @Override
+  public boolean hasDamagedSuffix() {
+    return state.damagedSuffix;
+  }
+
+  @Override
+  public void clearDamagedSuffix() {
+    if (state.damagedSuffix) {
+      queueRecord(RecordType.REPAIRED, 0, 0);
+      state.damagedSuffix = false;
+    }
+  }
+
+  @Override
+  public long getHighestRequestId(byte[] buffer, int clientIdIndex, int clientIdLength) {
+    return state.clients.getHighestId(buffer, clientIdIndex, clientIdLength);
+  }
+
+  @Override
+  public void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback) {
+    store.requestFinder.findRequest(this, clientId, requestId, callback);
+  }
+
+  @Override
+  public void findTimestamp(long timestampMs, LongConsumer callback) {
+    deferTask(() -> reader.findTimestamp(timestampMs, 0, callback));
+  }
+
+  @Override
+  public long getLastTimestampMs() {
+    return state.lastTimestampMs;
+  }
+
+  @Override
+  public void findSizeBoundary(long byteCount, LongConsumer callback) {
+    deferTask(() -> reader.findSizeBoundary(byteCount, callback));
+  }
+
+  @Override
+  public void trimTo(long trimOffset) {
+    sweeper.trimTo(trimOffset);
+  }
+
+  @Override
+  public List<byte[]> exportTrimState() {
+    return state.clients.exportTrimmedIds();
+  }
+
+  @Override
+  public void importTrimState(long startOffset, List<byte[]> pages) {
+    if (startOffset > state.startOffset && startOffset <= state.commitOffset) {
+      pages.forEach(state.clients::importTrimmedIds);
+      if (state.uncoveredOffsets.overlapsRange(state.startOffset, startOffset)) {
+        fillCheckpointSequence = store.checkpointer.getNextSequence();
+      }
+      state.raiseStartOffset(startOffset);
+      store.checkpointer.requestCheckpoint(Checkpointer.Urgency.NOW);
+    }
+  }
+
+  /** Points the log at a copy of a batch that is missing or that moves out of another file. */
+  void addCopiedBatch(RecordBatch batch, DataFile dataFile, int position) {
+    state.segments.removeBatch(batch);
+    state.segments.addBatch(batch, dataFile, position);
+    state.lastTimestampMs = Math.max(state.lastTimestampMs, batch.getTimestampMs());
+    if (state.uncoveredOffsets.overlapsRange(batch.getFirstOffset(), batch.getEndOffset())) {
+      state.coverBatch(batch);
+      fillCheckpointSequence = store.checkpointer.getNextSequence();
+    }
+  }
+
+  /** Queues the commit offset unless a batch has carried it. */
+  void recordCommitOffset() {
+    if (state.commitOffset > recordedCommitOffset) {
+      queueRecord(RecordType.COMMIT, state.history.getLastEpoch(), state.commitOffset);
+      recordedCommitOffset = state.commitOffset;
+    }
+  }
+
+  void continueRebuild() {
+    sweeper.continueRebuild();
+  }
+
+  void handleRoundStart() {
+    inQueuedRound = false;
+    syncingPosition = state.getEndPosition();
+  }
+
+  void handleRoundSync() {
+    durablePosition = syncingPosition;
+  }
+
+  void markDeleted() {
+    deleted = true;
+  }
+
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  void runUnlessDeleted(Runnable task) {
+    if (!deleted) {
+      task.run();
+    }
+  }
+
+  void deferTask(Runnable task) {
+    store.scheduler.schedule(0, () -> runUnlessDeleted(task));
+  }
+
+  private void appendMarker(LogPosition marker) {
+    queueRecord(RecordType.MARKER, marker.epoch(), marker.offset());
+    state.appendMarker(marker);
+  }
+
+  private void skipEntries(long offset) {
+    checkChange(offset >= state.endOffset, "skip to", offset);
+    if (offset > state.commitOffset) {
+      queueRecord(RecordType.SKIP, state.history.getLastEpoch(), offset);
+      recordedCommitOffset = offset;
+      raiseCommitOffset(offset);
+    }
+  }
+
+  private void raiseCommitOffset(long offset) {
+    long oldBytes = state.uncommittedBytes;
+    int batchCount = state.batches.findIndex(offset) - state.batches.findIndex(state.commitOffset);
+    state.commitTo(offset);
+    store.cache.addBatches(this, batchCount, oldBytes - state.uncommittedBytes);
+  }
+
+  private void queueRecord(RecordType type, long argument, long offset) {
+    store.stream.appendRecord(type, state.logId, argument, offset);
+    joinQueuedRound();
+  }
+
+  private void joinQueuedRound() {
+    if (!inQueuedRound) {
+      inQueuedRound = true;
+      store.stream.addRoundLog(this);
+    }
+  }
+
+  private void checkChange(boolean isValid, String action, Object argument) {
+    if (!isValid || deleted) {
+      throw new InvariantViolationError(
+          "logId=%d: cannot %s %s at endPosition=%s commitOffset=%d deleted=%b"
+              .formatted(
+                  state.logId, action, argument, getEndPosition(), state.commitOffset, deleted));
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.NodeStore;
+import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.engine.Checkpointer.Urgency;
+import io.chainlog.storage.format.RecordType;
+import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.StorageExecutor;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store whose logs share their data files. It connects the parts of this package and drives
+ * their periodic work. {@code docs/storage-format.md} describes the files and their recovery.
+ */
+public final class SharedFileStore implements NodeStore {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Bounds the index rows that a file of tiny batches keeps in memory. */
+  private static final int MAX_FILE_RECORD_COUNT = 1 << 18;
+
+  /** The interval of file checks, in multiples of {@code checkpointDelayMs}. */
+  private static final int FILE_CHECK_DELAY_FACTOR = 5;
+
+  final StorageDirectory directory;
+  final Scheduler scheduler;
+  final StorageOptions options;
+  final StoreState state;
+  final TaskRunner tasks;
+  final BatchCache cache;
+  final StreamWriter stream;
+  final CopyWriter copyWriter;
+  final Checkpointer checkpointer;
+  final RequestFinder requestFinder;
+  final Compactor compactor;
+  private final HintMerger hintMerger;
+  private final Scrubber scrubber;
+  private final TreeMap<Integer, SharedFileLog> logs = new TreeMap<>();
+  private @Nullable Listener listener;
+
+  /** The last measurement, less the batches that were appended since. */
+  private long freeDiskBytes;
+
+  private boolean measuringFreeBytes;
+
+  private SharedFileStore(
+      StorageDirectory directory,
+      StorageExecutor executor,
+      Scheduler scheduler,
+      StorageOptions options,
+      RandomGenerator random)
+      throws IOException {
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.options = options;
+    this.state = new Recovery(directory).recoverState(random);
+    this.freeDiskBytes = directory.getFreeBytes();
+    this.tasks = new TaskRunner(executor, scheduler, cause -> getListener().handleFailure(cause));
+    this.cache = new BatchCache(options.cacheBytes());
+    this.stream = new StreamWriter(this, state);
+    this.copyWriter = new CopyWriter(this);
+    this.checkpointer = new Checkpointer(this, state);
+    this.requestFinder = new RequestFinder(this);
+    this.compactor = new Compactor(this);
+    this.hintMerger = new HintMerger(this);
+    this.scrubber = new Scrubber(this, random.nextInt(Integer.MAX_VALUE));
+    state.logs.forEach((logId, log) -> logs.put(logId, new SharedFileLog(this, log)));
+  }
+
+  /**
+   * Recovers the store in {@code directory}, or creates one. It blocks, and may run on any thread.
+   * The store starts with {@link #setListener}, which must precede every change.
+   */
+  public static NodeStore openStore(
+      StorageDirectory directory,
+      StorageExecutor executor,
+      Scheduler scheduler,
+      StorageOptions options,
+      RandomGenerator random)
+      throws IOException {
+    return new SharedFileStore(directory, executor, scheduler, options, random);
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    boolean isFirst = this.listener == null;
+    this.listener = listener;
+    if (isFirst) {
+      checkpointer.requestCheckpoint(Urgency.NOW);
+      checkpointer.startIfDue();
+      scheduler.schedule(TICK_NANOS, this::handleTick);
+      scheduleFileChecks();
+    }
+  }
+
+  @Override
+  public long getStorageId() {
+    return state.storageId;
+  }
+
+  @Override
+  public long getClusterId() {
+    return state.clusterId;
+  }
+
+  @Override
+  public void setClusterId(long clusterId) {
+    stream.appendRecord(RecordType.CLUSTER, 0, clusterId, 0);
+    state.clusterId = clusterId;
+    checkpointer.requestCheckpoint(Urgency.SOON);
+  }
+
+  @Override
+  public List<LogStore> getLogs() {
+    return List.copyOf(logs.values());
+  }
+
+  @Override
+  public LogStore openLog(int logId) {
+    SharedFileLog log = logs.get(logId);
+    if (log == null) {
+      log = new SharedFileLog(this, state.openLog(logId));
+      logs.put(logId, log);
+      // If the stream file is lost, only a checkpoint can tell that the log existed.
+      checkpointer.requestCheckpoint(Urgency.SOON);
+    }
+    return log;
+  }
+
+  @Override
+  public void deleteLog(int logId) {
+    SharedFileLog log = logs.remove(logId);
+    if (log != null) {
+      stream.appendRecord(RecordType.DELETE, logId, 0, 0);
+      log.markDeleted();
+      state.deleteLog(logId);
+      checkpointer.requestCheckpoint(Urgency.SOON);
+    }
+  }
+
+  @Override
+  public void flushWrites() {
+    checkpointer.startIfDue();
+    stream.startRound();
+  }
+
+  @Override
+  public boolean isWriterBusy() {
+    return stream.isBusy();
+  }
+
+  @Override
+  public long getUnsyncedBytes() {
+    return stream.getUnsyncedBytes();
+  }
+
+  @Override
+  public long getSyncDelayNanos() {
+    return stream.getSyncDelayNanos();
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return !hasSpaceFor(0);
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return freeDiskBytes;
+  }
+
+  @Nullable SharedFileLog findLog(int logId) {
+    return logs.get(logId);
+  }
+
+  boolean hasSpaceFor(long byteCount) {
+    return freeDiskBytes - byteCount >= options.reservedDiskBytes();
+  }
+
+  boolean isFileFull(int length, int recordCount) {
+    return length >= options.dataFileBytes() || recordCount >= MAX_FILE_RECORD_COUNT;
+  }
+
+  void handleSync(long batchBytes) {
+    freeDiskBytes = Math.max(0, freeDiskBytes - batchBytes);
+    cache.evictBatches();
+    getListener().handleSync();
+  }
+
+  void handleCheckpoint() {
+    boolean wasStarted = stream.isStarted();
+    stream.startWriting();
+    hintMerger.startMerges();
+    resumeBackgroundWork();
+    if (!wasStarted) {
+      getListener().handleSync();
+    }
+  }
+
+  private void handleTick() {
+    scheduler.schedule(TICK_NANOS, this::handleTick);
+    logs.values().forEach(SharedFileLog::recordCommitOffset);
+    stream.appendSyncProof();
+    resumeBackgroundWork();
+    stream.startRound();
+    if (!measuringFreeBytes) {
+      measuringFreeBytes = true;
+      tasks.runTask(StorageExecutor.Lane.READER, directory::getFreeBytes, this::setFreeDiskBytes);
+    }
+  }
+
+  private void setFreeDiskBytes(long byteCount) {
+    measuringFreeBytes = false;
+    freeDiskBytes = byteCount;
+  }
+
+  private void resumeBackgroundWork() {
+    checkpointer.startIfDue();
+    copyWriter.startWrite();
+    compactor.startNextFile();
+    logs.values().forEach(SharedFileLog::continueRebuild);
+  }
+
+  private void scheduleFileChecks() {
+    long delayMs = (long) FILE_CHECK_DELAY_FACTOR * options.checkpointDelayMs();
+    scheduler.schedule(
+        TimeUnit.MILLISECONDS.toNanos(delayMs),
+        () -> {
+          compactor.searchFiles();
+          scrubber.startChecks();
+          scheduleFileChecks();
+        });
+  }
+
+  private Listener getListener() {
+    return Objects.requireNonNull(listener, "setListener must precede every change");
+  }
+}

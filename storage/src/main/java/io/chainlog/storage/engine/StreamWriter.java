@@ -1,0 +1,236 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.format.Frame;
+import io.chainlog.storage.format.RecordType;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.index.DataFile;
+import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends the records of all logs to the stream files. A record has its position as soon as it is
+ * queued. One round at a time writes and syncs all queued records, file by file.
+ */
+final class StreamWriter {
+  private static final int MIN_ALLOCATION_BYTES = 1 << 20;
+  private static final int MAX_ALLOCATION_BYTES = 16 << 20;
+
+  /** The part of a round that goes to one file. */
+  private static final class FileWrite {
+    final DataFile dataFile;
+    final int position;
+    final List<byte[]> parts = new ArrayList<>();
+    int endPosition;
+
+    /** The size to which the file is extended first, or 0. */
+    int newFileSize;
+
+    /** If the write ends its file: the next one, which is created first. */
+    @Nullable StoreFile nextFile;
+
+    boolean synced;
+
+    FileWrite(DataFile dataFile, int position) {
+      this.dataFile = dataFile;
+      this.position = position;
+    }
+
+    void writeAndSync(StorageDirectory directory) throws IOException {
+      if (synced) {
+        return;
+      }
+      if (nextFile != null) {
+        directory.createFile(nextFile.name());
+        directory.syncDirectory();
+      }
+      if (newFileSize > 0) {
+        directory.resizeFile(dataFile.file.name(), newFileSize);
+      }
+      directory.writeFile(dataFile.file.name(), position, parts);
+      directory.syncFile(dataFile.file.name());
+      synced = true;
+    }
+  }
+
+  private static final class Round {
+    final long firstChangeNanos;
+    final List<FileWrite> writes = new ArrayList<>(1);
+    final List<SharedFileLog> logs = new ArrayList<>();
+    final List<Runnable> callbacks = new ArrayList<>(0);
+    long batchBytes;
+
+    Round(long firstChangeNanos) {
+      this.firstChangeNanos = firstChangeNanos;
+    }
+  }
+
+  private final SharedFileStore store;
+  private DataFile dataFile;
+  private int position;
+  private int allocatedBytes;
+  private int recordCount;
+  private @Nullable Round queuedRound;
+  private @Nullable Round runningRound;
+
+  /** Whether the last record would be a loss if recovery mistook its damage for a torn write. */
+  private boolean needsSyncProof;
+
+  /** Nothing is written until a checkpoint has made the outcome of recovery durable. */
+  private boolean started;
+
+  StreamWriter(SharedFileStore store, StoreState state) {
+    this.store = store;
+    this.dataFile = state.addDataFile(state.getFile(StoreFile.Kind.STREAM, state.streamNumber));
+  }
+
+  DataFile getDataFile() {
+    return dataFile;
+  }
+
+  /** Returns the end of the last queued record in {@link #getDataFile}. */
+  int getPosition() {
+    return position;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  boolean isStarted() {
+    return started;
+  }
+
+  void startWriting() {
+    started = true;
+  }
+
+  boolean isBusy() {
+    return !started || runningRound != null;
+  }
+
+  long getUnsyncedBytes() {
+    return (queuedRound == null ? 0 : queuedRound.batchBytes)
+        + (runningRound == null ? 0 : runningRound.batchBytes);
+  }
+
+  long getSyncDelayNanos() {
+    Round oldest = runningRound != null ? runningRound : queuedRound;
+    return oldest == null ? 0 : store.scheduler.getMonotonicNanos() - oldest.firstChangeNanos;
+  }
+
+  /** Queues a batch, and returns its position in {@link #getDataFile}. */
+  int appendBatch(int logId, RecordBatch batch, long commitOffset) {
+    appendRecord(RecordType.BATCH, logId, batch.getByteCount(), commitOffset);
+    getQueuedRound().batchBytes += batch.getByteCount();
+    addPart(getQueuedWrite(), batch.getBytes());
+    return position - batch.getByteCount();
+  }
+
+  void appendRecord(RecordType type, int logId, long argument, long offset) {
+    // A checkpoint normally ends the file at half of this size.
+    if (position >= 2 * store.options.dataFileBytes()) {
+      endFile();
+    }
+    addFrame(type, logId, argument, offset);
+  }
+
+  /** Tells {@code log} when the queued round starts and when it is synced. */
+  void addRoundLog(SharedFileLog log) {
+    getQueuedRound().logs.add(log);
+  }
+
+  /** Lets an idle stream prove that its last changes were synced. */
+  void appendSyncProof() {
+    if (needsSyncProof && queuedRound == null) {
+      appendRecord(RecordType.SYNCED, 0, 0, 0);
+    }
+  }
+
+  /** Continues the stream in a new file, unless the present one is empty. */
+  void endFile() {
+    if (position > 0) {
+      StoreFile nextFile = store.state.getFile(StoreFile.Kind.STREAM, ++store.state.streamNumber);
+      addFrame(RecordType.END, 0, 0, 0);
+      getQueuedWrite().nextFile = nextFile;
+      dataFile = store.state.addDataFile(nextFile);
+      position = 0;
+      allocatedBytes = 0;
+      recordCount = 0;
+    }
+  }
+
+  /** Runs {@code callback} once all present records are synced, possibly inside this call. */
+  void runAfterSync(Runnable callback) {
+    Round last = queuedRound != null ? queuedRound : runningRound;
+    if (last == null) {
+      callback.run();
+    } else {
+      last.callbacks.add(callback);
+    }
+  }
+
+  void startRound() {
+    Round round = queuedRound;
+    if (round == null || isBusy()) {
+      return;
+    }
+    queuedRound = null;
+    runningRound = round;
+    round.logs.forEach(SharedFileLog::handleRoundStart);
+    store.tasks.runAction(
+        Lane.WRITER,
+        () -> {
+          for (FileWrite write : round.writes) {
+            write.writeAndSync(store.directory);
+          }
+        },
+        () -> completeRound(round));
+  }
+
+  private void completeRound(Round round) {
+    runningRound = null;
+    round.writes.forEach(write -> write.dataFile.length = write.endPosition);
+    round.logs.forEach(SharedFileLog::handleRoundSync);
+    round.callbacks.forEach(Runnable::run);
+    store.handleSync(round.batchBytes);
+  }
+
+  private void addFrame(RecordType type, int logId, long argument, long offset) {
+    FileWrite write = getQueuedWrite();
+    var frame = new Frame(type, logId, write.position, argument, offset);
+    addPart(write, frame.encodeFrame(dataFile.file, position));
+    recordCount++;
+    needsSyncProof = type != RecordType.SYNCED && type != RecordType.END;
+  }
+
+  private void addPart(FileWrite write, byte[] part) {
+    write.parts.add(part);
+    position += part.length;
+    write.endPosition = position;
+    if (position > allocatedBytes) {
+      int stepBytes = Math.clamp(position, MIN_ALLOCATION_BYTES, MAX_ALLOCATION_BYTES);
+      allocatedBytes = position + (int) Math.min(stepBytes, store.options.dataFileBytes());
+      write.newFileSize = allocatedBytes;
+    }
+  }
+
+  private Round getQueuedRound() {
+    if (queuedRound == null) {
+      queuedRound = new Round(store.scheduler.getMonotonicNanos());
+    }
+    return queuedRound;
+  }
+
+  private FileWrite getQueuedWrite() {
+    List<FileWrite> writes = getQueuedRound().writes;
+    if (writes.isEmpty() || writes.getLast().nextFile != null) {
+      writes.add(new FileWrite(dataFile, position));
+    }
+    return writes.getLast();
+  }
+}

@@ -1,0 +1,109 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.storage.io.IoErrors;
+import io.chainlog.storage.io.StorageExecutor;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs blocking tasks and applies the store's error policy. A transient error repeats the task, so
+ * every task can run again. Any other error is final: afterwards only reads run.
+ */
+final class TaskRunner {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  interface Task<T> {
+    T run() throws IOException;
+  }
+
+  interface Action {
+    void run() throws IOException;
+  }
+
+  private final StorageExecutor executor;
+  private final Scheduler scheduler;
+  private final Consumer<Throwable> failureHandler;
+  private boolean failed;
+
+  TaskRunner(StorageExecutor executor, Scheduler scheduler, Consumer<Throwable> failureHandler) {
+    this.executor = executor;
+    this.scheduler = scheduler;
+    this.failureHandler = failureHandler;
+  }
+
+  void runAction(Lane lane, Action task, Runnable callback) {
+    runTask(
+        lane,
+        () -> {
+          task.run();
+          return task;
+        },
+        _ -> callback.run());
+  }
+
+  <T> void runTask(Lane lane, Task<T> task, Consumer<T> callback) {
+    new Execution<>(lane, task, callback, null).submitTask();
+  }
+
+  /** Runs a task that reports a damaged file by throwing {@link MalformedDataException}. */
+  <T> void runRead(Lane lane, Task<T> task, Consumer<T> callback, Runnable damageHandler) {
+    new Execution<>(lane, task, callback, damageHandler).submitTask();
+  }
+
+  private final class Execution<T> {
+    private final Lane lane;
+    private final Task<T> task;
+    private final Consumer<T> callback;
+    private final @Nullable Runnable damageHandler;
+    private @Nullable T result;
+    private @Nullable Throwable error;
+
+    Execution(Lane lane, Task<T> task, Consumer<T> callback, @Nullable Runnable damageHandler) {
+      this.lane = lane;
+      this.task = task;
+      this.callback = callback;
+      this.damageHandler = damageHandler;
+    }
+
+    void submitTask() {
+      if (isAllowed()) {
+        error = null;
+        executor.submitTask(lane, this::executeTask, this::completeTask);
+      }
+    }
+
+    private boolean isAllowed() {
+      return !failed || lane == Lane.READER;
+    }
+
+    private void executeTask() {
+      try {
+        result = task.run();
+      } catch (IOException | RuntimeException | Error e) {
+        error = e;
+      }
+    }
+
+    private void completeTask() {
+      if (!isAllowed()) {
+        return;
+      }
+      if (error == null) {
+        callback.accept(Objects.requireNonNull(result));
+      } else if (IoErrors.isTransient(error)) {
+        scheduler.schedule(RETRY_DELAY_NANOS, this::submitTask);
+      } else if (error instanceof MalformedDataException && damageHandler != null) {
+        damageHandler.run();
+      } else if (!failed) {
+        failed = true;
+        failureHandler.accept(error);
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.chainlog.storage.format;
+
+import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.io.StorageDirectory;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of a data file in order, and finds the next frame after damaged bytes. */
+public final class RecordScanner {
+  private static final int WINDOW_BYTES = 496 << 10;
+
+  private final StorageDirectory directory;
+  private final StoreFile file;
+  private final int endPosition;
+  private byte[] window = new byte[0];
+  private int windowPosition;
+  private int position;
+
+  /** Creates a scanner of the records that start below {@code endPosition}. */
+  public RecordScanner(StorageDirectory directory, StoreFile file, long endPosition) {
+    this.directory = directory;
+    this.file = file;
+    this.endPosition = (int) Math.min(endPosition, Integer.MAX_VALUE - 2L * RecordBatch.MAX_BYTES);
+  }
+
+  /** Returns the end of the last record that was read. */
+  public int getPosition() {
+    return position;
+  }
+
+  /** Returns the next record, or null at the end. After an exception it may be called again. */
+  public @Nullable ScannedRecord readRecord() throws IOException {
+    for (int start = position; start + Frame.BYTES <= endPosition; start++) {
+      int index = loadWindow(start, Frame.BYTES);
+      Frame frame = Frame.decodeFrame(file, start, window, index);
+      if (frame != null) {
+        RecordBatch batch =
+            frame.type() == RecordType.BATCH
+                ? readBatch(start + Frame.BYTES, frame.getPayloadLength())
+                : null;
+        var record = new ScannedRecord(start, start - position, frame, batch);
+        position = record.getEndPosition();
+        return record;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the batch of entries in {@code bytes}, or null if it is damaged. */
+  public static @Nullable RecordBatch tryParseBatch(byte[] bytes) {
+    try {
+      RecordBatch batch = RecordBatch.parseBatch(bytes);
+      return batch.isMarker() ? null : batch;
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
+
+  private @Nullable RecordBatch readBatch(int start, int length) throws IOException {
+    int index = loadWindow(start, length);
+    return tryParseBatch(Arrays.copyOfRange(window, index, index + length));
+  }
+
+  /** Returns the index of {@code start} in a window that holds the next {@code length} bytes. */
+  private int loadWindow(int start, int length) throws IOException {
+    if (start < windowPosition || start + length > windowPosition + window.length) {
+      int windowLength = Math.max(length, Math.min(WINDOW_BYTES, endPosition - start));
+      byte[] buffer = windowLength == window.length ? window : new byte[windowLength];
+      window = new byte[0];
+      file.readBytes(directory, start, buffer);
+      window = buffer;
+      windowPosition = start;
+    }
+    return start - windowPosition;
+  }
+}

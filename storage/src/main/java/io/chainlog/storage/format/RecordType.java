@@ -1,0 +1,39 @@
+package io.chainlog.storage.format;
+
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of record in a data file, with the meaning of a frame's argument and offset. */
+public enum RecordType {
+  /** A batch of {@code argument} bytes follows. {@code offset} is the log's commit offset. */
+  BATCH(1),
+  /** The marker of epoch {@code argument} is at {@code offset}. */
+  MARKER(2),
+  /** The log ends at the position {@code (argument, offset)}. */
+  TRUNCATE(3),
+  /** In epoch {@code argument}, the log's end offset and commit offset become {@code offset}. */
+  SKIP(4),
+  /** In epoch {@code argument}, the log's commit offset becomes {@code offset}. */
+  COMMIT(5),
+  /** The log no longer has a damaged suffix. */
+  REPAIRED(6),
+  /** The log is deleted. */
+  DELETE(7),
+  /** The directory belongs to cluster {@code argument}. */
+  CLUSTER(8),
+  /** Changes nothing. Its frame proves that the records before it were synced. */
+  SYNCED(9),
+  /** The stream continues in the next file, which already exists. */
+  END(10);
+
+  private static final RecordType[] TYPES = values();
+
+  final byte code;
+
+  RecordType(int code) {
+    this.code = (byte) code;
+  }
+
+  static @Nullable RecordType findType(byte code) {
+    return code >= 1 && code <= TYPES.length ? TYPES[code - 1] : null;
+  }
+}

@@ -1,0 +1,103 @@
+package io.chainlog.storage.format;
+
+import io.chainlog.protocol.BigEndian;
+import io.chainlog.storage.io.IoErrors;
+import io.chainlog.storage.io.StorageDirectory;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The identity of one file of a store, from which its name and its checksum salt derive. */
+public record StoreFile(long storageId, Kind kind, long number, String name) {
+  /** What a file holds. The code is part of the stored format. */
+  public enum Kind {
+    STREAM(1, "stream.data"),
+    STREAM_INDEX(2, "stream.index"),
+    COPY(3, "copy.data"),
+    COPY_INDEX(4, "copy.index"),
+    HINTS(5, "hints"),
+    CLIENTS(6, "clients"),
+    CLIENTS_MIRROR(7, "clients.mirror"),
+    CHECKPOINT(8, "checkpoint"),
+    CHECKPOINT_MIRROR(9, "checkpoint.mirror");
+
+    private final int code;
+    private final String extension;
+
+    Kind(int code, String extension) {
+      this.code = code;
+      this.extension = extension;
+    }
+  }
+
+  private static final Pattern NAME_PATTERN = Pattern.compile("([0-9a-f]{16})-(\\d{10})\\.(.+)");
+
+  public static StoreFile createIdentity(long storageId, Kind kind, long number) {
+    String digits = Long.toString(number);
+    String prefix = HexFormat.of().toHexDigits(storageId) + "-" + "0".repeat(10 - digits.length());
+    return new StoreFile(storageId, kind, number, prefix + digits + "." + kind.extension);
+  }
+
+  /** Returns the identity in {@code name}, or null if no store gives a file that name. */
+  public static @Nullable StoreFile parseName(String name) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    if (matcher.matches()) {
+      for (Kind kind : Kind.values()) {
+        if (kind.extension.equals(matcher.group(3))) {
+          long storageId = HexFormat.fromHexDigitsToLong(matcher.group(1));
+          return new StoreFile(storageId, kind, Long.parseLong(matcher.group(2)), name);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the index of a data file, or the mirror of a checkpoint or of a client file. */
+  public StoreFile getCompanion() {
+    Kind companionKind =
+        switch (kind) {
+          case STREAM -> Kind.STREAM_INDEX;
+          case COPY -> Kind.COPY_INDEX;
+          case CLIENTS -> Kind.CLIENTS_MIRROR;
+          case CHECKPOINT -> Kind.CHECKPOINT_MIRROR;
+          default -> throw new IllegalStateException("file=" + name + " has no companion");
+        };
+    return createIdentity(storageId, companionKind, number);
+  }
+
+  /** Returns a checksum that is valid only at {@code position} of this file. */
+  int computeChecksum(long position, byte[] buffer, int index, int length) {
+    long salt = Hashing.mixValue(Hashing.mixValue(storageId, number << 8 | kind.code), position);
+    return BigEndian.computeCrc32c(buffer, index, length) ^ (int) salt;
+  }
+
+  /**
+   * Fills {@code buffer} from {@code position}. Absent or unreadable bytes become zeros, so every
+   * kind of damage appears as a checksum mismatch.
+   *
+   * @throws IOException only if the error is transient
+   */
+  public void readBytes(StorageDirectory directory, long position, byte[] buffer)
+      throws IOException {
+    int count = 0;
+    try {
+      count = directory.readFile(name, position, buffer);
+    } catch (IOException e) {
+      IoErrors.rethrowIfTransient(e);
+    }
+    Arrays.fill(buffer, count, buffer.length, (byte) 0);
+  }
+
+  /** Returns the size, or 0 if the file is absent or unreadable. */
+  public long readSize(StorageDirectory directory) throws IOException {
+    try {
+      return directory.getFileSize(name);
+    } catch (IOException e) {
+      IoErrors.rethrowIfTransient(e);
+      return 0;
+    }
+  }
+}

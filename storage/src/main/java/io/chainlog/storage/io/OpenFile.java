@@ -1,0 +1,99 @@
+package io.chainlog.storage.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.List;
+
+/**
+ * Reads and writes at any position of a file whose transfers must be aligned. A write that starts
+ * inside a page rewrites that page's earlier bytes unchanged, as the page cache would, and a write
+ * that ends inside a page pads it with zeros, so aligned files are only appended to.
+ */
+final class OpenFile {
+  static final int PAGE_BYTES = 4096;
+
+  /** Bounds one transfer, and so the time for which it can occupy the disk ahead of an append. */
+  private static final int BUFFER_BYTES = 512 << 10;
+
+  private static final byte[] ZEROS = new byte[PAGE_BYTES];
+  private static final ThreadLocal<ByteBuffer> BUFFER =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
+
+  final FileChannel channel;
+
+  /** The number of running operations. Guarded by the directory's lock. */
+  int useCount;
+
+  /** Whether a write awaits its sync, which must use this descriptor to see a writeback error. */
+  volatile boolean unsynced;
+
+  private final int alignment;
+
+  /** The bytes between the last page boundary and {@code tailPosition}, where a write ended. */
+  private byte[] tailBytes = new byte[0];
+
+  private long tailPosition;
+
+  OpenFile(FileChannel channel, boolean direct) {
+    this.channel = channel;
+    this.alignment = direct ? PAGE_BYTES : 1;
+  }
+
+  int readBytes(long position, byte[] target) throws IOException {
+    ByteBuffer buffer = BUFFER.get();
+    int count = 0;
+    while (count < target.length) {
+      int skipped = (int) ((position + count) % alignment);
+      int length = Math.min(BUFFER_BYTES - skipped, target.length - count);
+      buffer.clear().limit(alignUp(skipped + length));
+      int readCount = Math.min(length, channel.read(buffer, position + count - skipped) - skipped);
+      if (readCount <= 0) {
+        break;
+      }
+      buffer.get(skipped, target, count, readCount);
+      count += readCount;
+    }
+    return count;
+  }
+
+  synchronized void writeBytes(long position, List<byte[]> parts) throws IOException {
+    unsynced = true;
+    if (position != tailPosition) {
+      tailPosition = -1;
+      tailBytes = new byte[(int) (position % alignment)];
+      readBytes(position - tailBytes.length, tailBytes);
+    }
+    long bufferPosition = position - tailBytes.length;
+    ByteBuffer buffer = BUFFER.get().clear().limit(BUFFER_BYTES).put(tailBytes);
+    for (byte[] part : parts) {
+      for (int index = 0; index < part.length; ) {
+        if (!buffer.hasRemaining()) {
+          writeBuffer(buffer, bufferPosition);
+          bufferPosition += BUFFER_BYTES;
+        }
+        int length = Math.min(buffer.remaining(), part.length - index);
+        buffer.put(part, index, length);
+        index += length;
+      }
+    }
+    int length = buffer.position();
+    writeBuffer(buffer.put(ZEROS, 0, alignUp(length) - length), bufferPosition);
+    tailBytes = new byte[length % alignment];
+    buffer.get(length - tailBytes.length, tailBytes);
+    tailPosition = bufferPosition + length;
+  }
+
+  private void writeBuffer(ByteBuffer buffer, long position) throws IOException {
+    buffer.flip();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, position + buffer.position());
+    }
+    buffer.clear().limit(BUFFER_BYTES);
+  }
+
+  private int alignUp(int length) {
+    return Math.ceilDiv(length, alignment) * alignment;
+  }
+}

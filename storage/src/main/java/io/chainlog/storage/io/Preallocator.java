@@ -1,0 +1,44 @@
+package io.chainlog.storage.io;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** Calls Linux's {@code fallocate}, which the JDK does not expose. */
+final class Preallocator {
+  private static final int O_WRONLY = 1;
+  private static final MethodHandle OPEN =
+      findFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+  private static final MethodHandle FALLOCATE =
+      findFunction(
+          "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle CLOSE =
+      findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+  private Preallocator() {}
+
+  /** Extends a file if it can. If it cannot, the writes allocate the space or report the cause. */
+  static void tryAllocate(Path path, long position, long length) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_WRONLY);
+      if (descriptor >= 0) {
+        int _ = (int) FALLOCATE.invokeExact(descriptor, 0, position, length);
+        int _ = (int) CLOSE.invokeExact(descriptor);
+      }
+    } catch (Throwable e) {
+      throw new IOException("cannot call fallocate for file=" + path, e);
+    }
+  }
+
+  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

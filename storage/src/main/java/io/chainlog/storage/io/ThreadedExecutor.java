@@ -1,0 +1,71 @@
+package io.chainlog.storage.io;
+
+import java.io.Closeable;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Runs each lane on its own threads, which start on first use. */
+public final class ThreadedExecutor implements StorageExecutor, Closeable {
+  private static final int READER_THREAD_COUNT = 8;
+  private static final int CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final Map<Lane, ThreadPoolExecutor> pools = new EnumMap<>(Lane.class);
+  private final Executor coreThread;
+  private volatile boolean closed;
+
+  /** Creates an executor whose completions run on {@code coreThread}, which must keep order. */
+  public ThreadedExecutor(Executor coreThread) {
+    this.coreThread = coreThread;
+  }
+
+  @Override
+  public void submitTask(Lane lane, Runnable task, Runnable completion) {
+    getPool(lane)
+        .execute(
+            () -> {
+              if (!closed) {
+                task.run();
+              }
+              if (!closed) {
+                coreThread.execute(completion);
+              }
+            });
+  }
+
+  /** Drops queued tasks and waits for running ones. An interrupt would close their files. */
+  @Override
+  public void close() {
+    closed = true;
+    try {
+      for (Lane lane : Lane.values()) {
+        ThreadPoolExecutor pool = getPool(lane);
+        pool.shutdown();
+        pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized ThreadPoolExecutor getPool(Lane lane) {
+    return pools.computeIfAbsent(lane, ThreadedExecutor::createPool);
+  }
+
+  private static ThreadPoolExecutor createPool(Lane lane) {
+    int threadCount = lane == Lane.READER ? READER_THREAD_COUNT : 1;
+    String namePrefix = "storage-" + lane.name().toLowerCase(Locale.ROOT) + "-";
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().daemon().name(namePrefix, 0).factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+}
