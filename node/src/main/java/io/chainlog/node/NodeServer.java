@@ -1,0 +1,154 @@
+package io.chainlog.node;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.storage.NodeStore;
+import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.engine.SharedFileStore;
+import io.chainlog.storage.io.DiskDirectory;
+import io.chainlog.storage.io.ThreadedExecutor;
+import io.chainlog.transport.EventLoops;
+import io.chainlog.transport.Sockets;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: its threads, sockets and data directory. */
+public final class NodeServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+
+  /** Longer than the core's own timeout for a handover. */
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  private final CoreLoop coreLoop;
+  private final NodeDriver driver;
+
+  /** Completes when all resources are closed: exceptionally after a failure. */
+  private final CompletableFuture<Boolean> termination;
+
+  private NodeServer(CoreLoop coreLoop, NodeDriver driver, Deque<AutoCloseable> resources) {
+    this.coreLoop = coreLoop;
+    this.driver = driver;
+    this.termination =
+        coreLoop
+            .getStopRequest()
+            .whenCompleteAsync(
+                (_, _) -> closeResources(resources),
+                task -> Thread.ofPlatform().name("node-stop").daemon().start(task));
+  }
+
+  /** Recovers the data directory, binds the ports, and starts to poll the controllers. */
+  public static NodeServer startServer(NodeConfig config) throws IOException {
+    return startServer(config, NodeInstrumentation.NONE);
+  }
+
+  public static NodeServer startServer(NodeConfig config, NodeInstrumentation instrumentation)
+      throws IOException {
+    var resources = new ArrayDeque<AutoCloseable>();
+    try {
+      return assembleServer(config, instrumentation, resources);
+    } catch (IOException | RuntimeException exception) {
+      closeResources(resources);
+      throw exception;
+    }
+  }
+
+  /**
+   * Blocks until the node has stopped.
+   *
+   * @throws IOException with the reason, if a failure stopped it; the process must then exit
+   */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      termination.get();
+    } catch (ExecutionException exception) {
+      Throwable cause = exception.getCause();
+      if (cause instanceof IOException failure) {
+        throw failure;
+      }
+      LOGGER.error("The node stopped after an internal error", cause);
+      throw new IOException("internal error: " + cause, exception);
+    }
+  }
+
+  /** Hands the node's roles to other nodes, and then stops it. */
+  @Override
+  public void close() {
+    coreLoop.execute(() -> driver.getCore().beginShutdown(coreLoop::stopLoop));
+    termination
+        .exceptionally(_ -> false)
+        .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    coreLoop.stopLoop();
+  }
+
+  /** Pushes each resource as it opens it, so that they close in the opposite order. */
+  private static NodeServer assembleServer(
+      NodeConfig config, NodeInstrumentation instrumentation, Deque<AutoCloseable> resources)
+      throws IOException {
+    var random = new SecureRandom();
+    SecurityContext security = SecurityContext.loadContext(config.security());
+    resources.push(security);
+    DiskDirectory directory = DiskDirectory.openDirectory(config.dataDirectory());
+    resources.push(directory);
+    var coreLoop = new CoreLoop();
+    var storageExecutor = new ThreadedExecutor(coreLoop);
+    resources.push(storageExecutor);
+    NodeStore store =
+        SharedFileStore.openStore(
+            instrumentation.wrapDirectory(directory),
+            storageExecutor,
+            coreLoop,
+            StorageOptions.DEFAULT,
+            random);
+
+    EventLoopGroup backgroundGroup = createGroup("background", 1, resources);
+    EventLoopGroup clientGroup = createGroup("client", config.clientThreadCount(), resources);
+    var runtime =
+        new NodeRuntime(
+            config,
+            new NodeIdentity(config.nodeId(), store.getStorageId(), random.nextLong()),
+            new AtomicLong(store.getClusterId()),
+            new Sockets(security),
+            instrumentation,
+            coreLoop,
+            backgroundGroup.next());
+    var driver = new NodeDriver(runtime, store, clientGroup);
+    resources.push(coreLoop);
+    int replicaCount = store.getLogs().size();
+    driver.startDriver();
+    coreLoop.startLoop(driver::flushOutput);
+    LOGGER.info(
+        "Started {}: clientAddress={} peerAddress={} replicaCount={}",
+        runtime.identity(),
+        config.clientAddress().advertised(),
+        config.peerAddress().advertised(),
+        replicaCount);
+    return new NodeServer(coreLoop, driver, resources);
+  }
+
+  private static EventLoopGroup createGroup(
+      String name, int threadCount, Deque<AutoCloseable> resources) {
+    EventLoopGroup group = EventLoops.createGroup(name, threadCount);
+    resources.push(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
+    return group;
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    for (AutoCloseable resource : resources) {
+      try {
+        resource.close();
+      } catch (Exception exception) {
+        LOGGER.warn("Cannot close {}", resource, exception);
+      }
+    }
+  }
+}
