@@ -1,0 +1,168 @@
+package io.chainlog.node;
+
+import static io.chainlog.node.ScriptedController.LOG_ID;
+import static io.chainlog.node.TestCluster.MAX_PAYLOAD_BYTES;
+import static io.chainlog.node.WireClient.assertRefused;
+import static io.chainlog.node.WireClient.createAppend;
+import static io.chainlog.node.WireClient.encodeFrame;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.transport.security.SecurityConfig;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClientPortTest {
+  private TestCluster cluster;
+  private WireClient client;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, "head");
+    client = cluster.connectClient("head", "");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void acknowledgesPipelinedAppendsOfAllSizesInOrder() throws IOException {
+    int[] payloadSizes = {0, 1, 1024, 20_000, 130_000, 131_072, MAX_PAYLOAD_BYTES, 16};
+    int appendCount = 600;
+    for (int index = 0; index < appendCount; index++) {
+      int payloadBytes = index < payloadSizes.length ? payloadSizes[index] : 100;
+      client.sendRequest(createAppend(LOG_ID, "truck", index, payloadBytes));
+    }
+    for (int index = 0; index < appendCount; index++) {
+      assertThat(client.receiveResponse())
+          .isEqualTo(new Response.Acknowledged(index, index, index));
+    }
+  }
+
+  @Test
+  void reassemblesFrameFromSingleBytes() throws IOException {
+    for (byte value : encodeFrame(createAppend(LOG_ID, "truck", 5, 10))) {
+      client.sendBytes(new byte[] {value});
+    }
+    assertThat(client.receiveResponse()).isEqualTo(new Response.Acknowledged(5, 5, 0));
+  }
+
+  @Test
+  void refusesBadEntriesAndKeepsConnection() throws IOException {
+    for (int payloadBytes : new int[] {MAX_PAYLOAD_BYTES + 1, 5 * MAX_PAYLOAD_BYTES}) {
+      Response response = client.exchangeRequest(createAppend(LOG_ID, "truck", 1, payloadBytes));
+      assertRefused(response, ErrorCode.PAYLOAD_TOO_LARGE);
+      assertThat(response.correlationId()).isEqualTo(1);
+    }
+    for (int payloadBytes : new int[] {10, MAX_PAYLOAD_BYTES}) {
+      Request.Append damaged = createAppend(LOG_ID, "truck", 2, payloadBytes);
+      damaged.entry()[damaged.entry().length - 1] = 1;
+      assertRefused(client.exchangeRequest(damaged), ErrorCode.CHECKSUM_MISMATCH);
+    }
+    Request.Append invalidClientId = createAppend(LOG_ID, "truck", 3, 10);
+    invalidClientId.entry()[EntryFormat.HEADER_BYTES] = (byte) 0xff;
+    assertRefused(client.exchangeRequest(invalidClientId), ErrorCode.INVALID_ARGUMENT);
+    assertRefused(client.exchangeRequest(createAppend(99, "truck", 4, 10)), ErrorCode.UNKNOWN_LOG);
+
+    assertThat(client.exchangeRequest(createAppend(LOG_ID, "truck", 5, 10)))
+        .isEqualTo(new Response.Acknowledged(5, 5, 0));
+  }
+
+  @Test
+  void closesOnlyConnectionThatSendsMalformedFrame() throws IOException {
+    byte[] wrongPayloadLength = encodeFrame(createAppend(LOG_ID, "truck", 1, 10));
+    wrongPayloadLength[24]++;
+    for (byte[] frame :
+        List.of(
+            wrongPayloadLength,
+            new byte[] {0, 0, 0, 5, 5, 0, 0, 0, 0},
+            new byte[] {0, 0, 0, 5, 99, 0, 0, 0, 0},
+            "GET / HTTP/1.1\r\n".getBytes(StandardCharsets.UTF_8),
+            encodeFrame(new Request.Hello(0, 1, "")))) {
+      try (WireClient offender = cluster.connectClient("head", "")) {
+        offender.sendBytes(frame);
+        assertRefused(offender.receiveResponse(), ErrorCode.MALFORMED_FRAME);
+        offender.assertEndOfStream();
+      }
+    }
+    assertThat(client.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)))
+        .isEqualTo(new Response.Acknowledged(1, 1, 0));
+  }
+
+  @Test
+  void requiresHelloOfKnownVersionFirst() throws IOException {
+    try (WireClient early = cluster.openConnection("head");
+        WireClient newer = cluster.openConnection("head")) {
+      assertRefused(
+          early.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)), ErrorCode.MALFORMED_FRAME);
+      assertRefused(
+          newer.exchangeRequest(new Request.Hello(0, 2, "")), ErrorCode.UNSUPPORTED_VERSION);
+    }
+  }
+
+  @Test
+  void acceptsMoreConcurrentLargeFramesThanItsBudgetHolds() throws Exception {
+    var senders = new ArrayList<Callable<Response>>();
+    for (int index = 0; index < 48; index++) {
+      byte[] frame = encodeFrame(createAppend(99, "truck", 1, MAX_PAYLOAD_BYTES));
+      WireClient sender = cluster.connectClient("head", "");
+      sender.sendBytes(Arrays.copyOf(frame, 100));
+      senders.add(
+          () -> {
+            try (sender) {
+              sender.sendBytes(Arrays.copyOfRange(frame, 100, frame.length));
+              return sender.receiveResponse();
+            }
+          });
+    }
+    try (var executor = Executors.newCachedThreadPool()) {
+      for (Future<Response> response : executor.invokeAll(senders)) {
+        assertRefused(response.get(), ErrorCode.UNKNOWN_LOG);
+      }
+    }
+  }
+
+  @Test
+  void closesClientsThatDoNotReadAndServesOthers() throws IOException {
+    int entryCount = 16;
+    var stalledClients = new ArrayList<WireClient>();
+    for (int index = 0; index < 100; index++) {
+      stalledClients.add(cluster.connectClient("head", ""));
+      stalledClients.getLast().sendRequest(new Request.Subscribe(1, LOG_ID, 0, Integer.MAX_VALUE));
+    }
+    for (int index = 0; index < entryCount; index++) {
+      assertThat(client.exchangeRequest(createAppend(LOG_ID, "truck", index, MAX_PAYLOAD_BYTES)))
+          .isEqualTo(new Response.Acknowledged(index, index, index));
+    }
+    int closedCount = 0;
+    for (WireClient stalled : stalledClients) {
+      try (stalled) {
+        for (int receivedCount = 0; receivedCount < entryCount; ) {
+          receivedCount += ((Response.Entries) stalled.receiveResponse()).batches().size();
+        }
+      } catch (EOFException | SocketException _) {
+        closedCount++;
+      }
+    }
+    assertThat(closedCount).isBetween(1, stalledClients.size() - 1);
+  }
+}

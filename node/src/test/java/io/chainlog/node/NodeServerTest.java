@@ -1,0 +1,134 @@
+package io.chainlog.node;
+
+import static io.chainlog.node.ScriptedController.CLUSTER_ID;
+import static io.chainlog.node.ScriptedController.LOG_ID;
+import static io.chainlog.node.WireClient.assertRefused;
+import static io.chainlog.node.WireClient.createAppend;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.cluster.peer.PeerHandshake;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.transport.security.SecurityConfig;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeServerTest {
+  private TestCluster cluster;
+  private WireClient client;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, "head", "middle", "tail");
+    client = cluster.connectClient("head", "");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void replicatesEntryToTail() throws IOException {
+    Request.Append append = createAppend(LOG_ID, "truck", 1, TestCluster.MAX_PAYLOAD_BYTES);
+    assertThat(client.exchangeRequest(append)).isEqualTo(new Response.Acknowledged(1, 1, 0));
+    try (WireClient reader = cluster.connectClient("tail", "")) {
+      var entries = (Response.Entries) reader.exchangeRequest(new Request.Read(1, LOG_ID, 0, 5, 1));
+      assertThat(entries.batches().getFirst().getBytes()).endsWith(append.entry());
+    }
+  }
+
+  @Test
+  void reportsClosedPeerAndCommitsPendingAppendWithoutIt() throws Exception {
+    cluster.servers.get("middle").close();
+    cluster.servers.get("middle").awaitTermination();
+    assertThat(cluster.controller.polls.get("middle").stopping()).isTrue();
+    client.sendRequest(createAppend(LOG_ID, "truck", 1, 10));
+    var suspicion = new Suspicion("middle", Suspicion.Reason.DISCONNECTED);
+    await()
+        .until(
+            () ->
+                cluster
+                    .controller
+                    .polls
+                    .get("head")
+                    .replicas()
+                    .getFirst()
+                    .suspicions()
+                    .contains(suspicion));
+
+    cluster.controller.publishChain(List.of("head", "tail"));
+    assertThat(client.receiveResponse()).isEqualTo(new Response.Acknowledged(1, 1, 0));
+  }
+
+  @Test
+  void refusesPeerOfAnotherClusterOrForAnotherProcess() throws IOException {
+    NodeIdentity head = cluster.controller.polls.get("head").node().identity();
+    var sender = new NodeIdentity("sender", 1, 1);
+    var formerHead = new NodeIdentity("head", head.storageId(), head.incarnation() + 1);
+    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, false, sender, head))).isEmpty();
+    assertThat(exchangeHandshake(new PeerHandshake(7, false, sender, head)))
+        .contains("clusterId=7");
+    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, true, sender, formerHead)))
+        .contains("is not " + formerHead);
+  }
+
+  @Test
+  void followsRedirectOfAdminRequest() throws IOException {
+    String json = AdminJson.encodeJson(new AdminRequest.ListTopics());
+    try (var leader = new ScriptedController(cluster.security)) {
+      cluster.controller.adminHandler =
+          request -> new ControlMessage.AdminRedirect(request.correlationId(), leader.getAddress());
+      assertThat(client.exchangeRequest(new Request.Admin(3, json)))
+          .isEqualTo(new Response.Admin(3, json));
+    }
+    assertThat(((Response.Admin) client.exchangeRequest(new Request.Admin(4, json))).json())
+        .contains("UNAVAILABLE", "no controller leader");
+    assertRefused(client.exchangeRequest(new Request.Admin(5, "{")), ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void stopsAndClosesSocketsWhenControllerRejectsIt() throws IOException {
+    cluster.controller.rejection = "node id is in use";
+    assertThatIOException()
+        .isThrownBy(cluster.servers.get("head")::awaitTermination)
+        .withMessageContaining("node id is in use");
+    client.assertEndOfStream();
+  }
+
+  @Test
+  void refusesDataDirectoryInUse() {
+    NodeConfig config = cluster.configs.get("head");
+    assertThatIOException()
+        .isThrownBy(() -> NodeServer.startServer(config))
+        .withMessageContainingAll(config.dataDirectory().toString(), "in use");
+  }
+
+  private String exchangeHandshake(PeerHandshake handshake) throws IOException {
+    int port = cluster.configs.get("head").peerAddress().bind().port();
+    try (var peer = new WireClient(port, cluster.security)) {
+      ByteBuf frame = Unpooled.buffer();
+      handshake.encodeHandshake(frame);
+      peer.sendBytes(ByteBufUtil.getBytes(frame));
+      ByteBuf reply = Unpooled.wrappedBuffer(new byte[4], peer.receiveFrameBody());
+      return PeerHandshake.decodeReply(reply, reply.readableBytes());
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.chainlog.node;
+
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.security.SecurityConfig;
+import io.chainlog.transport.security.SecurityContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Nodes in this process, on real sockets and files, under a {@link ScriptedController}. */
+final class TestCluster implements AutoCloseable {
+  static final int MAX_PAYLOAD_BYTES = 1 << 20;
+
+  final ScriptedController controller;
+  final SecurityContext security;
+  final Map<String, NodeServer> servers = new LinkedHashMap<>();
+  final Map<String, NodeConfig> configs = new LinkedHashMap<>();
+
+  /** Returns when a chain of {@code nodeIds}, head first, is active. */
+  TestCluster(Path directory, SecurityConfig securityConfig, String... nodeIds) throws IOException {
+    security = SecurityContext.loadContext(securityConfig);
+    controller = new ScriptedController(security);
+    for (String nodeId : nodeIds) {
+      var config =
+          new NodeConfig(
+              nodeId,
+              directory.resolve(nodeId),
+              List.of(controller.getAddress()),
+              findFreeAddress(),
+              findFreeAddress(),
+              null,
+              "",
+              "",
+              securityConfig,
+              MAX_PAYLOAD_BYTES,
+              1);
+      configs.put(nodeId, config);
+      servers.put(nodeId, NodeServer.startServer(config));
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> controller.polls.size() == nodeIds.length);
+    controller.publishChain(List.of(nodeIds));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> List.of(nodeIds).stream().allMatch(this::isActive));
+  }
+
+  static ListenAddress findFreeAddress() {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return ListenAddress.createLoopback(socket.getLocalPort());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns a connection that has not sent {@code Hello}. */
+  WireClient openConnection(String nodeId) throws IOException {
+    return new WireClient(configs.get(nodeId).clientAddress().bind().port(), security);
+  }
+
+  WireClient connectClient(String nodeId, String credential) throws IOException {
+    WireClient client = openConnection(nodeId);
+    client.completeHandshake(credential);
+    return client;
+  }
+
+  @Override
+  public void close() {
+    // Without a controller, a node would wait for a handover until its timeout.
+    controller.rejection = "the test has ended";
+    servers.values().forEach(NodeServer::close);
+    controller.close();
+    security.close();
+  }
+
+  private boolean isActive(String nodeId) {
+    List<ReplicaReport> reports = controller.polls.get(nodeId).replicas();
+    return reports.stream().filter(report -> report.status() == ReplicaReport.Status.ACTIVE).count()
+        == 2;
+  }
+}
