@@ -31,6 +31,8 @@ final class RaftSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
     GrpcConfigKeys.Server.setHost(properties, bind.host());
     GrpcConfigKeys.Server.setPort(properties, bind.port());
+    // With a second stream for heartbeats, every error on one stream leaks the other.
+    GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
     configureElections(properties);
     configureLog(properties, snapshotIntervalEntries);
     return properties;
