@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Textbook Raft around the production {@link StartupFilter} and {@link VoteTally}, under a seeded
- * schedule that delays, drops and reorders messages, restarts voters and damages disks. A log is the
- * list of its entries' terms, and an append carries the leader's whole log.
+ * schedule that delays, drops and reorders messages, restarts voters and damages disks. A log is
+ * the list of its entries' terms, and an append carries the leader's whole log.
  */
 final class RaftModel {
   /** A rule that the model leaves out, to show that the invariants notice. */
@@ -33,7 +33,7 @@ final class RaftModel {
     TWO_WIPED
   }
 
-  private record Disk(long term, int votedFor, List<Long> log) {
+  record Disk(long term, int votedFor, List<Long> log) {
     static final Disk EMPTY = new Disk(0, -1, List.of());
   }
 
@@ -56,7 +56,8 @@ final class RaftModel {
     random = new SplittableRandom(seed);
     this.omission = omission;
     this.diskFault = diskFault;
-    membership = new Membership(List.of(IntStream.range(0, size).mapToObj(String::valueOf).toList()));
+    membership =
+        new Membership(List.of(IntStream.range(0, size).mapToObj(String::valueOf).toList()));
     blockedLinks = new boolean[size][size];
     voters = new Voter[size];
     for (int index = 0; index < size; index++) {
@@ -76,7 +77,9 @@ final class RaftModel {
     }
   }
 
-  /** Heals the network but for {@code downIndex} (or -1), and requires a commit and open filters. */
+  /**
+   * Heals the network but for {@code downIndex} (or -1), and requires a commit and open filters.
+   */
   void runWithoutFaults(int downIndex) {
     setBlockedLinks((sender, receiver) -> sender == downIndex || receiver == downIndex);
     int commitCount = commits.size();

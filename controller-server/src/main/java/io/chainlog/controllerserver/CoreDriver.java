@@ -1,0 +1,164 @@
+package io.chainlog.controllerserver;
+
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.controller.ControllerCore;
+import io.chainlog.controller.ControllerEnvironment;
+import io.chainlog.controller.PollConnection;
+import io.chainlog.controllerserver.raft.RaftReplica;
+import io.chainlog.controllerserver.raft.ReplicatedState;
+import io.chainlog.transport.EventLoopScheduler;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves the events of Raft and of the sockets to the one thread of the {@link ControllerCore}. */
+final class CoreDriver implements ReplicatedState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoreDriver.class);
+
+  private final EventLoopScheduler scheduler;
+  private final Consumer<Throwable> failureHandler;
+  private final ControllerCore core;
+  private volatile @Nullable RaftReplica attachedReplica;
+  private boolean leading;
+
+  CoreDriver(EventLoopScheduler scheduler, Consumer<Throwable> failureHandler) {
+    this.scheduler = scheduler;
+    this.failureHandler = failureHandler;
+    core = new ControllerCore(scheduler, new RaftEnvironment());
+  }
+
+  /** Must precede every event but {@link #restoreSnapshot}. */
+  void attachReplica(RaftReplica replica) {
+    attachedReplica = replica;
+  }
+
+  void handlePoll(PollConnection connection, Poll poll) {
+    scheduler.execute(() -> core.handlePoll(connection, poll));
+  }
+
+  void handleConnectionClose(PollConnection connection) {
+    scheduler.execute(() -> core.handleConnectionClose(connection));
+  }
+
+  /**
+   * Runs a request, or else passes the leader's poll address, or "", to {@code redirectHandler}.
+   */
+  void handleAdmin(
+      AdminRequest request,
+      Consumer<AdminResponse> responseHandler,
+      Consumer<String> redirectHandler) {
+    scheduler.execute(
+        () -> {
+          if (!leading) {
+            redirectHandler.accept(findLeaderAddress());
+          } else if (request instanceof AdminRequest.ReplaceController replacement) {
+            var _ =
+                ControllerReplacement.replaceController(getReplica(), replacement)
+                    .thenAccept(responseHandler);
+          } else {
+            core.handleAdmin(request, responseHandler);
+          }
+        });
+  }
+
+  @Override
+  public void applyCommand(byte[] command) {
+    scheduler.execute(
+        () -> {
+          core.applyCommand(command);
+          try {
+            getReplica().initializeGroupId(core.getClusterId());
+          } catch (IOException exception) {
+            handleFailure(exception);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> createSnapshot() {
+    return CompletableFuture.supplyAsync(core::createSnapshot, scheduler);
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    scheduler.execute(() -> core.restoreSnapshot(snapshot));
+  }
+
+  @Override
+  public void handleLeadershipGain(long term) {
+    scheduler.execute(
+        () -> {
+          // Gains and losses come from different threads of Ratis, and so in either order.
+          if (!leading && getReplica().isLeaderOf(term)) {
+            LOGGER.info("Leading the controllers in term {}", term);
+            leading = true;
+            core.handleLeadershipGain();
+          }
+        });
+  }
+
+  @Override
+  public void handleLeadershipLoss() {
+    scheduler.execute(
+        () -> {
+          if (leading) {
+            LOGGER.info("No longer leading the controllers");
+            leading = false;
+            core.handleLeadershipLoss();
+          }
+        });
+  }
+
+  @Override
+  public void handleFailure(Throwable failure) {
+    failureHandler.accept(failure);
+  }
+
+  private String findLeaderAddress() {
+    return getControllerStatuses().stream()
+        .filter(ControllerStatus::leader)
+        .map(ControllerStatus::address)
+        .findFirst()
+        .orElse("");
+  }
+
+  private List<ControllerStatus> getControllerStatuses() {
+    String leaderId = getReplica().getLeaderId();
+    return getReplica().getMembers().stream()
+        .map(
+            peer -> new ControllerStatus(peer.id(), peer.pollAddress(), peer.id().equals(leaderId)))
+        .toList();
+  }
+
+  private RaftReplica getReplica() {
+    return Objects.requireNonNull(attachedReplica, "attachedReplica");
+  }
+
+  private final class RaftEnvironment implements ControllerEnvironment {
+    private final SecureRandom random = new SecureRandom();
+
+    @Override
+    public void submitCommand(byte[] command) {
+      getReplica().submitCommand(command);
+    }
+
+    @Override
+    public List<ControllerStatus> getControllers() {
+      return getControllerStatuses();
+    }
+
+    @Override
+    public long generateRandomLong() {
+      return random.nextLong();
+    }
+  }
+}
