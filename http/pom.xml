@@ -9,6 +9,9 @@
   </parent>
   <artifactId>chainlog-http</artifactId>
   <description>HTTP API, metrics endpoint and status page.</description>
+  <properties>
+    <prometheus.version>1.10.0</prometheus.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>
@@ -19,6 +22,20 @@
       <groupId>io.chainlog</groupId>
       <artifactId>chainlog-transport</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
+      <version>${prometheus.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+      <version>${prometheus.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -81,6 +81,18 @@ public final class SecurityContext implements AutoCloseable {
     addTls(channel, current -> current.memberClientTls);
   }
 
+  /** Returns an unrestricted token for this process's own client. It changes with each reload. */
+  public String getMemberToken() {
+    SecurityMaterial current = material;
+    return current == null ? "" : current.memberToken;
+  }
+
+  /** Returns the file that a client trusts, or null if security is off. */
+  public @Nullable Path findCaCertificateFile() {
+    Path directory = config.directory();
+    return directory == null ? null : directory.resolve(SecurityFiles.CA_CERTIFICATE);
+  }
+
   /** Verifies a client's token, which takes microseconds. */
   public Credential authenticateClient(String token) throws AuthenticationException {
     SecurityMaterial current = material;

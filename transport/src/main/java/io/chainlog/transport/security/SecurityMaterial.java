@@ -13,6 +13,7 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -25,6 +26,7 @@ final class SecurityMaterial {
   final X509TrustManager trustManager;
   final List<byte[]> credentialKeys;
   final Set<String> revokedCredentialIds;
+  final String memberToken;
   final SslContext publicServerTls;
   final SslContext memberServerTls;
   final SslContext memberClientTls;
@@ -42,6 +44,12 @@ final class SecurityMaterial {
     Path revokedFile = directory.resolve(SecurityFiles.REVOKED_CREDENTIALS);
     revokedCredentialIds =
         Files.exists(revokedFile) ? Set.copyOf(SecurityFiles.readLines(revokedFile)) : Set.of();
+    memberToken =
+        new Credential(
+                "member-" + UUID.randomUUID(),
+                Permissions.UNRESTRICTED,
+                certificateChain.getFirst().getNotAfter().toInstant())
+            .signToken(credentialKeys.getFirst());
 
     publicServerTls =
         SslContextBuilder.forServer(privateKey, certificateChain)

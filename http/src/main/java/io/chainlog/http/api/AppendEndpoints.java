@@ -1,0 +1,169 @@
+package io.chainlog.http.api;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.Destination;
+import io.chainlog.client.LogName;
+import io.chainlog.http.server.Exchange;
+import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.Json;
+import io.chainlog.http.server.Parameters;
+import io.chainlog.http.server.Route;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.Permissions;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Single and batch appends. The caller chooses every request id, so any retry is safe. */
+public final class AppendEndpoints {
+  private final ClientGateway gateway;
+
+  public AppendEndpoints(ClientGateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public List<Route> createRoutes() {
+    return List.of(
+        new Route(
+            HttpMethod.POST,
+            "/v1/topics/{topic}/append",
+            List.of("client_id", "request_id", "log", "key"),
+            Route.Access.AUTHENTICATED,
+            this::appendEntry),
+        new Route(
+            HttpMethod.POST,
+            "/v1/topics/{topic}/append-batch",
+            List.of("client_id", "log", "key"),
+            Route.Access.AUTHENTICATED,
+            this::appendBatch));
+  }
+
+  private void appendEntry(Exchange exchange) {
+    ChainlogClient client = authorizeClient(exchange);
+    Destination destination = findDestination(exchange.getParameters());
+    if (destination == null) {
+      throw HttpError.createInvalidArgument("parameter 'log' or 'key' is required");
+    }
+    long requestId = exchange.getParameters().getNumber("request_id", 0, Long.MAX_VALUE);
+    exchange.respondWhenDone(
+        client.append(destination, requestId, exchange.getBody()),
+        result ->
+            exchange.sendJson(
+                toHttpStatus(result), json -> writeResult(json, client.getClientId(), result)));
+  }
+
+  private void appendBatch(Exchange exchange) {
+    ChainlogClient client = authorizeClient(exchange);
+    Parameters parameters = exchange.getParameters();
+    List<BatchParser.Entry> entries =
+        BatchParser.parseBatch(
+            exchange.getBody(), parameters.getText("topic"), findDestination(parameters));
+    exchange.respondWhenDone(
+        CompletableFuture.completedFuture(entries)
+            .thenComposeAsync(batch -> submitEntries(client, batch), client.getEventLoop()),
+        results -> sendResults(exchange, client.getClientId(), results));
+  }
+
+  /** Runs on the client's thread, where a refusal for lack of buffer space is seen at once. */
+  private static CompletableFuture<List<AppendResult>> submitEntries(
+      ChainlogClient client, List<BatchParser.Entry> entries) {
+    var results = new ArrayList<CompletableFuture<AppendResult>>(entries.size());
+    ChainlogException overload = null;
+    for (BatchParser.Entry entry : entries) {
+      CompletableFuture<AppendResult> result =
+          overload == null
+              ? client.append(entry.destination(), entry.requestId(), entry.payload())
+              : CompletableFuture.completedFuture(
+                  AppendResult.createRefusal(entry.requestId(), overload));
+      // A smaller entry might still fit, and would then precede the retry of this one (P7).
+      if (overload == null
+          && result.isDone()
+          && result.join().errorCode() == ErrorCode.OVERLOADED) {
+        overload = new ChainlogException(ErrorCode.OVERLOADED, result.join().message());
+      }
+      results.add(result);
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  private static void sendResults(Exchange exchange, String clientId, List<AppendResult> results) {
+    ByteBuf content = exchange.allocateBuffer();
+    for (AppendResult result : results) {
+      Json.writeLine(content, json -> writeResult(json, clientId, result));
+    }
+    HttpResponseStatus status =
+        results.stream()
+            .map(AppendEndpoints::toHttpStatus)
+            .max(Comparator.naturalOrder())
+            .orElse(HttpResponseStatus.OK);
+    exchange.sendResponse(Exchange.createResponse(status, Exchange.JSON_LINES_TYPE, content));
+  }
+
+  private ChainlogClient authorizeClient(Exchange exchange) {
+    String topic = exchange.getParameters().getText("topic");
+    String clientId = exchange.getParameters().getText("client_id");
+    Permissions permissions = exchange.getPermissions();
+    if (!permissions.allowsAction(Permissions.Action.APPEND, topic)
+        || !permissions.coversClientId(clientId)) {
+      throw new HttpError(
+          ErrorCode.PERMISSION_DENIED,
+          "the credential does not allow appends to topic '%s' as client_id '%s'"
+              .formatted(topic, clientId));
+    }
+    ChainlogClient client = gateway.getClient();
+    try {
+      return client.withClientId(clientId);
+    } catch (IllegalArgumentException exception) {
+      throw HttpError.createInvalidArgument(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static @Nullable Destination findDestination(Parameters parameters) {
+    String topic = parameters.getText("topic");
+    if (parameters.hasParameter("log") && parameters.hasParameter("key")) {
+      throw HttpError.createInvalidArgument("parameters 'log' and 'key' exclude each other");
+    }
+    if (parameters.hasParameter("log")) {
+      return new LogName(topic, (int) parameters.getNumber("log", 0, Integer.MAX_VALUE));
+    }
+    return parameters.hasParameter("key")
+        ? Destination.ofKey(topic, parameters.getBytes("key"))
+        : null;
+  }
+
+  /** 504 for an unknown outcome: clients and proxies already treat that status as undecided. */
+  private static HttpResponseStatus toHttpStatus(AppendResult result) {
+    ErrorCode code = result.errorCode();
+    if (code == null) {
+      return HttpResponseStatus.OK;
+    }
+    return result.status() == AppendResult.Status.UNKNOWN
+        ? HttpResponseStatus.GATEWAY_TIMEOUT
+        : HttpError.toHttpStatus(code);
+  }
+
+  private static void writeResult(JsonGenerator json, String clientId, AppendResult result) {
+    json.writeStringProperty("status", result.status().name().toLowerCase(Locale.ROOT));
+    json.writeStringProperty("client_id", clientId);
+    json.writeNumberProperty("request_id", result.requestId());
+    if (result.logIndex() >= 0) {
+      json.writeNumberProperty("log", result.logIndex());
+    }
+    ErrorCode code = result.errorCode();
+    if (code == null) {
+      json.writeNumberProperty("offset", result.offset());
+    } else {
+      Json.writeErrorFields(json, code, result.message());
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.chainlog.http.api;
+
+import io.chainlog.client.Destination;
+import io.chainlog.client.LogName;
+import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.Json;
+import io.chainlog.http.server.Parameters;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Parses the body of a batch append: one JSON object for each entry. */
+final class BatchParser {
+  static final int MAX_ENTRY_COUNT = 10_000;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Entry(Destination destination, long requestId, byte[] payload) {}
+
+  private BatchParser() {}
+
+  /** Returns all entries, or throws {@link HttpError} with the line of the first error. */
+  static List<Entry> parseBatch(
+      byte[] body, String topic, @Nullable Destination defaultDestination) {
+    var entries = new ArrayList<Entry>();
+    try (JsonParser parser = Json.createParser(body)) {
+      try {
+        while (parser.nextToken() != null) {
+          if (entries.size() == MAX_ENTRY_COUNT) {
+            throw HttpError.createInvalidArgument(
+                "a batch has at most " + MAX_ENTRY_COUNT + " entries");
+          }
+          entries.add(parseEntry(parser, topic, defaultDestination));
+        }
+      } catch (JacksonException | HttpError error) {
+        String reason =
+            error instanceof JacksonException syntax
+                ? syntax.getOriginalMessage()
+                : error.getMessage();
+        throw HttpError.createInvalidArgument(
+            "line " + parser.currentLocation().getLineNr() + ": " + reason);
+      }
+    } catch (JacksonException error) {
+      throw HttpError.createInvalidArgument("the body is not JSON: " + error.getOriginalMessage());
+    }
+    return entries;
+  }
+
+  private static Entry parseEntry(
+      JsonParser parser, String topic, @Nullable Destination defaultDestination) {
+    checkToken(parser, JsonToken.START_OBJECT, "an entry must be a JSON object");
+    Destination destination = null;
+    long requestId = -1;
+    byte[] payload = null;
+    for (String field = parser.nextName(); field != null; field = parser.nextName()) {
+      parser.nextToken();
+      switch (field) {
+        case "request_id" -> requestId = readNumber(parser, Long.MAX_VALUE);
+        case "log", "key" -> {
+          checkAbsent(destination, "log and key");
+          destination =
+              field.equals("log")
+                  ? new LogName(topic, (int) readNumber(parser, Integer.MAX_VALUE))
+                  : Destination.ofKey(topic, readText(parser));
+        }
+        case "payload", "payload_base64" -> {
+          checkAbsent(payload, "payload and payload_base64");
+          checkToken(parser, JsonToken.VALUE_STRING, field + " must be a string");
+          payload = field.equals("payload") ? readText(parser) : parser.getBinaryValue();
+        }
+        default -> throw HttpError.createInvalidArgument("unknown field '%.40s'".formatted(field));
+      }
+    }
+    destination = destination != null ? destination : defaultDestination;
+    if (destination == null || requestId < 0 || payload == null) {
+      throw HttpError.createInvalidArgument(
+          "an entry needs request_id, payload or payload_base64, and log or key");
+    }
+    return new Entry(destination, requestId, payload);
+  }
+
+  /** A string is accepted because JavaScript cannot write every 64-bit integer as a number. */
+  private static long readNumber(JsonParser parser, long maximum) {
+    return Parameters.parseNumber(parser.currentName(), parser.getString(), 0, maximum);
+  }
+
+  private static byte[] readText(JsonParser parser) {
+    checkToken(parser, JsonToken.VALUE_STRING, parser.currentName() + " must be a string");
+    String text = parser.getString();
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    // Encoding replaces an unpaired surrogate, which would change the payload silently.
+    if (!new String(bytes, StandardCharsets.UTF_8).equals(text)) {
+      throw HttpError.createInvalidArgument(parser.currentName() + " has an unpaired surrogate");
+    }
+    return bytes;
+  }
+
+  private static void checkToken(JsonParser parser, JsonToken expected, String message) {
+    if (parser.currentToken() != expected) {
+      throw HttpError.createInvalidArgument(message);
+    }
+  }
+
+  private static void checkAbsent(@Nullable Object earlierValue, String fields) {
+    if (earlierValue != null) {
+      throw HttpError.createInvalidArgument(fields + " exclude each other");
+    }
+  }
+}

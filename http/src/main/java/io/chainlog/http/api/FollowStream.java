@@ -1,0 +1,140 @@
+package io.chainlog.http.api;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.http.server.Exchange;
+import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.Json;
+import io.chainlog.protocol.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscription as a chunked response with one JSON object a line. A reader that falls behind
+ * pauses its subscription. The listener methods, and all fields, belong to the client's thread.
+ */
+final class FollowStream implements SubscriptionListener {
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final long KEEPALIVE_INTERVAL_SECONDS = 5;
+
+  private final Exchange exchange;
+  private final ChainlogClient client;
+  private final LogName log;
+  private final PayloadEncoding encoding;
+  private final Channel channel;
+  private @Nullable Subscription subscription;
+  private @Nullable ByteBuf pendingChunk;
+  private boolean flushScheduled;
+
+  /** Sends the head of the response. */
+  FollowStream(Exchange exchange, ChainlogClient client, LogName log, PayloadEncoding encoding) {
+    this.exchange = exchange;
+    this.client = client;
+    this.log = log;
+    this.encoding = encoding;
+    channel = exchange.beginStream(Exchange.JSON_LINES_TYPE);
+  }
+
+  void startStream(long fromOffset) {
+    Future<?> keepalive =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::sendKeepalive,
+                KEEPALIVE_INTERVAL_SECONDS,
+                KEEPALIVE_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> keepalive.cancel(false));
+    client.getEventLoop().execute(() -> subscribeToLog(fromOffset));
+  }
+
+  @Override
+  public void handleEntry(LogEntry entry) {
+    if (pendingChunk == null) {
+      pendingChunk = exchange.allocateBuffer();
+    }
+    Json.writeLine(pendingChunk, json -> encoding.writeEntryFields(json, entry));
+    if (pendingChunk.readableBytes() >= MAX_CHUNK_BYTES) {
+      flushChunk();
+    } else if (!flushScheduled) {
+      flushScheduled = true;
+      client.getEventLoop().execute(this::runScheduledFlush);
+    }
+  }
+
+  @Override
+  public void handleError(ChainlogException error) {
+    flushChunk();
+    endStream(error.getErrorCode(), error.getMessage());
+  }
+
+  private void subscribeToLog(long fromOffset) {
+    Subscription started = client.subscribe(log, StartPosition.atOffset(fromOffset), this);
+    subscription = started;
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelWritabilityChanged(ChannelHandlerContext context) {
+                if (channel.isWritable()) {
+                  started.resumeDelivery();
+                }
+                context.fireChannelWritabilityChanged();
+              }
+            });
+    channel.closeFuture().addListener(_ -> started.close());
+  }
+
+  private void runScheduledFlush() {
+    flushScheduled = false;
+    flushChunk();
+  }
+
+  private void flushChunk() {
+    if (pendingChunk != null) {
+      var _ = channel.writeAndFlush(new DefaultHttpContent(pendingChunk));
+      pendingChunk = null;
+      if (!channel.isWritable()) {
+        Objects.requireNonNull(subscription).pauseDelivery();
+      }
+    }
+  }
+
+  /** An empty line keeps proxies from closing an idle stream. */
+  private void sendKeepalive() {
+    try {
+      ReadEndpoints.checkReadPermission(exchange.authenticateCaller(), log.topic());
+    } catch (HttpError error) {
+      endStream(ErrorCode.UNAUTHENTICATED, String.valueOf(error.getMessage()));
+      return;
+    }
+    if (channel.isWritable()) {
+      var _ =
+          channel.writeAndFlush(new DefaultHttpContent(exchange.allocateBuffer().writeByte('\n')));
+    }
+  }
+
+  private void endStream(ErrorCode code, String message) {
+    ByteBuf line =
+        Json.writeLine(
+            exchange.allocateBuffer(), json -> Json.writeErrorFields(json, code, message));
+    channel
+        .writeAndFlush(new DefaultLastHttpContent(line))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+}

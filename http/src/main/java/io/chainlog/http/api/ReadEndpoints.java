@@ -1,0 +1,164 @@
+package io.chainlog.http.api;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.client.ReadResult;
+import io.chainlog.http.server.Exchange;
+import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.Parameters;
+import io.chainlog.http.server.Route;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.Permissions;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+
+/** Reads, the latest offset, and following a log. */
+public final class ReadEndpoints {
+  private static final int DEFAULT_ENTRY_COUNT = 100;
+  private static final int MAX_ENTRY_COUNT = 10_000;
+
+  private final ClientGateway gateway;
+
+  public ReadEndpoints(ClientGateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public List<Route> createRoutes() {
+    return List.of(
+        createRoute("entries", this::readEntries, "from", "last", "since", "count", "encoding"),
+        createRoute("entries/{offset}", this::readPayload),
+        createRoute("latest", this::getLatestOffset),
+        createRoute("follow", this::followLog, "from", "last", "since", "encoding"));
+  }
+
+  static void checkReadPermission(Permissions permissions, String topic) {
+    if (!permissions.allowsAction(Permissions.Action.READ, topic)) {
+      throw new HttpError(
+          ErrorCode.PERMISSION_DENIED,
+          "the credential does not allow reads of topic '" + topic + "'");
+    }
+  }
+
+  private void readEntries(Exchange exchange) {
+    LogName log = authorizeLog(exchange);
+    Parameters parameters = exchange.getParameters();
+    PayloadEncoding encoding = PayloadEncoding.getEncoding(parameters);
+    int count =
+        parameters.hasParameter("count")
+            ? (int) parameters.getNumber("count", 1, MAX_ENTRY_COUNT)
+            : DEFAULT_ENTRY_COUNT;
+    ChainlogClient client = gateway.getClient();
+    exchange.respondWhenDone(
+        findStartOffset(client, log, parameters),
+        from ->
+            exchange.respondWhenDone(
+                client.read(log, from, count),
+                result ->
+                    exchange.sendJson(
+                        HttpResponseStatus.OK, json -> writePage(json, from, result, encoding))));
+  }
+
+  private void readPayload(Exchange exchange) {
+    LogName log = authorizeLog(exchange);
+    long offset = exchange.getParameters().getNumber("offset", 0, Long.MAX_VALUE);
+    exchange.respondWhenDone(
+        gateway.getClient().read(log, offset, 1),
+        result -> {
+          if (result.entries().isEmpty()) {
+            throw new HttpError(
+                ErrorCode.OFFSET_OUT_OF_RANGE,
+                "log %s ends before offset %d".formatted(log, offset));
+          }
+          byte[] payload = result.entries().getFirst().getPayload();
+          exchange.sendResponse(
+              Exchange.createResponse(
+                  HttpResponseStatus.OK,
+                  "application/octet-stream",
+                  Unpooled.wrappedBuffer(payload)));
+        });
+  }
+
+  private void getLatestOffset(Exchange exchange) {
+    LogName log = authorizeLog(exchange);
+    exchange.respondWhenDone(
+        gateway.getClient().getOffsetRange(log),
+        range ->
+            exchange.sendJson(
+                HttpResponseStatus.OK,
+                json -> {
+                  json.writeNumberProperty("start_offset", range.startOffset());
+                  json.writeNumberProperty("latest_offset", range.latestOffset());
+                }));
+  }
+
+  /** Checks the start offset first, while an error can still be an HTTP status. */
+  private void followLog(Exchange exchange) {
+    LogName log = authorizeLog(exchange);
+    PayloadEncoding encoding = PayloadEncoding.getEncoding(exchange.getParameters());
+    ChainlogClient client = gateway.getClient();
+    exchange.respondWhenDone(
+        findStartOffset(client, log, exchange.getParameters())
+            .thenCompose(from -> client.read(log, from, 1).thenApply(_ -> from)),
+        from -> new FollowStream(exchange, client, log, encoding).startStream(from));
+  }
+
+  private static CompletableFuture<Long> findStartOffset(
+      ChainlogClient client, LogName log, Parameters parameters) {
+    List<String> given =
+        Stream.of("from", "last", "since").filter(parameters::hasParameter).toList();
+    if (given.size() > 1) {
+      throw HttpError.createInvalidArgument("parameters " + given + " exclude each other");
+    }
+    if (given.isEmpty()) {
+      return client.getOffsetRange(log).thenApply(LogRange::startOffset);
+    }
+    long value = parameters.getNumber(given.getFirst(), 0, Long.MAX_VALUE);
+    return switch (given.getFirst()) {
+      case "from" -> CompletableFuture.completedFuture(value);
+      case "since" -> client.findOffsetByTime(log, value);
+      default ->
+          client
+              .getOffsetRange(log)
+              .thenApply(range -> Math.max(range.startOffset(), range.latestOffset() - value));
+    };
+  }
+
+  private static void writePage(
+      JsonGenerator json, long from, ReadResult result, PayloadEncoding encoding) {
+    json.writeArrayPropertyStart("entries");
+    for (LogEntry entry : result.entries()) {
+      json.writeStartObject();
+      encoding.writeEntryFields(json, entry);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeNumberProperty("next_offset", from + result.entries().size());
+    if (result.latestOffset() >= 0) {
+      json.writeNumberProperty("latest_offset", result.latestOffset());
+    }
+  }
+
+  private static LogName authorizeLog(Exchange exchange) {
+    String topic = exchange.getParameters().getText("topic");
+    checkReadPermission(exchange.getPermissions(), topic);
+    return new LogName(
+        topic, (int) exchange.getParameters().getNumber("log", 0, Integer.MAX_VALUE));
+  }
+
+  private static Route createRoute(String path, Consumer<Exchange> handler, String... parameters) {
+    return new Route(
+        HttpMethod.GET,
+        "/v1/topics/{topic}/logs/{log}/" + path,
+        List.of(parameters),
+        Route.Access.AUTHENTICATED,
+        handler);
+  }
+}

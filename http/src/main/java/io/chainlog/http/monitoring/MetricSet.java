@@ -1,0 +1,44 @@
+package io.chainlog.http.monitoring;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The values of one scrape. Names get the prefix {@code chainlog_}; labels are name-value pairs.
+ */
+public final class MetricSet {
+  private static final String PREFIX = "chainlog_";
+
+  private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
+  private final Map<String, CounterSnapshot.Builder> counters = new LinkedHashMap<>();
+
+  public void addGauge(String name, String help, double value, String... labels) {
+    gauges
+        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(GaugeDataPointSnapshot.builder().labels(Labels.of(labels)).value(value).build());
+  }
+
+  /** Adds a gauge that is 1 or 0. */
+  public void addFlag(String name, String help, boolean value, String... labels) {
+    addGauge(name, help, value ? 1 : 0, labels);
+  }
+
+  /** The exposed name ends in {@code _total}. */
+  public void addCounter(String name, String help, double value, String... labels) {
+    counters
+        .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(
+            CounterDataPointSnapshot.builder().labels(Labels.of(labels)).value(value).build());
+  }
+
+  void addSnapshotsTo(MetricSnapshots.Builder snapshots) {
+    gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+    counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
+  }
+}

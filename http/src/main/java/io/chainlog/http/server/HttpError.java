@@ -1,0 +1,51 @@
+package io.chainlog.http.server;
+
+import io.chainlog.protocol.ErrorCode;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** Ends a request with an error response. The request has changed nothing. */
+public final class HttpError extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final int status;
+  private final ErrorCode code;
+
+  public HttpError(ErrorCode code, String message) {
+    this(toHttpStatus(code), code, message);
+  }
+
+  public HttpError(HttpResponseStatus status, ErrorCode code, String message) {
+    super(message, null, false, false);
+    this.status = status.code();
+    this.code = code;
+  }
+
+  public static HttpError createInvalidArgument(String message) {
+    return new HttpError(ErrorCode.INVALID_ARGUMENT, message);
+  }
+
+  /** Returns the status of a refusal. All that may succeed later share 503. */
+  public static HttpResponseStatus toHttpStatus(ErrorCode code) {
+    return switch (code) {
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+      case UNKNOWN_TOPIC, UNKNOWN_LOG -> HttpResponseStatus.NOT_FOUND;
+      case PAYLOAD_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case REQUEST_ID_REUSED -> HttpResponseStatus.CONFLICT;
+      case REQUEST_EXPIRED, OFFSET_TRIMMED -> HttpResponseStatus.GONE;
+      case OFFSET_OUT_OF_RANGE -> HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE;
+      default ->
+          code.isRetryable()
+              ? HttpResponseStatus.SERVICE_UNAVAILABLE
+              : HttpResponseStatus.BAD_REQUEST;
+    };
+  }
+
+  HttpResponseStatus getStatus() {
+    return HttpResponseStatus.valueOf(status);
+  }
+
+  ErrorCode getCode() {
+    return code;
+  }
+}

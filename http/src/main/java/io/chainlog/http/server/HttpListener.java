@@ -1,0 +1,74 @@
+package io.chainlog.http.server;
+
+import io.chainlog.transport.EventLoops;
+import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.Sockets;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** An HTTP/1.1 server on a thread of its own, with TLS when security is on. */
+public final class HttpListener implements AutoCloseable {
+  /** Low enough that HTTP cannot take the file descriptors of replication and storage. */
+  private static final int MAX_CONNECTION_COUNT = 1024;
+
+  private static final int MAX_TOTAL_BODY_BYTES = 2 * HttpConnection.MAX_BODY_BYTES;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+  private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+  private final EventLoopGroup group = EventLoops.createGroup("http", 1);
+  private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTION_COUNT);
+  private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
+  private final Router router;
+
+  private HttpListener(Router router) {
+    this.router = router;
+  }
+
+  public static HttpListener startListener(
+      ListenAddress address, SecurityContext security, List<Route> routes) throws IOException {
+    var listener = new HttpListener(new Router(routes, security));
+    try {
+      var _ =
+          new Sockets(security)
+              .listenForClients(address, listener.group, listener.group, listener::acceptChannel);
+      return listener;
+    } catch (IOException | RuntimeException exception) {
+      listener.close();
+      throw exception;
+    }
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (!connectionBudget.tryAcquire()) {
+      var _ = channel.close();
+      return;
+    }
+    channel.closeFuture().addListener(_ -> connectionBudget.release());
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
+            new HttpServerCodec(
+                new HttpDecoderConfig()
+                    .setMaxHeaderSize(MAX_HEADER_BYTES)
+                    .setMaxChunkSize(64 << 10)),
+            new FlowControlHandler(),
+            new HttpConnection(channel, router, bodyBudget));
+  }
+}

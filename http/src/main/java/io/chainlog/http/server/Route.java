@@ -1,0 +1,26 @@
+package io.chainlog.http.server;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * An endpoint. Its handler runs on an event loop and may throw {@link HttpError}.
+ *
+ * @param pathPattern a path in which each segment {@code {name}} is a parameter
+ * @param queryParameters the names that a query may have; any other is refused
+ */
+public record Route(
+    HttpMethod method,
+    String pathPattern,
+    List<String> queryParameters,
+    Access access,
+    Consumer<Exchange> handler) {
+
+  /** Who may call a route when security is on. */
+  public enum Access {
+    PUBLIC,
+    /** Needs a valid credential, whose permissions the handler checks. */
+    AUTHENTICATED
+  }
+}

@@ -1,0 +1,104 @@
+package io.chainlog.http.server;
+
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.AuthenticationException;
+import io.chainlog.transport.security.Permissions;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a request's route and checks its caller, before any of its body is read. */
+final class Router {
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final Pattern LOCAL_HOST =
+      Pattern.compile("(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+])(:[0-9]+)?");
+
+  private final List<Route> routes;
+  private final SecurityContext security;
+
+  /** {@code permissions} is null on a public route. */
+  record Match(
+      Route route,
+      Parameters parameters,
+      @Nullable Permissions permissions,
+      Supplier<Permissions> authenticator) {}
+
+  Router(List<Route> routes, SecurityContext security) {
+    this.routes = List.copyOf(routes);
+    this.security = security;
+  }
+
+  /** Returns the match, or throws {@link HttpError}. */
+  Match matchRequest(HttpRequest request) {
+    QueryStringDecoder uri = Parameters.decodeUri(request.uri());
+    try {
+      String[] path = uri.path().split("/", -1);
+      for (Route route : routes) {
+        Optional<Parameters> parameters = Parameters.matchPath(route, path);
+        if (parameters.isPresent()) {
+          Match match = admitRequest(request, route, parameters.get());
+          parameters.get().addQuery(uri.parameters(), route.queryParameters());
+          return match;
+        }
+      }
+    } catch (IllegalArgumentException exception) {
+      throw HttpError.createInvalidArgument("malformed URL: " + exception.getMessage());
+    }
+    throw new HttpError(
+        HttpResponseStatus.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, "no such path: " + uri.rawPath());
+  }
+
+  private Match admitRequest(HttpRequest request, Route route, Parameters parameters) {
+    if (!request.method().equals(route.method())) {
+      throw new HttpError(
+          HttpResponseStatus.METHOD_NOT_ALLOWED,
+          ErrorCode.INVALID_ARGUMENT,
+          "%s takes %s, got %s".formatted(route.pathPattern(), route.method(), request.method()));
+    }
+    if (!security.getConfig().isEnabled()) {
+      checkNotFromWebPage(request);
+    }
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    Supplier<Permissions> authenticator = () -> authenticateCaller(header);
+    return new Match(
+        route,
+        parameters,
+        route.access() == Route.Access.PUBLIC ? null : authenticator.get(),
+        authenticator);
+  }
+
+  /** Without credentials, any page in a browser on this host could otherwise append or read. */
+  private void checkNotFromWebPage(HttpRequest request) {
+    String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+    if (origin != null && request.method().equals(HttpMethod.POST)) {
+      throw new HttpError(
+          ErrorCode.PERMISSION_DENIED,
+          "a web page (Origin: %s) cannot append while security is off".formatted(origin));
+    }
+    String host = request.headers().get(HttpHeaderNames.HOST, "localhost");
+    if (!security.getConfig().insecure() && !LOCAL_HOST.matcher(host).matches()) {
+      throw new HttpError(
+          ErrorCode.PERMISSION_DENIED,
+          "Host must be localhost or an IP address while security is off, got '" + host + "'");
+    }
+  }
+
+  private Permissions authenticateCaller(String header) {
+    boolean bearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    try {
+      return security
+          .authenticateClient(bearer ? header.substring(BEARER_PREFIX.length()).strip() : "")
+          .permissions();
+    } catch (AuthenticationException exception) {
+      throw new HttpError(ErrorCode.UNAUTHENTICATED, String.valueOf(exception.getMessage()));
+    }
+  }
+}
