@@ -245,5 +245,12 @@
         </plugins>
       </build>
     </profile>
+    <!-- The comparison with Kafka. Off by default, so that a build does not download Kafka. -->
+    <profile>
+      <id>kafka</id>
+      <modules>
+        <module>bench-kafka</module>
+      </modules>
+    </profile>
   </profiles>
 </project>

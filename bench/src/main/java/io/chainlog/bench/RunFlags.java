@@ -3,7 +3,7 @@ package io.chainlog.bench;
 import io.chainlog.bench.report.ShardResult;
 import io.chainlog.bench.run.BenchRun;
 import io.chainlog.bench.run.RunOptions;
-import io.chainlog.bench.target.TargetSystem;
+import io.chainlog.bench.system.TargetSystem;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.WorkloadParser;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.chainlog.bench.agent;
 
-import io.chainlog.bench.target.Directories;
+import io.chainlog.bench.system.Directories;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

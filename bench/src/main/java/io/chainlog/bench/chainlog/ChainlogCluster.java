@@ -1,9 +1,9 @@
 package io.chainlog.bench.chainlog;
 
-import io.chainlog.bench.target.ClusterState;
-import io.chainlog.bench.target.Endpoint;
-import io.chainlog.bench.target.TargetCluster;
-import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.bench.system.ClusterState;
+import io.chainlog.bench.system.Endpoint;
+import io.chainlog.bench.system.TargetCluster;
+import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.Workload;
 import io.chainlog.client.ChainlogClient;

@@ -1,9 +1,9 @@
 package io.chainlog.bench.chainlog;
 
 import io.chainlog.bench.history.AppendHistory;
-import io.chainlog.bench.target.Driver;
-import io.chainlog.bench.target.Endpoint;
-import io.chainlog.bench.target.Failures;
+import io.chainlog.bench.system.Driver;
+import io.chainlog.bench.system.Endpoint;
+import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.traffic.EntryIds;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;

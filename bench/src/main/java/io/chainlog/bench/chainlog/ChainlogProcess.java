@@ -1,6 +1,6 @@
 package io.chainlog.bench.chainlog;
 
-import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.launcher.LocalProcess;
 import java.nio.file.Path;
 import java.util.Optional;

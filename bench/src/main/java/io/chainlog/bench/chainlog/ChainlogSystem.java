@@ -1,10 +1,10 @@
 package io.chainlog.bench.chainlog;
 
-import io.chainlog.bench.target.Directories;
-import io.chainlog.bench.target.Driver;
-import io.chainlog.bench.target.Endpoint;
-import io.chainlog.bench.target.TargetCluster;
-import io.chainlog.bench.target.TargetSystem;
+import io.chainlog.bench.system.Directories;
+import io.chainlog.bench.system.Driver;
+import io.chainlog.bench.system.Endpoint;
+import io.chainlog.bench.system.TargetCluster;
+import io.chainlog.bench.system.TargetSystem;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.bench.workload.Fault.Action;

@@ -1,6 +1,6 @@
 package io.chainlog.bench.fault;
 
-import io.chainlog.bench.target.Directories;
+import io.chainlog.bench.system.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

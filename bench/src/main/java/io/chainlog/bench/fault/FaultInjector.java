@@ -2,7 +2,7 @@ package io.chainlog.bench.fault;
 
 import io.chainlog.bench.generator.RunClock;
 import io.chainlog.bench.monitor.ClusterMonitor;
-import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.traffic.EntryIds;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.bench.workload.Workload;

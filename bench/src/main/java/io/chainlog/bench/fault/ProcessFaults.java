@@ -2,8 +2,8 @@ package io.chainlog.bench.fault;
 
 import io.chainlog.bench.agent.DiskSnapshot;
 import io.chainlog.bench.agent.FaultSwitches;
-import io.chainlog.bench.target.Directories;
-import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.bench.system.Directories;
+import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.bench.workload.Workload;
 import java.io.IOException;

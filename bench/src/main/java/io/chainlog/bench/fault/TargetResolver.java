@@ -1,7 +1,7 @@
 package io.chainlog.bench.fault;
 
-import io.chainlog.bench.target.ClusterState;
-import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.bench.system.ClusterState;
+import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.workload.FaultTarget;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.chainlog.bench.generator;
 import io.chainlog.bench.history.LongList;
 import io.chainlog.bench.history.WorkerHistory;
 import io.chainlog.bench.report.Measurements;
-import io.chainlog.bench.target.Driver;
+import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.traffic.TrafficPlan;
 import io.chainlog.bench.workload.Workload;
 import java.util.ArrayList;

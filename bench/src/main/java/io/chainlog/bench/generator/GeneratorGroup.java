@@ -1,8 +1,8 @@
 package io.chainlog.bench.generator;
 
 import io.chainlog.bench.generator.GeneratorSettings.Role;
-import io.chainlog.bench.target.Endpoint;
-import io.chainlog.bench.target.TargetSystem;
+import io.chainlog.bench.system.Endpoint;
+import io.chainlog.bench.system.TargetSystem;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.traffic.TrafficPlan;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.chainlog.bench.generator;
 
 import io.chainlog.bench.report.ReportFiles;
-import io.chainlog.bench.target.Driver;
-import io.chainlog.bench.target.Failures;
+import io.chainlog.bench.system.Driver;
+import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.traffic.TrafficPlan;
 import io.chainlog.bench.workload.WorkloadParser;
 import java.io.BufferedReader;

@@ -1,7 +1,7 @@
 package io.chainlog.bench.generator;
 
 import io.chainlog.bench.report.ReportFiles;
-import io.chainlog.bench.target.Failures;
+import io.chainlog.bench.system.Failures;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -1,6 +1,6 @@
 package io.chainlog.bench.generator;
 
-import io.chainlog.bench.target.Endpoint;
+import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.traffic.Shard;
 
 /**

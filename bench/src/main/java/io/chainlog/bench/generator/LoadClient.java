@@ -1,6 +1,6 @@
 package io.chainlog.bench.generator;
 
-import io.chainlog.bench.target.Driver;
+import io.chainlog.bench.system.Driver;
 import java.util.ArrayDeque;
 
 /** One client of the workload. */

@@ -2,8 +2,8 @@ package io.chainlog.bench.generator;
 
 import io.chainlog.bench.history.LogImage;
 import io.chainlog.bench.report.Measurements;
-import io.chainlog.bench.target.Driver;
-import io.chainlog.bench.target.Failures;
+import io.chainlog.bench.system.Driver;
+import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.traffic.EntryCodec;
 import io.chainlog.bench.traffic.TrafficPlan;
 import io.chainlog.bench.workload.Workload;

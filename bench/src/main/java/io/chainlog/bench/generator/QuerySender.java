@@ -4,7 +4,7 @@ import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.history.WorkerHistory;
 import io.chainlog.bench.report.Interval;
 import io.chainlog.bench.report.Measurements;
-import io.chainlog.bench.target.Driver;
+import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.traffic.EntryCodec;
 import io.chainlog.bench.traffic.EntryIds;
 import java.util.HashMap;

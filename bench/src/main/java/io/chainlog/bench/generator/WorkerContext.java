@@ -1,6 +1,6 @@
 package io.chainlog.bench.generator;
 
-import io.chainlog.bench.target.Driver;
+import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.traffic.EntryIds;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.traffic.TrafficPlan;

@@ -1,7 +1,7 @@
 package io.chainlog.bench.monitor;
 
 import io.chainlog.bench.fault.FiredFault;
-import io.chainlog.bench.target.ClusterState;
+import io.chainlog.bench.system.ClusterState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

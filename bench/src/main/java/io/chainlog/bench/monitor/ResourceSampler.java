@@ -2,7 +2,7 @@ package io.chainlog.bench.monitor;
 
 import io.chainlog.bench.report.ResourceSample;
 import io.chainlog.bench.report.ResourceSample.Usage;
-import io.chainlog.bench.target.TargetProcess;
+import io.chainlog.bench.system.TargetProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

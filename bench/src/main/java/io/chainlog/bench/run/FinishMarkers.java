@@ -2,7 +2,7 @@ package io.chainlog.bench.run;
 
 import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.history.WorkerHistory;
-import io.chainlog.bench.target.Driver;
+import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.traffic.EntryCodec;
 import io.chainlog.bench.traffic.EntryIds;
 import io.chainlog.bench.traffic.TrafficPlan;

@@ -2,8 +2,8 @@ package io.chainlog.bench.run;
 
 import io.chainlog.bench.history.LogImage;
 import io.chainlog.bench.history.WorkerHistory;
-import io.chainlog.bench.target.Driver;
-import io.chainlog.bench.target.Failures;
+import io.chainlog.bench.system.Driver;
+import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.traffic.EntryCodec;
 import io.chainlog.bench.traffic.EntryIds;
 import io.chainlog.bench.workload.Workload;

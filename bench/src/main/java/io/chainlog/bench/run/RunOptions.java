@@ -1,6 +1,6 @@
 package io.chainlog.bench.run;
 
-import io.chainlog.bench.target.TargetSystem;
+import io.chainlog.bench.system.TargetSystem;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.Workload;
 import java.nio.file.Path;

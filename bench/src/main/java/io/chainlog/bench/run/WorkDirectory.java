@@ -1,6 +1,6 @@
 package io.chainlog.bench.run;
 
-import io.chainlog.bench.target.Directories;
+import io.chainlog.bench.system.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.chainlog.bench.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.bench.fault.FiredFault;
-import io.chainlog.bench.target.ClusterState;
+import io.chainlog.bench.system.ClusterState;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

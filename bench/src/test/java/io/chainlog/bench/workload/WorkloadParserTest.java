@@ -3,7 +3,7 @@ package io.chainlog.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.bench.target.Directories;
+import io.chainlog.bench.system.Directories;
 import io.chainlog.bench.workload.Fault.Action;
 import java.io.IOException;
 import java.nio.file.Files;

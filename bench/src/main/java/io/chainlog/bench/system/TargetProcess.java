@@ -1,0 +1,33 @@
+package io.chainlog.bench.system;
+
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A local node or controller, across its restarts. */
+public interface TargetProcess {
+  String getId();
+
+  boolean isController();
+
+  Optional<Long> findPid();
+
+  /** Returns the directory that holds the data directory and survives a wipe. */
+  Path getDirectory();
+
+  Path getDataDirectory();
+
+  Path getLogFile();
+
+  /** Returns before the process accepts connections. */
+  void startProcess();
+
+  /** Sends SIGKILL and waits for the exit. */
+  void killProcess();
+
+  /** Sends SIGTERM and waits for the exit. */
+  void stopProcess();
+
+  void pauseProcess();
+
+  void resumeProcess();
+}
