@@ -3,20 +3,19 @@ package io.chainlog.controller;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
-import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.admin.AdminOutcome;
 import io.chainlog.controller.admin.AdminPlanner;
 import io.chainlog.controller.admin.RequestCounts;
+import io.chainlog.controller.admin.StaleStateGuard;
 import io.chainlog.controller.admin.StatusBuilder;
 import io.chainlog.controller.session.NodeRegistry;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
-import io.chainlog.controller.state.LogRecord;
 import io.chainlog.protocol.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -57,12 +56,10 @@ final class Leadership {
   private final Map<NodeIdentity, EarlyPoll> earlyPolls = new LinkedHashMap<>();
   private final Deque<QueuedRequest> adminRequests = new ArrayDeque<>();
   private final RequestCounts requestCounts;
+  private final StaleStateGuard guard;
 
   /** Null until the first command has committed and the cluster has an id. */
   private @Nullable DecisionMaker decisionMaker;
-
-  /** Why no decision is made, or empty. */
-  private String haltReason = "";
 
   private boolean hasEnded;
   private long eventTimeMs;
@@ -78,6 +75,7 @@ final class Leadership {
     this.environment = environment;
     this.state = state;
     this.requestCounts = requestCounts;
+    guard = new StaleStateGuard(state);
     submitter = new CommandSubmitter(scheduler, environment, state);
   }
 
@@ -89,9 +87,13 @@ final class Leadership {
   void endLeadership() {
     hasEnded = true;
     submitter.resolveDecision(null);
-    adminRequests.forEach(
-        queued -> queued.callback().accept(createUnavailable("the leader changed")));
-    adminRequests.clear();
+    failQueuedRequests("the leader changed");
+  }
+
+  private void failQueuedRequests(String message) {
+    while (!adminRequests.isEmpty()) {
+      adminRequests.removeFirst().callback().accept(createUnavailable(message));
+    }
   }
 
   boolean isReady() {
@@ -116,39 +118,14 @@ final class Leadership {
       connection.sendReply(new PollReply.Rejected(identity.incarnation(), rejection));
       return;
     }
-    String newerState = findNewerState(poll);
-    if (newerState == null) {
+    guard.recordPoll(poll, nowMs);
+    if (!guard.isHalted()) {
       registry.handlePoll(
           connection, poll, nowMs, submitter.getNextSequence(), submitter.getCommittedSequence());
       return;
     }
-    if (haltReason.isEmpty()) {
-      haltReason = "node %s knows %s".formatted(identity.nodeId(), newerState);
-      LOGGER.error("This leader was deposed or has lost state, and stops deciding: {}", haltReason);
-    }
     connection.sendReply(
         new PollReply.Accepted(state.getSettings().clusterId(), identity.incarnation(), 0, null));
-  }
-
-  /** Returns what the node knows that this controller's table lacks, or null. */
-  private @Nullable String findNewerState(Poll poll) {
-    if (poll.tableVersion() > state.getTableVersion()) {
-      return "table version %d, but the leader has %d"
-          .formatted(poll.tableVersion(), state.getTableVersion());
-    }
-    for (ReplicaReport report : poll.replicas()) {
-      int logId = report.logId();
-      if (logId < 0 || logId >= state.getLogCount()) {
-        return "log id %d, but the leader has %d logs".formatted(logId, state.getLogCount());
-      }
-      LogRecord log = state.getLog(logId);
-      long epoch = Math.max(report.epoch(), report.durablePosition().epoch());
-      if (epoch > log.chain().epoch()) {
-        return "epoch %d of log %s, but the leader has %d"
-            .formatted(epoch, log.formatName(), log.chain().epoch());
-      }
-    }
-    return null;
   }
 
   void handleConnectionClose(PollConnection connection) {
@@ -168,12 +145,15 @@ final class Leadership {
       callback.accept(
           new AdminResponse.Status(
               builder.buildStatus(
-                  environment.getControllers(), haltReason, requestCounts, afterSequence)));
-    } else if (!haltReason.isEmpty()) {
+                  environment.getControllers(), guard.getReason(), requestCounts, afterSequence)));
+    } else if (guard.isHalted()
+        && request instanceof AdminRequest.AdoptNodeState(boolean preview)) {
+      submitOutcome(decisionMaker, guard.planAdoption(preview, nowMs), callback, nowMs);
+    } else if (guard.isHalted()) {
       callback.accept(
           new AdminResponse.Failure(
               AdminResponse.Code.FAILED_PRECONDITION,
-              "the controller leader has stopped deciding: " + haltReason));
+              "the controller leader has stopped deciding: " + guard.getReason()));
     } else if (adminRequests.size() == MAX_QUEUED_ADMIN_REQUESTS) {
       callback.accept(createUnavailable(MAX_QUEUED_ADMIN_REQUESTS + " admin requests are queued"));
     } else {
@@ -187,7 +167,9 @@ final class Leadership {
     long nowMs = readClockMs();
     submitter.recordCommit(command, nowMs);
     if (hasChangedState) {
-      if (decisionMaker != null) {
+      if (guard.resumeAfter(command)) {
+        decisionMaker = new DecisionMaker(state, nowMs);
+      } else if (decisionMaker != null) {
         publishChanges(decisionMaker, command, nowMs);
       }
       submitter.resolveDecision(command);
@@ -241,7 +223,7 @@ final class Leadership {
                 : environment.generateRandomLong() >>> 1 | 1,
             environment.getControllers().stream().map(ControllerStatus::address).toList(),
             settings.copyLimitBytesPerSecond());
-    if (!next.equals(settings) && !submitter.hasPendingDecision() && haltReason.isEmpty()) {
+    if (!next.equals(settings) && !submitter.hasPendingDecision() && !guard.isHalted()) {
       submitter.submitChanges(List.of(new Change.PutSettings(next)), List.of(), nowMs, _ -> {});
     }
   }
@@ -266,7 +248,11 @@ final class Leadership {
 
   /** Submits the next command with changes, if none is in flight. Repairs go before operators. */
   private void decideNext(long nowMs) {
-    if (decisionMaker == null || !haltReason.isEmpty() || submitter.hasPendingDecision()) {
+    if (guard.isHalted()) {
+      failQueuedRequests("the controller leader has stopped deciding");
+      return;
+    }
+    if (decisionMaker == null || submitter.hasPendingDecision()) {
       return;
     }
     DecisionMaker.Decision decision = decisionMaker.makeDecision(nowMs);
@@ -274,27 +260,29 @@ final class Leadership {
       submitter.submitChanges(decision.changes(), decision.commitOffsets(), nowMs, _ -> {});
     }
     while (!submitter.hasPendingDecision() && !adminRequests.isEmpty()) {
-      executeRequest(decisionMaker, adminRequests.removeFirst(), nowMs);
+      QueuedRequest queued = adminRequests.removeFirst();
+      var planner = new AdminPlanner(state, decisionMaker.getObserver(), nowMs);
+      submitOutcome(decisionMaker, planner.planRequest(queued.request()), queued.callback(), nowMs);
     }
   }
 
-  private void executeRequest(DecisionMaker maker, QueuedRequest queued, long nowMs) {
-    AdminOutcome outcome =
-        new AdminPlanner(state, maker.getObserver(), nowMs).planRequest(queued.request());
+  private void submitOutcome(
+      DecisionMaker maker, AdminOutcome outcome, Consumer<AdminResponse> callback, long nowMs) {
     if (outcome.changes().isEmpty()) {
-      queued.callback().accept(outcome.response());
-      return;
+      callback.accept(outcome.response());
+    } else if (submitter.hasPendingDecision()) {
+      callback.accept(createUnavailable("another change has not committed yet"));
+    } else {
+      submitter.submitChanges(
+          outcome.changes(),
+          List.of(),
+          nowMs,
+          isApplied -> {
+            maker.requestSweep();
+            callback.accept(
+                isApplied ? outcome.response() : createUnavailable("the leader changed"));
+          });
     }
-    submitter.submitChanges(
-        outcome.changes(),
-        List.of(),
-        nowMs,
-        isApplied -> {
-          maker.requestSweep();
-          queued
-              .callback()
-              .accept(isApplied ? outcome.response() : createUnavailable("the leader changed"));
-        });
   }
 
   /** Reads the clock, and notices if the leader has not run since the last event. */

@@ -65,6 +65,12 @@ public sealed interface AdminRequest {
   record Rebalance(boolean preview) implements AdminRequest {}
 
   /**
+   * Ends the halt of controllers that were restored from a log older than the nodes' state. Every
+   * log is fenced above the epochs that nodes know, and recovers from all replicas that are up.
+   */
+  record AdoptNodeState(boolean preview) implements AdminRequest {}
+
+  /**
    * Replaces one member of the Raft group. The controller server executes it.
    *
    * @param raftAddress the new controller's address for other controllers

@@ -58,6 +58,8 @@ public final class AdminPlanner {
       case AdminRequest.DeclareNodeLost lost -> selectNode(lost.node()).declareLost(lost.preview());
       case AdminRequest.CheckSafeToStop check -> selectNode(check.node()).checkSafeToStop();
       case AdminRequest.Rebalance rebalance -> rebalanceReplicas(rebalance.preview(), placement);
+      case AdminRequest.AdoptNodeState _ ->
+          throw AdminException.rejectState("no node knows more than the controllers");
       case AdminRequest.GetStatus _, AdminRequest.ReplaceController _ ->
           throw AdminException.rejectArgument(
               request.getClass().getSimpleName() + " does not change the chain table");

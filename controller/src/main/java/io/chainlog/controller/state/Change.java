@@ -21,6 +21,9 @@ public sealed interface Change {
   /** Lowers the recorded commit offset after an operator has accepted data loss. */
   record ResetCommitOffset(int logId, long commitOffset) implements Change {}
 
+  /** Skips the table versions up to {@code version}, which a lost history may have used. */
+  record SkipTableVersions(long version) implements Change {}
+
   /**
    * Why a log gets a new epoch.
    *

@@ -104,6 +104,7 @@ public final class ClusterState {
   private boolean applyChange(Change change, long version, long timeMs) {
     switch (change) {
       case Change.PutSettings put -> settings = put.settings();
+      case Change.SkipTableVersions skip -> tableVersion = Math.max(tableVersion, skip.version());
       case Change.PutNode(NodeRecord node) ->
           nodes.put(node.getIdentity().nodeId(), new Versioned<>(node, version));
       case Change.PutTopic(TopicDescriptor topic) ->

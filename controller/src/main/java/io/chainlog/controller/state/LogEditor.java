@@ -86,6 +86,23 @@ public final class LogEditor {
     return this;
   }
 
+  /**
+   * Starts a fenced epoch above {@code knownEpoch}, when the epochs before it are not known. Any of
+   * the {@code witnesses} may be the last member of one, so each counts as an epoch of its own.
+   */
+  public LogEditor fenceUnknownEpochs(long knownEpoch, List<NodeIdentity> witnesses) {
+    epoch = Math.max(epoch, knownEpoch);
+    fenceEpoch();
+    if (!witnesses.isEmpty()) {
+      epochs.clear();
+    }
+    for (NodeIdentity witness : witnesses) {
+      epochs.add(new EpochRecord(epoch, List.of(witness)));
+      holders.add(witness.nodeId());
+    }
+    return this;
+  }
+
   public LogEditor recordActivation(long activatedEpoch) {
     activeEpoch = Math.max(activeEpoch, activatedEpoch);
     epochs.removeIf(earlier -> earlier.epoch() < activeEpoch);

@@ -1,0 +1,171 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.LogStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  private static final long LOG_BYTES = 4L << 30;
+  private static final AdminRequest ACCEPT_LOSS =
+      new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, false);
+
+  private final ModelCluster cluster = ModelCluster.startCluster(4, 1, LOG_BYTES);
+  private final ModelNode head = cluster.getMember(0);
+  private final ModelNode middle = cluster.getMember(1);
+  private final ModelNode tail = cluster.getMember(2);
+  private final ModelNode spare = cluster.getSpare();
+
+  private void killChain() {
+    List.of(head, middle, tail).forEach(ModelNode::killProcess);
+  }
+
+  private void assertWaiting(String expectedResolution) {
+    cluster.runFor(8000);
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WAITING);
+    assertThat(cluster.getLog().active()).isFalse();
+    assertThat(cluster.getLog().resolution()).contains(expectedResolution);
+  }
+
+  @Test
+  void resumesColdStartInSameOrderWithLeaseWait() {
+    killChain();
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    List.of(head, middle, tail).forEach(ModelNode::startProcess);
+    cluster.runFor(10);
+    cluster.waitUntilWhole(1000);
+    assertThat(cluster.getMemberIds()).containsExactly(head.id, middle.id, tail.id);
+    assertThat(head.chains.get(0).requiresLeaseWait()).isTrue();
+  }
+
+  @Test
+  void choosesLongerOfTwoRestartedDisks() {
+    killChain();
+    head.replicas.get(0).position = new LogPosition(1, 500);
+    head.startProcess();
+    tail.startProcess();
+    cluster.waitUntilChain(1000, tail, head);
+  }
+
+  @Test
+  void trustsOneRestartedDiskOnlyAfterOthersAreAccountedFor() {
+    killChain();
+    middle.startProcess();
+    head.wipeDisk();
+    head.startProcess();
+    assertWaiting("chainlog node declare-lost " + tail.id);
+
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, true));
+    assertWaiting("declare-lost");
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getMember(0)).isSameAs(middle);
+  }
+
+  @Test
+  void requiresAcceptanceToResumeBelowRecordedCommitOffset() {
+    killChain();
+    middle.replicas.get(0).position = new LogPosition(1, 400);
+    head.wipeDisk();
+    tail.wipeDisk();
+    List.of(head, middle, tail).forEach(ModelNode::startProcess);
+    assertWaiting("chainlog log accept-data-loss --topic events --log 0");
+
+    var preview =
+        (AdminResponse.Result)
+            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, true));
+    assertThat(preview.effects().getFirst()).contains("600 committed entries");
+    assertWaiting("accept-data-loss");
+    cluster.endOffset = 400;
+    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getMember(0)).isSameAs(middle);
+    assertThat(cluster.getLog().commitOffset()).isEqualTo(400);
+  }
+
+  @Test
+  void refusesDataLossOnLogThatDoesNotWait() {
+    assertThat(cluster.sendAdmin(ACCEPT_LOSS)).isInstanceOf(AdminResponse.Failure.class);
+  }
+
+  @Test
+  void waitsForAllReportsWhenSuffixWasDamaged() {
+    killChain();
+    head.replicas.get(0).damagedSuffix = true;
+    head.startProcess();
+    middle.startProcess();
+    assertWaiting(tail.id);
+    tail.startProcess();
+    cluster.waitUntilWhole(1000);
+  }
+
+  @Test
+  void restoresLogFromSyncingSurvivorAndFormerMember() {
+    spare.copyBytesPerSecond = 0;
+    middle.killProcess();
+    cluster.waitUntilChain(2000, head, tail, spare);
+    cluster.endOffset = 2000;
+    cluster.runFor(200);
+    head.killProcess();
+    tail.killProcess();
+    assertWaiting("if the copy is blocked");
+    assertThat(cluster.getMemberIds()).containsExactly(spare.id);
+
+    middle.startProcess();
+    cluster.waitUntilChain(1000, middle, spare);
+    assertThat(cluster.getChanges().getLast().reason()).contains("offset 2000");
+  }
+
+  @Test
+  void resumesEmptyLogWhenEveryDiskIsLost() {
+    killChain();
+    cluster.runFor(2000);
+    for (ModelNode node : List.of(head, middle, tail)) {
+      cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false));
+    }
+    assertWaiting("accept-data-loss");
+    cluster.endOffset = 0;
+    cluster.logBytes = 0;
+    ModelNode added = cluster.addNode();
+    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.waitUntilChain(2000, spare, added);
+  }
+
+  @Test
+  void deletesDivergedReplicaOnlyOnCommand() {
+    tail.replicas.get(0).diverged = true;
+    cluster.runFor(100_000);
+    assertThat(cluster.getMemberIds()).containsExactly(head.id, middle.id, spare.id);
+    assertThat(tail.replicas).containsKey(0);
+    cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
+    assertThat(tail.replicas).isEmpty();
+  }
+
+  @Test
+  void haltsOnOldTableUntilOperatorAdoptsNodeState() {
+    byte[] oldSnapshot = cluster.core.createSnapshot();
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 2, 3, 2, 0, 0));
+    cluster.logBytes = 0;
+    head.killProcess();
+    cluster.endOffset = 5000;
+    cluster.waitUntilChain(3000, middle, tail, spare);
+    long epoch = cluster.getLog().epoch();
+
+    cluster.replaceLeader(oldSnapshot);
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().halt()).contains("adopt-node-state");
+    assertThat(cluster.getLog().epoch()).isEqualTo(1);
+
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(false));
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getLog().epoch()).isGreaterThan(epoch);
+    assertThat(cluster.getChanges()).anyMatch(change -> change.reason().contains("offset 5000"));
+    assertThat(cluster.getStatus().logs())
+        .extracting(LogStatus::topic)
+        .containsExactly("events", "adopted-1", "adopted-1");
+  }
+}

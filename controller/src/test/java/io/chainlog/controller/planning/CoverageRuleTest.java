@@ -1,0 +1,171 @@
+package io.chainlog.controller.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.controller.planning.CoverageRule.Report;
+import io.chainlog.controller.state.EpochRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** The counterexamples that shaped the rule, and an exhaustive check of what it promises. */
+class CoverageRuleTest {
+  private static NodeIdentity createOriginal(String nodeId) {
+    return new NodeIdentity(nodeId, nodeId.hashCode(), 1);
+  }
+
+  private static NodeIdentity createRestarted(String nodeId) {
+    return new NodeIdentity(nodeId, nodeId.hashCode(), 2);
+  }
+
+  private static EpochRecord createEpoch(long epoch, String nodeIds) {
+    return new EpochRecord(
+        epoch, nodeIds.chars().mapToObj(id -> createOriginal(Character.toString(id))).toList());
+  }
+
+  private static Report createReport(NodeIdentity identity, long epoch, long offset) {
+    return new Report(identity, new LogPosition(epoch, offset), 0, false);
+  }
+
+  private static CoverageRule.Verdict evaluateReports(List<EpochRecord> epochs, Report... reports) {
+    return CoverageRule.evaluateReports(epochs, List.of(reports), _ -> false, 0);
+  }
+
+  @Test
+  void restartedMemberAndNewMemberDoNotDecide() {
+    var epochs = List.of(createEpoch(1, "AB"), createEpoch(2, "BD"));
+    assertThat(
+            evaluateReports(
+                epochs,
+                createReport(createRestarted("B"), 1, 0),
+                createReport(createOriginal("D"), 0, 0)))
+        .isEqualTo(new CoverageRule.Uncovered(1, List.of("A")));
+  }
+
+  @Test
+  void memberListedAgainAfterRestartDoesNotCoverAlone() {
+    var epochs =
+        List.of(
+            createEpoch(1, "AB"),
+            new EpochRecord(2, List.of(createOriginal("A"), createRestarted("B"))));
+    assertThat(CoverageRule.coversAlone(epochs, createRestarted("B"))).isFalse();
+    assertThat(CoverageRule.coversAlone(epochs, createOriginal("A"))).isTrue();
+  }
+
+  @Test
+  void laterMarkerOutranksLongerLog() {
+    assertThat(
+            evaluateReports(
+                List.of(createEpoch(2, "AB")),
+                createReport(createRestarted("A"), 1, 90),
+                createReport(createRestarted("B"), 2, 80)))
+        .isEqualTo(new CoverageRule.Covered(new LogPosition(2, 80)));
+  }
+
+  @Test
+  void removedMemberCounts() {
+    var epochs = List.of(createEpoch(1, "AB"), createEpoch(2, "AD"));
+    assertThat(
+            evaluateReports(
+                epochs,
+                createReport(createOriginal("B"), 1, 70),
+                createReport(createOriginal("D"), 0, 0)))
+        .isEqualTo(new CoverageRule.Covered(new LogPosition(1, 70)));
+  }
+
+  @Test
+  void memberOfNeitherEndOfHistoryDoesNotCoverAlone() {
+    var epochs = List.of(createEpoch(1, "AB"), createEpoch(2, "BC"), createEpoch(3, "CD"));
+    assertThat(CoverageRule.coversAlone(epochs, createOriginal("C"))).isFalse();
+  }
+
+  @Test
+  void commitOffsetOfMemberBlocksShorterReference() {
+    var ahead = new Report(createRestarted("A"), new LogPosition(1, 90), 90, false);
+    assertThat(
+            evaluateReports(
+                List.of(createEpoch(2, "AB")), ahead, createReport(createRestarted("B"), 2, 80)))
+        .isInstanceOf(CoverageRule.BelowCommitOffset.class);
+  }
+
+  private enum Fate {
+    RUNNING,
+    RESTARTED,
+    ROLLED_BACK,
+    DAMAGED,
+    WIPED,
+    DOWN
+  }
+
+  /**
+   * Epoch 1 has committed 10 entries. Epoch 2 has either committed 20 or nothing. Whenever every
+   * epoch has an intact member and at most one disk was rolled back, a verdict of covered must
+   * reach the last commit; and with all intact members reporting, there must be such a verdict.
+   */
+  @Test
+  void neverLosesCommittedEntryAndNeverWaitsForNothing() {
+    int coveredCount = 0;
+    for (String second : List.of("AB", "BC", "BD", "ABD", "CD", "ABCD")) {
+      for (int code = 0; code < 2 * 6 * 6 * 6 * 6; code++) {
+        var fates = new TreeMap<String, Fate>();
+        int remainder = code / 2;
+        for (String nodeId : List.of("A", "B", "C", "D")) {
+          fates.put(nodeId, Fate.values()[remainder % 6]);
+          remainder /= 6;
+        }
+        coveredCount += checkFates(second, code % 2 == 0, fates) ? 1 : 0;
+      }
+    }
+    assertThat(coveredCount).isGreaterThan(3000);
+  }
+
+  private static boolean checkFates(
+      String second, boolean isSecondActive, Map<String, Fate> fates) {
+    var epochs = List.of(createEpoch(1, "ABC"), createEpoch(2, second));
+    boolean hasSurvivors =
+        epochs.stream()
+            .allMatch(
+                epoch ->
+                    epoch.members().stream()
+                        .map(member -> fates.get(member.nodeId()))
+                        .anyMatch(
+                            fate ->
+                                fate == Fate.RUNNING
+                                    || fate == Fate.RESTARTED
+                                    || fate == Fate.DOWN));
+    if (!hasSurvivors || Collections.frequency(fates.values(), Fate.ROLLED_BACK) > 1) {
+      return false;
+    }
+    var first = new LogPosition(1, 10);
+    LogPosition committed = isSecondActive ? new LogPosition(2, 20) : first;
+    var reports = new ArrayList<Report>();
+    fates.forEach(
+        (nodeId, fate) -> {
+          LogPosition position = "ABC".contains(nodeId) ? first : LogPosition.ZERO;
+          position = isSecondActive && second.contains(nodeId) ? committed : position;
+          switch (fate) {
+            case RUNNING -> reports.add(new Report(createOriginal(nodeId), position, 0, false));
+            case RESTARTED -> reports.add(new Report(createRestarted(nodeId), position, 0, false));
+            case ROLLED_BACK, DAMAGED ->
+                reports.add(
+                    new Report(createRestarted(nodeId), LogPosition.ZERO, 0, fate == Fate.DAMAGED));
+            case WIPED -> reports.add(createReport(new NodeIdentity(nodeId, -1, 2), 0, 0));
+            case DOWN -> {}
+          }
+        });
+    CoverageRule.Verdict verdict =
+        CoverageRule.evaluateReports(
+            epochs, reports, member -> fates.get(member.nodeId()) == Fate.WIPED, 0);
+    if (verdict instanceof CoverageRule.Covered || !fates.containsValue(Fate.DOWN)) {
+      assertThat(verdict)
+          .as("%s, then %s", fates, second)
+          .isEqualTo(new CoverageRule.Covered(committed));
+    }
+    return verdict instanceof CoverageRule.Covered;
+  }
+}

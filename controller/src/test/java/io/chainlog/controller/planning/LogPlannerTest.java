@@ -1,0 +1,233 @@
+package io.chainlog.controller.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.ReplicaReport.Status;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.LogEditor;
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.NodeRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the next configuration for every combination of member conditions and suspicions. */
+class LogPlannerTest {
+  private static final List<String> MEMBER_IDS = List.of("A", "B", "C");
+  private static final TopicDescriptor TOPIC = new TopicDescriptor("t", List.of(0), 3, 2, 0, 0);
+
+  private enum Condition {
+    HEALTHY,
+    SYNCING,
+    CRASHED,
+    SILENT,
+    RESTARTED,
+    STOPPING,
+    DRAINING
+  }
+
+  /**
+   * @param suspicionMask bit {@code 3 * reporter + suspect} is set for each suspicion
+   * @param isActive if false, the tail was no member of the last active epoch
+   */
+  private record Scenario(
+      List<Condition> conditions,
+      int suspicionMask,
+      long suspicionMs,
+      boolean isActive,
+      boolean hasLearner) {
+    boolean suspects(int reporter, int suspect) {
+      return (suspicionMask >> (3 * reporter + suspect) & 1) != 0;
+    }
+
+    Condition getCondition(NodeIdentity identity) {
+      return conditions.get(MEMBER_IDS.indexOf(identity.nodeId()));
+    }
+  }
+
+  @Test
+  void keepsInvariantsInEveryScenario() {
+    Condition[] values = Condition.values();
+    int[] masks = IntStream.range(0, 512).filter(mask -> (mask & 0b100_010_001) == 0).toArray();
+    var kindCounts = new TreeMap<Reconfiguration.Kind, Integer>();
+    for (int code = 0; code < 7 * 7 * 7 * 12; code++) {
+      var conditions = List.of(values[code % 7], values[code / 7 % 7], values[code / 49 % 7]);
+      int variant = code / 343;
+      for (int mask : masks) {
+        var scenario =
+            new Scenario(
+                conditions,
+                mask,
+                new long[] {0, 200, 3000}[variant % 3],
+                variant / 3 % 2 == 0,
+                variant >= 6);
+        Change.PutLog change = checkScenario(scenario);
+        if (change != null && change.cause() != null) {
+          kindCounts.merge(change.cause().kind(), 1, Integer::sum);
+        }
+      }
+    }
+    assertThat(kindCounts).hasSize(4).doesNotContainKey(Reconfiguration.Kind.RECOVERY);
+  }
+
+  private static Change.PutLog checkScenario(Scenario scenario) {
+    ChainView view = createView(scenario);
+    Change.PutLog change = LogPlanner.planLog(view, new Placement(List::of, List::of)).change();
+    LogRecord next = change == null ? view.log() : change.log();
+    boolean isNewEpoch = change != null && change.cause() != null;
+    checkRule(
+        scenario,
+        "a new epoch has a cause",
+        next.chain().epoch() == view.getEpoch() + (isNewEpoch ? 1 : 0));
+    if (!isNewEpoch) {
+      checkRule(
+          scenario,
+          "members are fixed",
+          next.getMemberIdentities().equals(view.log().getMemberIdentities()));
+      checkRule(
+          scenario,
+          "a restarted head does not stay",
+          scenario.conditions().getFirst() != Condition.RESTARTED);
+      return change;
+    }
+    checkRule(scenario, "holders stay", next.chain().holders().containsAll(MEMBER_IDS));
+    if (next.isFenced()) {
+      checkRule(scenario, "a fence keeps the epochs", next.epochs().equals(view.log().epochs()));
+      return change;
+    }
+    List<String> memberIds = next.getMemberIds();
+    NodeIdentity head = next.getMemberIdentities().getFirst();
+    checkRule(
+        scenario,
+        "minimum length",
+        Set.copyOf(memberIds).size() == memberIds.size() && memberIds.size() >= 2);
+    checkRule(
+        scenario, "the head covers alone", CoverageRule.coversAlone(view.log().epochs(), head));
+    checkRule(
+        scenario, "the head has not restarted", scenario.getCondition(head) != Condition.RESTARTED);
+    checkRule(
+        scenario,
+        "a new head is complete and polls",
+        head.nodeId().equals("A")
+            || (view.getReplica(head).isComplete() && view.getReplica(head).node().isLive()));
+    checkRule(
+        scenario,
+        "the epoch is recorded",
+        next.epochs().getLast().members().equals(next.getMemberIdentities()));
+    for (int index = 0; index < 3; index++) {
+      int member = index;
+      boolean isInvolved =
+          IntStream.range(0, 3)
+              .anyMatch(
+                  other -> scenario.suspects(member, other) || scenario.suspects(other, member));
+      boolean isUnconfirmed =
+          scenario.suspicionMs() == 0
+              && IntStream.range(0, 3).filter(other -> scenario.suspects(other, member)).count()
+                  < 2;
+      if (scenario.conditions().get(index) == Condition.HEALTHY && (!isInvolved || isUnconfirmed)) {
+        checkRule(scenario, "a bystander stays", memberIds.contains(MEMBER_IDS.get(index)));
+      }
+    }
+    return change;
+  }
+
+  private static void checkRule(Scenario scenario, String rule, boolean holds) {
+    if (!holds) {
+      throw new AssertionError("violated: " + rule + " in " + scenario);
+    }
+  }
+
+  private static NodeIdentity createIdentity(String nodeId) {
+    return new NodeIdentity(nodeId, nodeId.hashCode(), 1);
+  }
+
+  private static ChainView createView(Scenario scenario) {
+    var members = new ArrayList<ChainMember>();
+    var replicas = new TreeMap<String, ReplicaView>();
+    for (int index = 0; index < 3; index++) {
+      int reporter = index;
+      String nodeId = MEMBER_IDS.get(index);
+      Condition condition = scenario.conditions().get(index);
+      boolean isSyncing = condition == Condition.SYNCING && index > 0;
+      members.add(
+          new ChainMember(
+              createIdentity(nodeId),
+              isSyncing ? ChainMember.State.SYNCING : ChainMember.State.SERVING));
+      List<Suspicion> suspicions =
+          IntStream.range(0, 3)
+              .filter(suspect -> scenario.suspects(reporter, suspect))
+              .mapToObj(suspect -> new Suspicion(MEMBER_IDS.get(suspect), Suspicion.Reason.SILENT))
+              .toList();
+      Status status = scenario.isActive() ? Status.ACTIVE : Status.ACTIVATING;
+      replicas.put(
+          nodeId, createReplica(nodeId, condition, status, suspicions, scenario.suspicionMs()));
+    }
+    LogRecord log =
+        LogRecord.createLog("t", 0, 0, List.of(createIdentity("A"), createIdentity("B")));
+    LogEditor editor = log.editLog().recordActivation(1).startEpoch(members);
+    if (scenario.isActive()) {
+      editor.recordActivation(2);
+    }
+    if (scenario.hasLearner()) {
+      editor.setLearners(List.of(createIdentity("D")));
+      replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of(), 0));
+    }
+    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 5000, false, replicas);
+  }
+
+  private static ReplicaView createReplica(
+      String nodeId,
+      Condition condition,
+      Status status,
+      List<Suspicion> suspicions,
+      long suspicionMs) {
+    var identity =
+        new NodeIdentity(nodeId, nodeId.hashCode(), condition == Condition.RESTARTED ? 2 : 1);
+    var descriptor = new NodeDescriptor(identity, "", "", "", "", "");
+    boolean isComplete = condition != Condition.SYNCING;
+    var report =
+        new ReplicaReport(
+            0,
+            2,
+            status,
+            new LogPosition(2, 10),
+            0,
+            10,
+            isComplete ? List.of() : List.of(new OffsetRange(0, 5)),
+            isComplete,
+            false,
+            0,
+            0,
+            0,
+            0,
+            CopyProgress.NONE,
+            suspicions);
+    var poll =
+        new Poll(
+            1, descriptor, 1, 1, condition == Condition.STOPPING, false, 1L << 40, List.of(report));
+    var node =
+        new NodeView(
+            NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),
+            poll,
+            condition == Condition.CRASHED,
+            condition == Condition.SILENT ? 2000 : 10,
+            5000,
+            false);
+    return new ReplicaView(
+        node, report, new ReplicaView.Durations(suspicionMs, isComplete ? 0 : 1000, 0, 0), false);
+  }
+}
