@@ -44,11 +44,12 @@ public final class ServerProcess {
 
   /** Starts a server from a configuration file. */
   @FunctionalInterface
-  interface Starter {
+  public interface Starter {
     void runServer(Path configurationFile) throws Exception;
   }
 
-  static void runMain(String[] arguments, Starter starter) {
+  /** Runs {@code starter} on the only argument, and halts with one line if it fails. */
+  public static void runMain(String[] arguments, Starter starter) {
     int status =
         runReportingFailure(
             () -> {

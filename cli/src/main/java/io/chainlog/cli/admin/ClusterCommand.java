@@ -1,0 +1,167 @@
+package io.chainlog.cli.admin;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.chainlog.cli.support.ChangeOptions;
+import io.chainlog.cli.support.CommandException;
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.Converters;
+import io.chainlog.cli.support.LocalDirectories;
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalClusterOptions;
+import io.chainlog.launcher.LocalProcess;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code chainlog cluster}. */
+@Command(description = "Start and stop a local cluster; inspect and balance any cluster.")
+public final class ClusterCommand {
+  record Started(String bootstrap, String dir, String http) {}
+
+  record Stopped(String dir, long stoppedProcesses) {}
+
+  static final class DirectoryOption {
+    @Option(
+        names = "--dir",
+        paramLabel = "DIR",
+        description = "Default: ~/.local/state/chainlog/cluster.")
+    @Nullable Path directory;
+
+    Path getDirectory() {
+      return requireNonNullElseGet(directory, LocalDirectories::getDefaultClusterDirectory);
+    }
+  }
+
+  static final class ShapeOptions {
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "Default: 4.")
+    @Nullable Integer nodeCount;
+
+    @Option(names = "--controllers", paramLabel = "COUNT", description = "Default: 3.")
+    @Nullable Integer controllerCount;
+
+    @Option(
+        names = "--logs",
+        paramLabel = "COUNT",
+        description = "Logs of the topic 'default'. Default: 4.")
+    @Nullable Integer logCount;
+
+    @Option(names = "--chain-length", paramLabel = "COUNT", description = "Default: 3.")
+    @Nullable Integer chainLength;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "PORT",
+        description = "The first of three ports for each process. Default: a free range.")
+    @Nullable Integer basePort;
+
+    @Option(names = "--secure", description = "Use TLS and credentials, from DIR/authority.")
+    boolean isSecure;
+  }
+
+  @Command(
+      name = "start",
+      description = "Start or resume a cluster of background processes on loopback.")
+  void startCluster(
+      @Mixin DirectoryOption directory, @Mixin ShapeOptions shape, @Mixin OutputOptions output) {
+    LocalClusterOptions options =
+        LocalClusterOptions.createBuilder(directory.getDirectory())
+            .setNodeCount(shape.nodeCount)
+            .setControllerCount(shape.controllerCount)
+            .setLogCount(shape.logCount)
+            .setChainLength(shape.chainLength)
+            .setBasePort(shape.basePort)
+            .setSecure(shape.isSecure)
+            .setDetached(true)
+            .build();
+    LocalCluster cluster = LocalCluster.startCluster(options);
+    LocalDirectories.recordLastStart(cluster.getDirectory());
+    String scheme = cluster.isSecure() ? "https://" : "http://";
+    var started =
+        new Started(
+            String.join(",", cluster.getBootstrap()),
+            cluster.getDirectory().toString(),
+            scheme + cluster.getNodes().getFirst().getHttpAddress());
+    output.printResult(
+        started,
+        () ->
+            List.of(
+                "Bootstrap:   " + started.bootstrap(),
+                "Directory:   " + started.dir(),
+                "HTTP API:    " + started.http(),
+                "Status page: " + scheme + cluster.getControllers().getFirst().getHttpAddress()));
+  }
+
+  @Command(name = "stop", description = "Stop a local cluster and keep its data.")
+  void stopCluster(@Mixin DirectoryOption directory, @Mixin OutputOptions output) {
+    LocalCluster cluster = LocalCluster.openCluster(directory.getDirectory());
+    long runningCount = cluster.getProcesses().stream().filter(LocalProcess::isRunning).count();
+    cluster.stopCluster();
+    output.printResult(
+        new Stopped(cluster.getDirectory().toString(), runningCount),
+        () ->
+            List.of(
+                "Stopped %d processes. The data stays in %s"
+                    .formatted(runningCount, cluster.getDirectory())));
+  }
+
+  @Command(
+      name = "status",
+      description = "Show nodes and chains. Exits 0 only if every chain is whole.")
+  void printStatus(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
+    ClusterStatus status = connection.fetchStatus();
+    output.printResult(
+        StatusJson.createJson(status, connection.findLocalCluster()),
+        () -> StatusText.formatStatus(status));
+    if (!status.halt().isEmpty()) {
+      throw new CommandException("the controllers have stopped deciding: " + status.halt());
+    }
+    List<LogStatus> brokenLogs =
+        status.logs().stream().filter(log -> log.state() != LogStatus.State.WHOLE).toList();
+    if (!brokenLogs.isEmpty()) {
+      throw new CommandException(
+          "%d of %d chains are not whole; %s"
+              .formatted(
+                  brokenLogs.size(),
+                  status.logs().size(),
+                  StatusText.describeWait(brokenLogs.getFirst())));
+    }
+  }
+
+  @Command(name = "changes", description = "List recent reconfigurations and their reasons.")
+  void printChanges(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
+    List<Reconfiguration> changes = connection.fetchStatus().changes();
+    output.printResults(changes, () -> StatusText.formatChanges(changes));
+  }
+
+  @Command(
+      name = "rebalance",
+      description = "Move replicas from the fullest nodes to the emptiest.")
+  void rebalanceCluster(
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.Rebalance(change.isPreview()), output);
+  }
+
+  @Command(name = "set-copy-limit", description = "Cap the rate at which each replica is copied.")
+  void setCopyLimit(
+      @Parameters(
+              paramLabel = "SIZE",
+              converter = Converters.Size.class,
+              description = "Bytes a second, such as 100MB. 0 removes the cap.")
+          long bytesPerSecond,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.SetCopyLimit(bytesPerSecond), output);
+  }
+}

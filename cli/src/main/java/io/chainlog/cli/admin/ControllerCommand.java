@@ -1,0 +1,64 @@
+package io.chainlog.cli.admin;
+
+import io.chainlog.cli.support.ChangeOptions;
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controllerserver.ControllerPeer;
+import io.chainlog.controllerserver.ControllerRecovery;
+import io.chainlog.server.ControllerMain;
+import io.chainlog.server.ControllerSettings;
+import io.chainlog.server.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code chainlog controller}. */
+@Command(
+    description = "Run, replace and restore controllers.",
+    subcommands = ControllerCommand.Run.class)
+public final class ControllerCommand {
+  @Command(name = "run", description = "Run a controller in the foreground.", sortOptions = false)
+  static final class Run extends ServerCommand {
+    Run() {
+      super(ControllerSettings.createSettings());
+    }
+
+    @Override
+    void runServer(Settings settings) throws IOException {
+      ControllerMain.runController(ControllerSettings.createConfig(settings));
+    }
+  }
+
+  @Command(name = "replace", description = "Replace a controller with a new one that is running.")
+  void replaceController(
+      @Parameters(paramLabel = "OLD_ID") String oldId,
+      @Option(names = "--with", paramLabel = "ID=HOST:POLL_PORT:RAFT_PORT", required = true)
+          String replacement,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    ControllerPeer peer = ControllerPeer.parsePeer(replacement);
+    connection.sendChange(
+        new AdminRequest.ReplaceController(
+            oldId, peer.id(), peer.raftAddress(), peer.pollAddress(), change.isPreview()),
+        output);
+  }
+
+  @Command(
+      name = "restore",
+      description = "Restore a lost majority from one stopped controller's data.")
+  void restoreMajority(
+      @Option(names = "--data-dir", paramLabel = "DIR", required = true) Path dataDirectory,
+      @Mixin ChangeOptions change,
+      @Mixin OutputOptions output)
+      throws IOException {
+    List<String> effects = ControllerRecovery.restoreMajority(dataDirectory, change.isPreview());
+    ChangeOptions.printEffects(new AdminResponse.Result(!change.isPreview(), effects), output);
+  }
+}

@@ -1,0 +1,89 @@
+package io.chainlog.cli.admin;
+
+import io.chainlog.cli.support.ChangeOptions;
+import io.chainlog.cli.support.CommandException;
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.node.NodeInstrumentation;
+import io.chainlog.server.NodeMain;
+import io.chainlog.server.NodeSettings;
+import io.chainlog.server.Settings;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code chainlog node}. */
+@Command(description = "Run, drain and remove nodes.", subcommands = NodeCommand.Run.class)
+public final class NodeCommand {
+  record StopSafety(boolean safe, List<String> reasons) {}
+
+  @Command(name = "run", description = "Run a node in the foreground.", sortOptions = false)
+  static final class Run extends ServerCommand {
+    Run() {
+      super(NodeSettings.createSettings());
+    }
+
+    @Override
+    void runServer(Settings settings) throws IOException {
+      NodeMain.runNode(NodeSettings.createConfig(settings), NodeInstrumentation.NONE);
+    }
+  }
+
+  @Command(
+      name = "safe-to-stop",
+      description = "Exit 0 only if every log keeps accepting appends without the node.")
+  void checkSafeToStop(
+      @Parameters(paramLabel = "NODE") String node,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    AdminResponse.StopSafety safety =
+        connection
+            .connectAdmin()
+            .sendRequest(new AdminRequest.CheckSafeToStop(node), AdminResponse.StopSafety.class);
+    output.printResult(
+        new StopSafety(safety.safe(), safety.reasons()),
+        () -> safety.safe() ? List.of(node + " is safe to stop") : safety.reasons());
+    if (!safety.safe()) {
+      throw new CommandException(node + " is not safe to stop: " + safety.reasons().getFirst());
+    }
+  }
+
+  @Command(name = "drain", description = "Move every replica off the node.")
+  void drainNode(
+      @Parameters(paramLabel = "NODE") String node,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.DrainNode(node, change.isPreview()), output);
+  }
+
+  @Command(name = "undrain", description = "Let the node take replicas again.")
+  void undrainNode(
+      @Parameters(paramLabel = "NODE") String node,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.UndrainNode(node), output);
+  }
+
+  @Command(name = "remove", description = "Forget a node on which no log depends.")
+  void removeNode(
+      @Parameters(paramLabel = "NODE") String node,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.RemoveNode(node, change.isPreview()), output);
+  }
+
+  @Command(name = "declare-lost", description = "State that the node's disk will never return.")
+  void declareNodeLost(
+      @Parameters(paramLabel = "NODE") String node,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.DeclareNodeLost(node, change.isPreview()), output);
+  }
+}

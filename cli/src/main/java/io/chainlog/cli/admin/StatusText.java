@@ -1,0 +1,127 @@
+package io.chainlog.cli.admin;
+
+import static io.chainlog.cli.support.TextTable.formatBytes;
+import static java.util.stream.Collectors.joining;
+
+import io.chainlog.cli.support.TextTable;
+import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.cluster.admin.Reconfiguration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The text form of {@code cluster status} and {@code cluster changes}. */
+final class StatusText {
+  private StatusText() {}
+
+  static List<String> formatStatus(ClusterStatus status) {
+    List<String> lines = new ArrayList<>(formatControllers(status.controllers()));
+    lines.add("");
+    lines.addAll(formatNodes(status.nodes()));
+    lines.add("");
+    lines.addAll(formatLogs(status.logs()));
+    for (LogStatus log : status.logs()) {
+      if (log.state() != LogStatus.State.WHOLE) {
+        lines.add("");
+        lines.add(describeWait(log));
+      }
+      Stream.concat(log.members().stream(), log.otherReplicas().stream())
+          .filter(replica -> replica.copy().remainingBytes() > 0)
+          .forEach(replica -> lines.add(describeCopy(log, replica)));
+    }
+    return lines;
+  }
+
+  static String describeWait(LogStatus log) {
+    return "%s/%d is %s: %s%s"
+        .formatted(
+            log.topic(),
+            log.log(),
+            log.state(),
+            log.waitReason(),
+            log.resolution().isEmpty() ? "" : "; to resolve: " + log.resolution());
+  }
+
+  static List<String> formatChanges(List<Reconfiguration> changes) {
+    var table = new TextTable("TIME", "LOG", "EPOCH", "KIND", "MEMBERS", "REASON");
+    for (Reconfiguration change : changes) {
+      table.addRow(
+          Instant.ofEpochMilli(change.timeMs()),
+          change.topic() + "/" + change.log(),
+          change.epoch(),
+          change.kind(),
+          String.join(" > ", change.members()),
+          change.reason());
+    }
+    return table.formatLines();
+  }
+
+  private static List<String> formatControllers(List<ControllerStatus> controllers) {
+    var table = new TextTable("CONTROLLER", "ADDRESS", "ROLE");
+    for (ControllerStatus controller : controllers) {
+      table.addRow(
+          controller.id(), controller.address(), controller.leader() ? "leader" : "follower");
+    }
+    return table.formatLines();
+  }
+
+  private static List<String> formatNodes(List<NodeStatus> nodes) {
+    var table =
+        new TextTable("NODE", "ADDRESS", "STATE", "REPLICAS", "HEADS", "STORED", "FREE", "RACK");
+    for (NodeStatus node : nodes) {
+      table.addRow(
+          node.id(),
+          node.address(),
+          node.state(),
+          node.replicaCount(),
+          node.headCount(),
+          formatBytes(node.storedBytes()),
+          node.diskFull() ? "disk full" : formatBytes(node.freeDiskBytes()),
+          node.rack());
+    }
+    return table.formatLines();
+  }
+
+  private static List<String> formatLogs(List<LogStatus> logs) {
+    var table =
+        new TextTable("LOG", "STATE", "EPOCH", "COMMIT", "APPENDS/S", "STORED", "HEAD > TAIL");
+    for (LogStatus log : logs) {
+      table.addRow(
+          log.topic() + "/" + log.log(),
+          log.state(),
+          log.epoch(),
+          log.commitOffset(),
+          log.appendsPerSecond(),
+          formatBytes(log.storedBytes()),
+          log.members().stream().map(StatusText::formatMember).collect(joining(" > ")));
+    }
+    return table.formatLines();
+  }
+
+  private static String formatMember(LogStatus.Replica member) {
+    return member.state() == LogStatus.ReplicaState.SERVING
+        ? member.node()
+        : member.node() + " (" + member.state() + ")";
+  }
+
+  private static String describeCopy(LogStatus log, LogStatus.Replica replica) {
+    CopyProgress copy = replica.copy();
+    return "  %s copies %s/%d: %s left at %s/s, live rate %s/s, time left %s%s"
+        .formatted(
+            replica.node(),
+            log.topic(),
+            log.log(),
+            formatBytes(copy.remainingBytes()),
+            formatBytes(copy.bytesPerSecond()),
+            formatBytes(log.appendBytesPerSecond()),
+            replica.copyTimeLeftMs() < 0
+                ? "unknown"
+                : Math.ceilDiv(replica.copyTimeLeftMs(), 1000) + " s",
+            copy.blocker().isEmpty() ? "" : ", limited by " + copy.blocker());
+  }
+}

@@ -1,0 +1,163 @@
+package io.chainlog.cli.admin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.chainlog.cli.support.ChangeOptions;
+import io.chainlog.cli.support.CommandException;
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.Converters;
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cli.support.TextTable;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code chainlog topic}. */
+@Command(description = "Create and list topics, and set their retention.")
+public final class TopicCommand {
+  record Topic(
+      String name,
+      int logs,
+      int chainLength,
+      int minChainLength,
+      long retentionBytes,
+      long retentionMs) {
+    Topic(TopicDescriptor topic) {
+      this(
+          topic.name(),
+          topic.logIds().size(),
+          topic.chainLength(),
+          topic.minChainLength(),
+          topic.retentionBytes(),
+          topic.retentionMs());
+    }
+  }
+
+  static final class RetentionOptions {
+    @Option(
+        names = "--retention-size",
+        paramLabel = "SIZE",
+        converter = Converters.Size.class,
+        description = "Trim each log to this size, such as 2TB. 0 means no limit.")
+    @Nullable Long sizeBytes;
+
+    @Option(
+        names = "--retention-age",
+        paramLabel = "DURATION",
+        description = "Trim entries older than this, such as 10d. 0 means no limit.")
+    @Nullable Duration age;
+
+    long getBytes(long fallbackBytes) {
+      return requireNonNullElse(sizeBytes, fallbackBytes);
+    }
+
+    long getAgeMs(long fallbackMs) {
+      return age == null ? fallbackMs : age.toMillis();
+    }
+  }
+
+  static final class ShapeOptions {
+    @Option(
+        names = "--logs",
+        paramLabel = "COUNT",
+        required = true,
+        description = "Fixed for good.")
+    int logCount;
+
+    @Option(
+        names = "--chain-length",
+        paramLabel = "COUNT",
+        description = "Copies of each log. Default: 3.")
+    int chainLength = 3;
+
+    @Option(
+        names = "--min-chain-length",
+        paramLabel = "COUNT",
+        description = "Fewest members on which an append commits. Default: 2.")
+    @Nullable Integer minChainLength;
+  }
+
+  @Command(name = "create", description = "Create a topic, unless it exists with these settings.")
+  void createTopic(
+      @Parameters(paramLabel = "TOPIC") String topic,
+      @Mixin ShapeOptions shape,
+      @Mixin RetentionOptions retention,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(
+        new AdminRequest.CreateTopic(
+            topic,
+            shape.logCount,
+            shape.chainLength,
+            requireNonNullElse(shape.minChainLength, Math.min(2, shape.chainLength)),
+            retention.getBytes(0),
+            retention.getAgeMs(0)),
+        output);
+  }
+
+  @Command(name = "list", description = "List the topics.")
+  void listTopics(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
+    List<Topic> topics = fetchTopics(connection);
+    var table =
+        new TextTable(
+            "TOPIC", "LOGS", "CHAIN LENGTH", "MINIMUM", "RETENTION SIZE", "RETENTION AGE");
+    for (Topic topic : topics) {
+      table.addRow(
+          topic.name(),
+          topic.logs(),
+          topic.chainLength(),
+          topic.minChainLength(),
+          topic.retentionBytes() == 0 ? "none" : TextTable.formatBytes(topic.retentionBytes()),
+          topic.retentionMs() == 0 ? "none" : formatAge(topic.retentionMs()));
+    }
+    output.printResults(topics, table::formatLines);
+  }
+
+  @Command(
+      name = "set-retention",
+      description = "Change a retention limit. An omitted limit stays as it is.")
+  void setRetention(
+      @Parameters(paramLabel = "TOPIC") String name,
+      @Mixin RetentionOptions retention,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    if (retention.sizeBytes == null && retention.age == null) {
+      throw new CommandException("give --retention-size, --retention-age or both");
+    }
+    Topic topic =
+        fetchTopics(connection).stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new CommandException("unknown topic '" + name + "'"));
+    connection.sendChange(
+        new AdminRequest.SetRetention(
+            name,
+            retention.getBytes(topic.retentionBytes()),
+            retention.getAgeMs(topic.retentionMs()),
+            change.isPreview()),
+        output);
+  }
+
+  private static List<Topic> fetchTopics(ConnectionOptions connection) {
+    return connection
+        .connectAdmin()
+        .sendRequest(new AdminRequest.ListTopics(), AdminResponse.Topics.class)
+        .topics()
+        .stream()
+        .map(Topic::new)
+        .toList();
+  }
+
+  private static String formatAge(long ageMs) {
+    return Duration.ofMillis(ageMs).toString().substring("PT".length()).toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,117 @@
+package io.chainlog.cli.data;
+
+import static io.chainlog.launcher.ClientFutures.awaitResult;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.chainlog.cli.support.CommandException;
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.Converters;
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cli.support.StandardOutput;
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.KeyHash;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code chainlog append}. */
+@Command(description = "Append each line of standard input to a log.", sortOptions = false)
+public final class AppendCommand implements Callable<Integer> {
+  static final class Target {
+    @Option(names = "--log", paramLabel = "N", description = "The log's index, from 0.")
+    int logIndex;
+
+    @Option(names = "--key", paramLabel = "KEY", description = "Select the log by this key's hash.")
+    @Nullable String key;
+  }
+
+  @Option(names = "--topic", paramLabel = "TOPIC", description = "Default: default.")
+  String topic = LocalCluster.DEFAULT_TOPIC;
+
+  @ArgGroup(multiplicity = "1")
+  @Nullable Target target;
+
+  @Option(names = "--client-id", paramLabel = "ID", description = "Default: a new random id.")
+  @Nullable String clientId;
+
+  @Option(
+      names = "--request-id",
+      paramLabel = "R",
+      converter = Converters.NonNegative.class,
+      description = "The first line's request id. Default: one above the client's highest.")
+  @Nullable Long firstRequestId;
+
+  @Option(names = "--raw", description = "Keep carriage returns and a byte order mark.")
+  boolean isRaw;
+
+  @Option(names = "--skip-empty", description = "Append nothing for an empty line.")
+  boolean skipsEmptyLines;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+  @Mixin OutputOptions format = new OutputOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    String id = requireNonNullElseGet(clientId, () -> "cli-" + UUID.randomUUID());
+    ChainlogClient client =
+        ChainlogClient.connect(connection.createClientOptions().setBlockWhenFull(true).build(), id);
+    LogName log = resolveLog(client, requireNonNull(target));
+    var output = new StandardOutput();
+    Consumer<AppendResult> printer = format.isJson() ? createJsonPrinter(output, id) : _ -> {};
+    var pipeline = new AppendPipeline(client, log, chooseFirstRequestId(client, log), printer);
+    var lines =
+        new LineReader(
+            new FileInputStream(FileDescriptor.in), EntryFormat.MAX_PAYLOAD_BYTES, isRaw);
+    var completion = pipeline.startAppending(lines, skipsEmptyLines);
+    Streams.flushUntilComplete(output, completion);
+    if (!format.isJson()) {
+      output.writeLine(completion.join());
+      output.flushOutput();
+    }
+    return 0;
+  }
+
+  private LogName resolveLog(ChainlogClient client, Target target) {
+    int logCount = awaitResult(client.getRoutes(topic)).size();
+    if (target.key != null) {
+      return new LogName(topic, KeyHash.selectLogIndex(target.key, logCount));
+    }
+    if (target.logIndex < 0 || target.logIndex >= logCount) {
+      throw new CommandException(
+          "unknown log %d: topic '%s' has logs 0 to %d"
+              .formatted(target.logIndex, topic, logCount - 1));
+    }
+    return new LogName(topic, target.logIndex);
+  }
+
+  /** A fixed default would make a client's second run collide with its first. */
+  private long chooseFirstRequestId(ChainlogClient client, LogName log) {
+    if (firstRequestId != null) {
+      return firstRequestId;
+    }
+    return clientId == null ? 0 : awaitResult(client.getHighestRequestId(log, clientId)) + 1;
+  }
+
+  private static Consumer<AppendResult> createJsonPrinter(StandardOutput output, String clientId) {
+    var writer = new JsonLineWriter(output);
+    return result ->
+        writer.writeObject(
+            json ->
+                json.writeStringProperty("client_id", clientId)
+                    .writeNumberProperty("request_id", result.requestId())
+                    .writeNumberProperty("log", result.logIndex())
+                    .writeNumberProperty("offset", result.offset()));
+  }
+}

@@ -1,0 +1,101 @@
+package io.chainlog.cli.data;
+
+import static io.chainlog.launcher.ClientFutures.awaitResult;
+
+import io.chainlog.cli.support.CommandException;
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.Converters;
+import io.chainlog.cli.support.LogOptions;
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cli.support.TextTable;
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
+import io.chainlog.client.checkpoint.CheckpointStatus;
+import io.chainlog.client.checkpoint.CheckpointStore;
+import io.chainlog.launcher.LocalCluster;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code chainlog checkpoint}. */
+@Command(description = "Show and set readers' positions, which the topic 'checkpoints' stores.")
+public final class CheckpointCommand {
+  /** {@code offset} is the first one that the reader has not confirmed, or null if it has none. */
+  record Checkpoint(
+      String name, String topic, int log, @Nullable Long offset, long latestOffset, long lag) {}
+
+  @Command(name = "show", description = "Show a reader's offset and lag in each log of a topic.")
+  void showCheckpoints(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--topic",
+              paramLabel = "TOPIC",
+              defaultValue = LocalCluster.DEFAULT_TOPIC,
+              description = "Default: default.")
+          String topic,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    ChainlogClient client = connection.connectClient();
+    var store = new CheckpointStore(client);
+    var queries =
+        IntStream.range(0, awaitResult(client.getRoutes(topic)).size())
+            .mapToObj(index -> fetchCheckpoint(store, name, new LogName(topic, index)))
+            .toList();
+    printCheckpoints(queries.stream().map(query -> awaitResult(query)).toList(), output);
+  }
+
+  @Command(
+      name = "set",
+      description = "Confirm that a reader has processed the entries below an offset.")
+  void setCheckpoint(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin LogOptions logOptions,
+      @Option(
+              names = "--offset",
+              paramLabel = "OFFSET",
+              required = true,
+              converter = Converters.NonNegative.class)
+          long offset,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    ChainlogClient client = connection.connectClient();
+    LogName log = logOptions.getLogName();
+    long latestOffset = awaitResult(client.getLatestOffset(log));
+    if (offset > latestOffset) {
+      throw new CommandException(
+          "offset %d is past the end of the log, %d".formatted(offset, latestOffset));
+    }
+    var store = new CheckpointStore(client);
+    awaitResult(store.saveOffset(name, log, offset));
+    printCheckpoints(List.of(awaitResult(fetchCheckpoint(store, name, log))), output);
+  }
+
+  private static CompletableFuture<Checkpoint> fetchCheckpoint(
+      CheckpointStore store, String name, LogName log) {
+    return store.getStatus(name, log).thenApply(status -> createCheckpoint(name, log, status));
+  }
+
+  private static Checkpoint createCheckpoint(String name, LogName log, CheckpointStatus status) {
+    Long offset = status.nextOffset().isPresent() ? status.nextOffset().getAsLong() : null;
+    return new Checkpoint(
+        name, log.topic(), log.index(), offset, status.range().latestOffset(), status.getLag());
+  }
+
+  private static void printCheckpoints(List<Checkpoint> checkpoints, OutputOptions output) {
+    var table = new TextTable("LOG", "OFFSET", "LATEST", "LAG");
+    for (Checkpoint checkpoint : checkpoints) {
+      table.addRow(
+          checkpoint.topic() + "/" + checkpoint.log(),
+          Objects.toString(checkpoint.offset(), "none"),
+          checkpoint.latestOffset(),
+          checkpoint.lag());
+    }
+    output.printResults(checkpoints, table::formatLines);
+  }
+}

@@ -1,0 +1,94 @@
+package io.chainlog.cli.data;
+
+import io.chainlog.cli.support.CommandException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a stream into lines without decoding them, because payloads may be in any encoding. */
+final class LineReader {
+  private static final byte[] UTF8_BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+  private static final int INITIAL_BUFFER_BYTES = 256 << 10;
+
+  private final InputStream input;
+  private final int maxLineBytes;
+  private final boolean isRaw;
+  private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+  private int startIndex;
+  private int endIndex;
+  private long lineCount;
+
+  /** Unless {@code isRaw} is set, a line loses its carriage return and the first its BOM. */
+  LineReader(InputStream input, int maxLineBytes, boolean isRaw) {
+    this.input = input;
+    this.maxLineBytes = maxLineBytes;
+    this.isRaw = isRaw;
+  }
+
+  /** Returns the next line without its terminator, or null at the end of the input. */
+  byte @Nullable [] readLine() throws IOException {
+    int scannedBytes = 0;
+    do {
+      for (int index = startIndex + scannedBytes; index < endIndex; index++) {
+        if (buffer[index] == '\n') {
+          return takeLine(index, index + 1);
+        }
+      }
+      scannedBytes = endIndex - startIndex;
+      checkLength(scannedBytes - UTF8_BYTE_ORDER_MARK.length - 1);
+    } while (fillBuffer());
+    return startIndex == endIndex ? null : takeLine(endIndex, endIndex);
+  }
+
+  private byte[] takeLine(int lineEndIndex, int nextStartIndex) {
+    int fromIndex = startIndex;
+    int toIndex = lineEndIndex;
+    if (!isRaw && lineCount == 0) {
+      fromIndex += measureByteOrderMark(toIndex);
+    }
+    if (!isRaw && toIndex > fromIndex && buffer[toIndex - 1] == '\r') {
+      toIndex--;
+    }
+    checkLength(toIndex - fromIndex);
+    startIndex = nextStartIndex;
+    lineCount++;
+    return Arrays.copyOfRange(buffer, fromIndex, toIndex);
+  }
+
+  private int measureByteOrderMark(int lineEndIndex) {
+    if (startsWith(lineEndIndex, (byte) 0xFF, (byte) 0xFE)
+        || startsWith(lineEndIndex, (byte) 0xFE, (byte) 0xFF)) {
+      throw new CommandException(
+          "the input starts with a UTF-16 byte order mark; convert it to UTF-8, or use --raw");
+    }
+    return startsWith(lineEndIndex, UTF8_BYTE_ORDER_MARK) ? UTF8_BYTE_ORDER_MARK.length : 0;
+  }
+
+  private boolean startsWith(int lineEndIndex, byte... prefix) {
+    int toIndex = Math.min(lineEndIndex, startIndex + prefix.length);
+    return Arrays.equals(buffer, startIndex, toIndex, prefix, 0, prefix.length);
+  }
+
+  private void checkLength(int lineBytes) {
+    if (lineBytes > maxLineBytes) {
+      throw new CommandException(
+          "line %d is too large for a payload: it exceeds %d bytes"
+              .formatted(lineCount + 1, maxLineBytes));
+    }
+  }
+
+  private boolean fillBuffer() throws IOException {
+    if (endIndex == buffer.length) {
+      int pendingBytes = endIndex - startIndex;
+      byte[] target = pendingBytes > buffer.length / 2 ? new byte[2 * buffer.length] : buffer;
+      System.arraycopy(buffer, startIndex, target, 0, pendingBytes);
+      buffer = target;
+      startIndex = 0;
+      endIndex = pendingBytes;
+    }
+    int byteCount = input.read(buffer, endIndex, buffer.length - endIndex);
+    endIndex += Math.max(byteCount, 0);
+    return byteCount >= 0;
+  }
+}

@@ -1,0 +1,59 @@
+package io.chainlog.cli.security;
+
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.transport.security.ClusterAuthority;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code chainlog certificate}. */
+@Command(description = "Create and renew a cluster's certificates.")
+public final class CertificateCommand {
+  record Created(String authorityDir, String securityDir, String caFile) {}
+
+  @Command(
+      name = "create",
+      description = "Write a member directory, and the authority if there is none.")
+  void createCertificates(
+      @Option(
+              names = "--authority",
+              paramLabel = "DIR",
+              required = true,
+              description = "The authority's directory. Keep it secret and off the servers.")
+          Path authorityDirectory,
+      @Option(
+              names = "--out",
+              paramLabel = "DIR",
+              required = true,
+              description = "The directory that nodes and controllers take as security-dir.")
+          Path memberDirectory,
+      @Option(
+              names = "--hosts",
+              paramLabel = "HOST",
+              split = ",",
+              required = true,
+              description = "Names, *.wildcards or IP addresses at which clients reach the nodes.")
+          List<String> hosts,
+      @Option(
+              names = "--valid-for",
+              paramLabel = "DURATION",
+              defaultValue = "365d",
+              description = "Default: 365d.")
+          Duration validity,
+      @Mixin OutputOptions output)
+      throws IOException {
+    ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
+    authority.writeMemberDirectory(memberDirectory, hosts, validity);
+    Path caFile = authority.getCaCertificateFile();
+    output.printResult(
+        new Created(authorityDirectory.toString(), memberDirectory.toString(), caFile.toString()),
+        () ->
+            List.of(
+                "For nodes and controllers: --security-dir " + memberDirectory,
+                "For clients:               --ca-file " + caFile));
+  }
+}

@@ -1,0 +1,123 @@
+package io.chainlog.cli.support;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.launcher.AdminClient;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a cluster. Clients last until the process exits. */
+public final class ConnectionOptions {
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Any nodes. Default: CHAINLOG_BOOTSTRAP, or the local cluster.")
+  @Nullable String bootstrap;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "The directory of a local cluster.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "The cluster's ca.crt. Turns on TLS. Default: CHAINLOG_CA_FILE.")
+  @Nullable Path caFile;
+
+  @Option(
+      names = "--credential-file",
+      paramLabel = "FILE",
+      description = "A file from 'credential issue'. Default: CHAINLOG_CREDENTIAL_FILE.")
+  @Nullable Path credentialFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long each request waits for the cluster. Default: 15s.")
+  Duration timeout = Duration.ofSeconds(15);
+
+  /** Returns the local cluster, unless the command addresses a cluster only by its nodes. */
+  public Optional<LocalCluster> findLocalCluster() {
+    if (directory != null) {
+      return Optional.of(LocalCluster.openCluster(directory));
+    }
+    return findBootstrap().isPresent() ? Optional.empty() : LocalDirectories.findRunningCluster();
+  }
+
+  public ClientOptions.Builder createClientOptions() {
+    ClientOptions.Builder builder =
+        findBootstrap().map(ClientOptions::builder).orElseGet(this::createLocalClientOptions);
+    findPath(caFile, "CHAINLOG_CA_FILE").ifPresent(builder::setTrustedCertificates);
+    findPath(credentialFile, "CHAINLOG_CREDENTIAL_FILE")
+        .map(ConnectionOptions::readCredential)
+        .ifPresent(builder::setCredential);
+    return builder.setThreadCount(1).setRequestTimeout(timeout).setAppendTimeout(timeout);
+  }
+
+  /** Connects a client that does not append. */
+  public ChainlogClient connectClient() {
+    return ChainlogClient.connect(createClientOptions().build(), "cli");
+  }
+
+  public AdminClient connectAdmin() {
+    return new AdminClient(connectClient(), timeout);
+  }
+
+  public ClusterStatus fetchStatus() {
+    return connectAdmin().fetchStatus();
+  }
+
+  /** Sends a request for a change and prints its effects. */
+  public void sendChange(AdminRequest request, OutputOptions output) {
+    ChangeOptions.printEffects(
+        connectAdmin().sendRequest(request, AdminResponse.Result.class), output);
+  }
+
+  private ClientOptions.Builder createLocalClientOptions() {
+    LocalCluster cluster =
+        findLocalCluster()
+            .orElseThrow(
+                () ->
+                    new CommandException(
+                        "no local cluster is running; use 'chainlog cluster start', --bootstrap"
+                            + " or CHAINLOG_BOOTSTRAP"));
+    if (cluster.getNodes().stream().noneMatch(LocalProcess::isRunning)) {
+      throw new CommandException(
+          "no node of the cluster in " + cluster.getDirectory() + " is running");
+    }
+    return cluster.createClientOptions();
+  }
+
+  /** A flag overrides the environment, so {@code --dir} overrides {@code CHAINLOG_BOOTSTRAP}. */
+  private Optional<String> findBootstrap() {
+    if (bootstrap != null || directory != null) {
+      return Optional.ofNullable(bootstrap);
+    }
+    return findVariable("CHAINLOG_BOOTSTRAP");
+  }
+
+  private static Optional<Path> findPath(@Nullable Path flagValue, String variableName) {
+    return Optional.ofNullable(flagValue).or(() -> findVariable(variableName).map(Path::of));
+  }
+
+  private static Optional<String> findVariable(String name) {
+    return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
+  }
+
+  private static String readCredential(Path file) {
+    try {
+      return Files.readString(file).replace("\uFEFF", "").strip();
+    } catch (IOException e) {
+      throw new CommandException("cannot read credential file " + file + ": " + e);
+    }
+  }
+}
