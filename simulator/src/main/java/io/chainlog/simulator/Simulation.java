@@ -1,0 +1,70 @@
+package io.chainlog.simulator;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SurvivorObserver;
+import io.chainlog.simulator.fault.FaultInjector;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.workload.Workload;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One random run: start a cluster, inject faults under load, then require a full recovery. */
+public final class Simulation {
+  private Simulation() {}
+
+  /** Runs {@code seed}, and writes a line for each message and fault to {@code traceOutput}. */
+  public static SeedResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    var loop = new EventLoop(seed, traceOutput);
+    var cluster = new SimulatedCluster(loop, ClusterShape.drawShape(loop));
+    loop.writeTrace(() -> "seed=" + seed + " " + cluster.getShape());
+    Throwable failure = null;
+    try {
+      runPhases(cluster);
+    } catch (RuntimeException | Error thrown) {
+      failure = thrown;
+    }
+    long committedEntries = 0;
+    long epochCount = 0;
+    for (ChainConfiguration chain : cluster.getChains()) {
+      committedEntries += cluster.getChecker().getLog(chain.logId()).getCommitOffset();
+      epochCount += chain.epoch();
+    }
+    return new SeedResult(
+        seed,
+        loop.getDigest(),
+        loop.getEventCount(),
+        loop.getNowNanos(),
+        committedEntries,
+        epochCount,
+        cluster.getRareStates().getStates(),
+        failure);
+  }
+
+  private static void runPhases(SimulatedCluster cluster) {
+    EventLoop loop = cluster.getLoop();
+    cluster.startProcesses();
+    var operator = new Operator(cluster);
+    new RecoveryCheck(cluster, operator)
+        .waitUntil(() -> !cluster.getChains().isEmpty(), () -> "the topic was not created");
+    SurvivorObserver.observeCluster(cluster);
+
+    var workload = new Workload(cluster);
+    var faults = new FaultInjector(cluster, operator, workload.getMachines());
+    workload.startLoad();
+    loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(400)));
+    faults.startFaults();
+    loop.runFor(EventLoop.convertMillis(loop.drawLogUniform(1_000, 8_000)));
+    faults.stopFaults();
+    workload.stopLoad();
+
+    var recovery = new RecoveryCheck(cluster, operator);
+    recovery.waitUntilChainsAreWhole();
+    workload.submitFinalAppends();
+    recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
+    recovery.verifyReplicas();
+    workload.checkRefusedAppends();
+  }
+}

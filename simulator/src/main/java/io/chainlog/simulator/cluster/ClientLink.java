@@ -1,0 +1,168 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.simulator.invariant.SentRequest;
+import io.chainlog.simulator.runtime.Network;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's TCP connection to a node. The invariants check every response that the node writes.
+ */
+public final class ClientLink implements ClientConnection {
+  private static final String CLOSE = "close";
+  private static final int RESPONSE_LIMIT_MESSAGES = 20;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final Consumer<Response> responseHandler;
+  private final Runnable closeHandler;
+  private final Network.Channel requests;
+  private final Network.Channel responses;
+  private final Map<Integer, SentRequest> sentRequests = new HashMap<>();
+  private @Nullable NodeProcess acceptor;
+  private boolean closedAtClient;
+  private boolean closedAtNode;
+
+  public ClientLink(
+      SimulatedCluster cluster,
+      String clientMachine,
+      SimulatedNode node,
+      Consumer<Response> responseHandler,
+      Runnable closeHandler) {
+    this.cluster = cluster;
+    this.node = node;
+    this.responseHandler = responseHandler;
+    this.closeHandler = closeHandler;
+    this.requests = cluster.getNetwork().openChannel(clientMachine, node.getName());
+    this.responses = cluster.getNetwork().openChannel(node.getName(), clientMachine);
+  }
+
+  public boolean isClosed() {
+    return closedAtClient;
+  }
+
+  public void sendRequest(Request request) {
+    if (closedAtClient) {
+      return;
+    }
+    SentRequest sent = cluster.getChecker().recordRequest(request);
+    if (sent != null
+        && !(request instanceof Request.GrantCredit || request instanceof Request.Unsubscribe)) {
+      sentRequests.put(request.correlationId(), sent);
+    }
+    requests.sendReliably(request, () -> deliverRequest(request));
+  }
+
+  /** Closes the client's end. Requests in flight still arrive. */
+  public void closeConnection() {
+    closedAtClient = true;
+    requests.sendReliably(
+        CLOSE,
+        () -> {
+          NodeProcess process = acceptor;
+          if (process != null) {
+            process.submitTask(() -> closeAtNode(process));
+          }
+        });
+  }
+
+  /** Breaks the connection, so that the client loses the responses in flight. */
+  public void resetConnection() {
+    if (!closedAtClient) {
+      closeConnection();
+      closeHandler.run();
+    }
+  }
+
+  @Override
+  public void sendResponse(Response response) {
+    NodeProcess process = acceptor;
+    if (process != null && !closedAtNode) {
+      process.queueOutput(() -> writeResponse(process, response));
+    }
+  }
+
+  @Override
+  public void sendAcknowledgement(int correlationId, long requestId, long offset) {
+    sendResponse(new Response.Acknowledged(correlationId, requestId, offset));
+  }
+
+  @Override
+  public boolean isWritable() {
+    return responses.getBlockedCount() < RESPONSE_LIMIT_MESSAGES;
+  }
+
+  private void deliverRequest(Request request) {
+    if (acceptor == null && !closedAtNode) {
+      acceptor = node.findProcess();
+      if (acceptor != null) {
+        acceptor.getRuntime().addExitListener(this::sendReset);
+      }
+    }
+    NodeProcess process = acceptor;
+    if (process != null && process.getRuntime().isAlive()) {
+      process.submitTask(() -> handleRequest(process, request));
+    } else {
+      closedAtNode = true;
+      if (node.isPowered()) {
+        sendReset();
+      }
+    }
+  }
+
+  private void handleRequest(NodeProcess process, Request request) {
+    switch (request) {
+      case Request.Hello _ ->
+          sendResponse(
+              new Response.Welcome(
+                  request.correlationId(),
+                  process.getStore().getClusterId(),
+                  node.getName(),
+                  EntryFormat.MAX_PAYLOAD_BYTES));
+      case Request.Append append -> {
+        byte[] buffer = append.entry().clone();
+        var view =
+            new AppendView()
+                .wrapEntry(
+                    append.correlationId(), append.logId(), append.previousRequestId(), buffer, 0);
+        process.getCore().handleAppend(this, view);
+        // The driver reuses its buffer, so a core that kept the view would store these zeros.
+        Arrays.fill(buffer, (byte) 0);
+      }
+      default -> process.getCore().handleRequest(this, request);
+    }
+  }
+
+  private void writeResponse(NodeProcess process, Response response) {
+    SentRequest sent = sentRequests.get(response.correlationId());
+    if (sent != null) {
+      cluster.getChecker().checkResponse(process, sent, response);
+    }
+    responses.sendReliably(
+        response,
+        () -> {
+          if (!closedAtClient) {
+            responseHandler.accept(response);
+          }
+        });
+  }
+
+  private void closeAtNode(NodeProcess process) {
+    if (!closedAtNode) {
+      closedAtNode = true;
+      process.getCore().handleClientClose(this);
+    }
+  }
+
+  private void sendReset() {
+    responses.sendReliably(CLOSE, this::resetConnection);
+  }
+}

@@ -1,0 +1,176 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.runtime.EventLoop;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a correct consensus library gives the controllers: one sequence of committed commands, which
+ * grows only while a leader reaches a majority. A deposed leader learns of that late, and a command
+ * that was in flight at an election may or may not commit.
+ */
+public final class ConsensusModel {
+  /** The state of a controller after the first {@code commandCount} commands. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Snapshot(int commandCount, byte[] state) {}
+
+  private static final String CONSENSUS_TRAFFIC = "consensus";
+  private static final double COMMAND_DELAY_PROBABILITY = 0.005;
+
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final List<SimulatedController> controllers = new ArrayList<>();
+  private final List<byte[]> committedCommands = new ArrayList<>();
+
+  /** Commands that the leader has appended and that no majority has confirmed. */
+  private final List<byte[]> uncommittedCommands = new ArrayList<>();
+
+  private @Nullable SimulatedController leader;
+  private @Nullable Snapshot snapshot;
+  private boolean delaysCommands;
+
+  ConsensusModel(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.loop = cluster.getLoop();
+    for (int index = 0; index < cluster.getShape().controllerCount(); index++) {
+      controllers.add(new SimulatedController(cluster, this, "controller" + index));
+    }
+    loop.schedule(0, this::runElectionTimer);
+  }
+
+  public List<SimulatedController> getControllers() {
+    return controllers;
+  }
+
+  /** Returns the last elected controller, which may have failed since. */
+  public SimulatedController getLeader() {
+    return leader == null ? controllers.getFirst() : leader;
+  }
+
+  public int getCommandCount() {
+    return committedCommands.size();
+  }
+
+  /** Sets whether a few commands reach the log seconds late, or never. */
+  public void setDelaysCommands(boolean delaysCommands) {
+    this.delaysCommands = delaysCommands;
+  }
+
+  /** Moves the leadership, if any other controller reaches a majority. */
+  public void electOtherLeader() {
+    List<SimulatedController> candidates =
+        controllers.stream()
+            .filter(candidate -> !candidate.equals(leader) && reachesMajority(candidate))
+            .toList();
+    if (!candidates.isEmpty()) {
+      installLeader(loop.drawElement(candidates));
+    }
+  }
+
+  SimulatedController getController(String name) {
+    return controllers.stream().filter(each -> each.getName().equals(name)).findAny().orElseThrow();
+  }
+
+  byte[] getCommand(int index) {
+    return committedCommands.get(index);
+  }
+
+  @Nullable Snapshot findSnapshot() {
+    return snapshot;
+  }
+
+  void saveSnapshot(int commandCount, byte[] state) {
+    snapshot = new Snapshot(commandCount, state);
+  }
+
+  void submitCommand(SimulatedController sender, byte[] command) {
+    long delayNanos =
+        delaysCommands && loop.drawChance(COMMAND_DELAY_PROBABILITY)
+            ? loop.drawLogUniform(EventLoop.convertMillis(10), EventLoop.convertMillis(5_000))
+            : cluster.getNetwork().drawLatencyNanos();
+    loop.schedule(delayNanos, () -> appendCommand(sender, command));
+  }
+
+  private void appendCommand(SimulatedController sender, byte[] command) {
+    if (sender.equals(leader) && sender.believesItLeads()) {
+      uncommittedCommands.add(command);
+      long syncNanos = loop.getRandom().nextLong(cluster.getShape().diskLatencyNanos());
+      loop.schedule(cluster.getNetwork().drawLatencyNanos() + syncNanos, this::replicateCommands);
+    } else if (sender.believesItLeads()) {
+      cluster.countState(RareState.STALE_CONTROLLER_LEADER);
+    }
+  }
+
+  private void replicateCommands() {
+    SimulatedController current = leader;
+    if (current == null || !current.believesItLeads() || !reachesMajority(current)) {
+      return;
+    }
+    commitCommands(uncommittedCommands.size());
+    for (SimulatedController controller : controllers) {
+      if (areConnected(current, controller)) {
+        controller.learnLeader(current);
+        controller.applyCommittedCommands();
+      }
+    }
+  }
+
+  private void commitCommands(int count) {
+    for (byte[] command : uncommittedCommands.subList(0, count)) {
+      loop.writeTrace(() -> "COMMAND " + new String(command, StandardCharsets.UTF_8));
+      committedCommands.add(command);
+      cluster.getChecker().recordControllerMajority();
+    }
+    uncommittedCommands.clear();
+  }
+
+  private void runElectionTimer() {
+    for (SimulatedController controller : controllers) {
+      if (controller.isResponsive() && !reachesMajority(controller) && loop.drawChance(0.3)) {
+        controller.learnLeader(null);
+      }
+    }
+    if (leader != null && leader.believesItLeads() && reachesMajority(leader)) {
+      replicateCommands();
+    } else {
+      List<SimulatedController> candidates =
+          controllers.stream().filter(this::reachesMajority).toList();
+      if (!candidates.isEmpty()) {
+        installLeader(loop.drawElement(candidates));
+      }
+    }
+    loop.schedule(
+        EventLoop.convertMillis(loop.getRandom().nextLong(100, 400)), this::runElectionTimer);
+  }
+
+  /** The other controllers learn of the new leader only when it next replicates. */
+  private void installLeader(SimulatedController elected) {
+    commitCommands(loop.getRandom().nextInt(uncommittedCommands.size() + 1));
+    leader = elected;
+    elected.learnLeader(null);
+    if (loop.drawChance(0.5)) {
+      elected.applyCommittedCommands();
+    }
+    elected.learnLeader(elected);
+  }
+
+  private boolean reachesMajority(SimulatedController candidate) {
+    int connectedCount = 0;
+    for (SimulatedController voter : controllers) {
+      connectedCount += areConnected(candidate, voter) ? 1 : 0;
+    }
+    return 2 * connectedCount > controllers.size();
+  }
+
+  private boolean areConnected(SimulatedController left, SimulatedController right) {
+    var network = cluster.getNetwork();
+    return left.isResponsive()
+        && right.isResponsive()
+        && (left.equals(right)
+            || (network.isReachable(left.getName(), right.getName(), CONSENSUS_TRAFFIC)
+                && network.isReachable(right.getName(), left.getName(), CONSENSUS_TRAFFIC)));
+  }
+}

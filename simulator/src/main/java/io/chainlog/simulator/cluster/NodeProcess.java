@@ -1,0 +1,207 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
+import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.NodeEnvironment;
+import io.chainlog.simulator.invariant.ObservedNode;
+import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.runtime.SimulatedProcess;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.NodeStore;
+import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.engine.SharedFileStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of the production {@link NodeCore} and store. It takes the place of the node's driver.
+ */
+public final class NodeProcess implements ObservedNode, NodeEnvironment {
+  private static final int PEER_SOFT_LIMIT_MESSAGES = 30;
+  private static final String DISCONNECT = "disconnect";
+
+  /** The two connections to a peer process. */
+  private record PeerChannels(Network.Channel replication, Network.Channel copy) {}
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final SimulatedProcess runtime;
+  private final NodeStore store;
+  private final NodeIdentity identity;
+  private final NodeCore core;
+  private final Runnable stepObserver;
+  private final ArrayDeque<Runnable> outbox = new ArrayDeque<>();
+  private final Map<String, PeerChannels> peerChannels = new LinkedHashMap<>();
+  private final Map<String, PollLink> pollLinks = new HashMap<>();
+
+  NodeProcess(SimulatedCluster cluster, SimulatedNode node, SimulatedProcess runtime)
+      throws IOException {
+    this.cluster = cluster;
+    this.node = node;
+    this.runtime = runtime;
+    var random = cluster.getLoop().getRandom();
+    var disk = new SimulatedDisk(cluster.getLoop(), runtime, node);
+    store =
+        SharedFileStore.openStore(
+            disk, disk, runtime, StorageOptions.createTinyOptions(random), random);
+    if (store.getLogs().stream().anyMatch(LogStore::hasDamagedSuffix)) {
+      cluster.countState(RareState.DAMAGED_SUFFIX);
+    }
+    String name = node.getName();
+    identity = new NodeIdentity(name, store.getStorageId(), random.nextLong(1, Long.MAX_VALUE));
+    String address = SimulatedCluster.formatAddress(name);
+    var descriptor = new NodeDescriptor(identity, address, address, "", name, "");
+    core = new NodeCore(descriptor, cluster.getControllerAddresses(), store, runtime, this);
+    stepObserver = cluster.getChecker().createStepObserver(this);
+    runtime.setStepListener(stepObserver);
+    runtime.setFlushHandler(this::flushOutput);
+    runtime.addExitListener(this::closePeerConnections);
+    runtime.deliverInput(core::startNode);
+  }
+
+  @Override
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  @Override
+  public NodeStore getStore() {
+    return store;
+  }
+
+  @Override
+  public boolean isActingHead(int logId) {
+    return runtime.isAlive() && core.isActingHead(logId);
+  }
+
+  public NodeCore getCore() {
+    return core;
+  }
+
+  public @Nullable LogStore findReplica(int logId) {
+    return store.getLogs().stream().filter(log -> log.getLogId() == logId).findAny().orElse(null);
+  }
+
+  /** Runs {@code task} on the thread of the replicas. */
+  public void submitTask(Runnable task) {
+    runtime.deliverInput(task);
+  }
+
+  /** Starts a planned stop, after which the process exits by itself. */
+  public void stopGracefully() {
+    cluster.getLoop().writeTrace(() -> "FAULT " + node + " graceful stop");
+    submitTask(() -> core.beginShutdown(() -> queueOutput(this::exitProcess)));
+  }
+
+  /** Reports a closed connection to {@code peer}, which the next message replaces. */
+  public void resetConnection(NodeProcess peer) {
+    submitTask(() -> core.handlePeerDisconnect(peer.identity));
+  }
+
+  @Override
+  public void sendToPeer(NodeDescriptor target, PeerMessage message) {
+    if (message instanceof PeerMessage.Replicate replicate) {
+      cluster.getChecker().recordReplicatedBatch(message.logId(), replicate.batch());
+    } else if (message instanceof PeerMessage.TrimStatePage) {
+      cluster.countState(RareState.TRIM_STATE_COPIED);
+    }
+    PeerChannels channels = getChannels(target.identity().nodeId());
+    var channel = message instanceof PeerMessage.CopyMessage ? channels.copy : channels.replication;
+    queueOutput(
+        () -> channel.sendUnreliably(message, () -> deliverToPeer(target.identity(), message)));
+  }
+
+  @Override
+  public boolean isPeerWritable(String nodeId) {
+    return getChannels(nodeId).replication.getBlockedCount() < PEER_SOFT_LIMIT_MESSAGES;
+  }
+
+  @Override
+  public void sendPoll(String controllerAddress, Poll poll) {
+    PollLink link = pollLinks.get(controllerAddress);
+    if (link == null || link.isClosed()) {
+      link = new PollLink(cluster, this, controllerAddress);
+      pollLinks.put(controllerAddress, link);
+    }
+    PollLink openLink = link;
+    queueOutput(() -> openLink.sendPoll(poll));
+  }
+
+  @Override
+  public void stopWithError(String reason) {
+    node.handleErrorStop(reason);
+  }
+
+  SimulatedProcess getRuntime() {
+    return runtime;
+  }
+
+  /** Holds {@code output} until the next flush, so that a pause or a crash can come first. */
+  void queueOutput(Runnable output) {
+    outbox.add(output);
+  }
+
+  private void flushOutput() {
+    core.flushOutput();
+    if (runtime.isAlive() && !outbox.isEmpty()) {
+      stepObserver.run();
+    }
+    while (runtime.isAlive() && !outbox.isEmpty()) {
+      outbox.remove().run();
+    }
+  }
+
+  private void exitProcess() {
+    cluster.countState(RareState.GRACEFUL_STOP);
+    node.crashProcess();
+  }
+
+  private PeerChannels getChannels(String nodeId) {
+    PeerChannels channels = peerChannels.get(nodeId);
+    if (channels == null) {
+      Network network = cluster.getNetwork();
+      channels =
+          new PeerChannels(
+              network.openChannel(node.getName(), nodeId),
+              network.openChannel(node.getName(), nodeId));
+      peerChannels.put(nodeId, channels);
+    }
+    return channels;
+  }
+
+  private void deliverToPeer(NodeIdentity target, PeerMessage message) {
+    SimulatedNode machine = cluster.getNode(target.nodeId());
+    NodeProcess peer = machine.findProcess();
+    if (peer != null && peer.identity.equals(target)) {
+      peer.submitTask(() -> peer.core.handlePeerMessage(identity, message));
+    } else if (machine.isPowered() && runtime.isAlive()) {
+      cluster
+          .getNetwork()
+          .openChannel(machine.getName(), node.getName())
+          .sendUnreliably(DISCONNECT, () -> submitTask(() -> core.handlePeerDisconnect(target)));
+    }
+  }
+
+  private void closePeerConnections() {
+    peerChannels.forEach(
+        (nodeId, channels) -> {
+          NodeProcess peer = cluster.getNode(nodeId).findProcess();
+          if (peer != null) {
+            channels.replication.sendReliably(DISCONNECT, () -> peer.resetConnection(this));
+          }
+        });
+  }
+
+  @Override
+  public String toString() {
+    return node.getName();
+  }
+}

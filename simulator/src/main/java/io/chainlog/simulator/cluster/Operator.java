@@ -1,0 +1,122 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the topic and watches the status. Its only repair is {@code node declare-lost}, for a
+ * destroyed machine that the status names. It never accepts a data loss or deletes a replica.
+ */
+public final class Operator {
+  public static final String TOPIC = "events";
+
+  private static final long STATUS_INTERVAL_NANOS = EventLoop.convertMillis(100);
+
+  private final SimulatedCluster cluster;
+  private @Nullable ClusterStatus status;
+  private boolean declaresNodesLost = true;
+
+  public Operator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    cluster.getLoop().schedule(STATUS_INTERVAL_NANOS, this::requestStatus);
+  }
+
+  public void setDeclaresNodesLost(boolean declaresNodesLost) {
+    this.declaresNodesLost = declaresNodesLost;
+  }
+
+  /** Returns the logs of the last status that a leader gave. */
+  public List<LogStatus> getLogs() {
+    return status == null ? List.of() : status.logs();
+  }
+
+  /** Returns whether the status and the nodes themselves show every chain as whole. */
+  public boolean areChainsWhole() {
+    if (status == null || !status.whole() || status.logs().isEmpty()) {
+      return false;
+    }
+    var chains = cluster.getChains();
+    return chains.size() == status.logs().size()
+        && status.logs().stream()
+            .allMatch(log -> chains.get(log.log()).epoch() == log.epoch() && log.active())
+        && chains.stream().allMatch(cluster::isWhole);
+  }
+
+  public void sendRequest(AdminRequest request) {
+    cluster.getLoop().writeTrace(() -> "OPERATOR " + request);
+    sendRequest(request, response -> cluster.getLoop().writeTrace(() -> "OPERATOR " + response));
+  }
+
+  /** Sends a request to the last elected leader, which may never answer. */
+  public void sendRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+    EventLoop loop = cluster.getLoop();
+    cluster
+        .getConsensus()
+        .getLeader()
+        .handleAdmin(request, response -> loop.schedule(0, () -> callback.accept(response)));
+  }
+
+  private void requestStatus() {
+    cluster.getLoop().schedule(STATUS_INTERVAL_NANOS, this::requestStatus);
+    sendRequest(
+        new AdminRequest.GetStatus(Long.MAX_VALUE),
+        response -> {
+          if (response instanceof AdminResponse.Status(ClusterStatus received)) {
+            handleStatus(received);
+          }
+        });
+  }
+
+  private void handleStatus(ClusterStatus received) {
+    status = received;
+    if (!received.halt().isEmpty()) {
+      throw new AssertionError("the controller halted: " + received.halt());
+    }
+    if (received.logs().isEmpty()) {
+      createTopic(received);
+    }
+    for (LogStatus log : received.logs()) {
+      if (log.otherReplicas().stream()
+          .anyMatch(replica -> replica.state() == LogStatus.ReplicaState.DIVERGED)) {
+        throw new AssertionError("a replica was told to truncate committed entries: " + log);
+      }
+      if (declaresNodesLost && !log.resolution().isEmpty()) {
+        declareDestroyedNodesLost(log);
+      }
+    }
+  }
+
+  private void createTopic(ClusterStatus received) {
+    ClusterShape shape = cluster.getShape();
+    if (received.nodes().stream().filter(node -> node.state() == NodeStatus.State.UP).count()
+        >= shape.nodeCount()) {
+      sendRequest(
+          new AdminRequest.CreateTopic(
+              TOPIC, shape.logCount(), shape.chainLength(), shape.minChainLength(), 0, 0));
+    }
+  }
+
+  private void declareDestroyedNodesLost(LogStatus log) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.isDestroyed()
+          && log.resolution().contains("node declare-lost")
+          && List.of(log.resolution().split("\\W+", -1)).contains(node.getName())) {
+        cluster.countState(RareState.NODE_DECLARED_LOST);
+        sendRequest(new AdminRequest.DeclareNodeLost(node.getName(), false));
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return status == null ? "no status" : status.logs() + " " + status.nodes();
+  }
+}

@@ -1,0 +1,168 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.TableUpdate;
+import io.chainlog.simulator.invariant.InvariantChecker;
+import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.invariant.RareStateCounter;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The machines of one cluster, and the chain table as the controllers have published it. */
+public final class SimulatedCluster {
+  private static final String PORT_SUFFIX = ":7000";
+
+  private final EventLoop loop;
+  private final ClusterShape shape;
+  private final Network network;
+  private final RareStateCounter rareStates = new RareStateCounter();
+  private final InvariantChecker checker;
+  private final ConsensusModel consensus;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
+  private final TreeMap<Integer, ChainConfiguration> chains = new TreeMap<>();
+  private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
+  private long tableVersion;
+
+  public SimulatedCluster(EventLoop loop, ClusterShape shape) {
+    this.loop = loop;
+    this.shape = shape;
+    this.network = new Network(loop, shape.networkLatencyNanos());
+    this.checker = new InvariantChecker(loop, shape.minChainLength(), rareStates);
+    this.consensus = new ConsensusModel(this);
+  }
+
+  public static String formatAddress(String machine) {
+    return machine + PORT_SUFFIX;
+  }
+
+  public static String parseMachine(String address) {
+    return address.substring(0, address.length() - PORT_SUFFIX.length());
+  }
+
+  /** Starts all controllers, and the number of nodes that the shape names. */
+  public void startProcesses() {
+    consensus.getControllers().forEach(SimulatedController::startProcess);
+    while (nodes.size() < shape.nodeCount()) {
+      addNode();
+    }
+  }
+
+  /** Starts a node on a new machine. */
+  public SimulatedNode addNode() {
+    var node = new SimulatedNode(this, "node" + nodes.size());
+    nodes.add(node);
+    nodesByName.put(node.getName(), node);
+    node.startProcess();
+    return node;
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public ClusterShape getShape() {
+    return shape;
+  }
+
+  public Network getNetwork() {
+    return network;
+  }
+
+  public InvariantChecker getChecker() {
+    return checker;
+  }
+
+  public ConsensusModel getConsensus() {
+    return consensus;
+  }
+
+  public RareStateCounter getRareStates() {
+    return rareStates;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public SimulatedNode getNode(String name) {
+    SimulatedNode node = nodesByName.get(name);
+    if (node == null) {
+      throw new IllegalArgumentException("unknown node=" + name);
+    }
+    return node;
+  }
+
+  /** Returns the newest configuration of each log, by ascending log id. */
+  public List<ChainConfiguration> getChains() {
+    return List.copyOf(chains.values());
+  }
+
+  /** Returns the machines of the members of {@code chain}, head first. */
+  public List<SimulatedNode> getMembers(ChainConfiguration chain) {
+    return chain.members().stream().map(member -> getNode(member.identity().nodeId())).toList();
+  }
+
+  /** Returns whether the very process that {@code identity} names is still alive. */
+  public boolean isAlive(NodeIdentity identity) {
+    NodeProcess process = getNode(identity.nodeId()).findProcess();
+    return process != null && process.getIdentity().equals(identity);
+  }
+
+  /** Returns whether {@code chain} has its full length in live members that hold the whole log. */
+  public boolean isWhole(ChainConfiguration chain) {
+    return chain.members().size() >= shape.chainLength()
+        && chain.members().stream().allMatch(member -> isWholeMember(chain, member));
+  }
+
+  /** Adds a listener that gets each epoch when a controller first sends it to a node. */
+  public void addEpochListener(Consumer<ChainConfiguration> listener) {
+    epochListeners.add(listener);
+  }
+
+  public void countState(RareState state) {
+    rareStates.countState(state);
+  }
+
+  List<String> getControllerAddresses() {
+    return consensus.getControllers().stream()
+        .map(controller -> formatAddress(controller.getName()))
+        .toList();
+  }
+
+  void recordTableUpdate(TableUpdate update) {
+    checker.recordTableUpdate(update);
+    if (update.version() <= tableVersion) {
+      return;
+    }
+    tableVersion = update.version();
+    for (ChainConfiguration chain : update.chains()) {
+      ChainConfiguration previous = chains.put(chain.logId(), chain);
+      if (!chain.equals(previous)) {
+        loop.writeTrace(() -> "TABLE " + chain);
+      }
+      if (previous == null || previous.epoch() < chain.epoch()) {
+        epochListeners.forEach(listener -> listener.accept(chain));
+      }
+    }
+  }
+
+  private boolean isWholeMember(ChainConfiguration chain, ChainMember member) {
+    if (member.state() != ChainMember.State.SERVING || !isAlive(member.identity())) {
+      return false;
+    }
+    var replica = getNode(member.identity().nodeId()).getProcess().findReplica(chain.logId());
+    return replica != null
+        && replica.isComplete()
+        && replica.getMissingRanges().isEmpty()
+        && replica.getDurablePosition().epoch() == chain.epoch();
+  }
+}

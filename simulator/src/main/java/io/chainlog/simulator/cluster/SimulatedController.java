@@ -1,0 +1,153 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.controller.ControllerCore;
+import io.chainlog.controller.ControllerEnvironment;
+import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.runtime.SimulatedProcess;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A controller machine: its process, and how far that has applied the {@link ConsensusModel}. */
+public final class SimulatedController implements ControllerEnvironment {
+  private static final double SNAPSHOT_PROBABILITY = 0.01;
+
+  private final SimulatedCluster cluster;
+  private final ConsensusModel consensus;
+  private final String name;
+  private @Nullable ControllerProcess process;
+  private boolean powered = true;
+  private int appliedCount;
+
+  /** The leader that this process last heard from. A stale leader still names itself. */
+  private @Nullable SimulatedController knownLeader;
+
+  SimulatedController(SimulatedCluster cluster, ConsensusModel consensus, String name) {
+    this.cluster = cluster;
+    this.consensus = consensus;
+    this.name = name;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Starts a process with no state, which gets a snapshot or the whole log from the leader. */
+  public void startProcess() {
+    if (findProcess() == null) {
+      writeTrace("start");
+      powered = true;
+      appliedCount = 0;
+      knownLeader = null;
+      var runtime = new SimulatedProcess(cluster.getLoop(), name);
+      process = new ControllerProcess(runtime, new ControllerCore(runtime, this));
+    }
+  }
+
+  public void crashProcess(boolean losesPower) {
+    writeTrace(losesPower ? "power loss" : "crash");
+    powered = !losesPower;
+    if (process != null) {
+      process.runtime().killProcess(powered);
+    }
+    knownLeader = null;
+  }
+
+  public void pauseProcess() {
+    writeTrace("pause");
+    if (process != null) {
+      process.runtime().pauseProcess();
+    }
+  }
+
+  public void resumeProcess() {
+    writeTrace("resume");
+    if (process != null) {
+      process.runtime().resumeProcess();
+    }
+  }
+
+  @Override
+  public void submitCommand(byte[] command) {
+    consensus.submitCommand(this, command);
+  }
+
+  @Override
+  public List<ControllerStatus> getControllers() {
+    return consensus.getControllers().stream()
+        .map(
+            member ->
+                new ControllerStatus(
+                    member.name,
+                    SimulatedCluster.formatAddress(member.name),
+                    member.equals(knownLeader)))
+        .toList();
+  }
+
+  @Override
+  public long generateRandomLong() {
+    return cluster.getLoop().getRandom().nextLong();
+  }
+
+  @Nullable ControllerProcess findProcess() {
+    return process != null && process.runtime().isAlive() ? process : null;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  boolean isResponsive() {
+    ControllerProcess current = findProcess();
+    return current != null && !current.runtime().isPaused();
+  }
+
+  boolean believesItLeads() {
+    return equals(knownLeader);
+  }
+
+  void handleAdmin(AdminRequest request, Consumer<AdminResponse> callback) {
+    runOnCore(core -> core.handleAdmin(request, callback));
+  }
+
+  /** Tells the process who leads, if anyone does. */
+  void learnLeader(@Nullable SimulatedController leader) {
+    boolean led = believesItLeads();
+    knownLeader = leader;
+    if (led != believesItLeads()) {
+      writeTrace(led ? "steps down" : "leads");
+      runOnCore(led ? ControllerCore::handleLeadershipLoss : ControllerCore::handleLeadershipGain);
+    }
+  }
+
+  /** Applies the committed commands that the process lacks. It must be responsive. */
+  void applyCommittedCommands() {
+    ConsensusModel.Snapshot snapshot = consensus.findSnapshot();
+    if (snapshot != null && appliedCount + 1 < snapshot.commandCount() && !believesItLeads()) {
+      cluster.countState(RareState.CONTROLLER_SNAPSHOT_RESTORED);
+      appliedCount = snapshot.commandCount();
+      runOnCore(core -> core.restoreSnapshot(snapshot.state()));
+    }
+    while (appliedCount < consensus.getCommandCount()) {
+      byte[] command = consensus.getCommand(appliedCount++);
+      runOnCore(core -> core.applyCommand(command));
+    }
+    if (cluster.getLoop().drawChance(SNAPSHOT_PROBABILITY)) {
+      runOnCore(core -> consensus.saveSnapshot(appliedCount, core.createSnapshot()));
+    }
+  }
+
+  private void runOnCore(Consumer<ControllerCore> task) {
+    ControllerProcess current = findProcess();
+    if (current != null) {
+      current.runtime().deliverInput(() -> task.accept(current.core()));
+    }
+  }
+
+  private void writeTrace(String event) {
+    cluster.getLoop().writeTrace(() -> "FAULT " + name + " " + event);
+  }
+}

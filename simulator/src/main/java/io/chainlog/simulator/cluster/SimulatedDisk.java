@@ -1,0 +1,142 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.SimulatedProcess;
+import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.StorageExecutor;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One process's access to its directory: the latency of each task, and a crash between two file
+ * operations of one task.
+ */
+final class SimulatedDisk implements StorageDirectory, StorageExecutor {
+  /** Unwinds the task of a process that has crashed. */
+  static final class ProcessCrashError extends Error {
+    private static final long serialVersionUID = 1L;
+
+    ProcessCrashError() {
+      super("the simulated process has crashed", null, false, false);
+    }
+  }
+
+  private record Task(Runnable work, Runnable completion) {}
+
+  private final EventLoop loop;
+  private final SimulatedProcess process;
+  private final SimulatedNode node;
+  private final MemoryDirectory directory;
+  private final Map<Lane, ArrayDeque<Task>> lanes = new EnumMap<>(Lane.class);
+
+  SimulatedDisk(EventLoop loop, SimulatedProcess process, SimulatedNode node) {
+    this.loop = loop;
+    this.process = process;
+    this.node = node;
+    this.directory = node.getDirectory();
+  }
+
+  @Override
+  public void submitTask(Lane lane, Runnable work, Runnable completion) {
+    ArrayDeque<Task> queue =
+        lane == Lane.READER
+            ? new ArrayDeque<>(1)
+            : lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>());
+    queue.add(new Task(work, completion));
+    if (queue.size() == 1) {
+      startFirstTask(queue);
+    }
+  }
+
+  /** The work takes effect at a random instant before its completion. */
+  private void startFirstTask(ArrayDeque<Task> queue) {
+    long durationNanos = 1 + loop.getRandom().nextLong(node.getDiskLatencyNanos());
+    long workDelayNanos = loop.getRandom().nextLong(durationNanos);
+    process.schedule(workDelayNanos, () -> runFirstTask(queue, durationNanos - workDelayNanos));
+  }
+
+  private void runFirstTask(ArrayDeque<Task> queue, long completionDelayNanos) {
+    if (node.isDiskStalled()) {
+      process.schedule(EventLoop.convertMillis(10), () -> startFirstTask(queue));
+      return;
+    }
+    try {
+      queue.getFirst().work.run();
+    } catch (ProcessCrashError _) {
+      return;
+    }
+    process.schedule(
+        completionDelayNanos,
+        () -> {
+          Task task = queue.remove();
+          if (!queue.isEmpty()) {
+            startFirstTask(queue);
+          }
+          task.completion.run();
+        });
+  }
+
+  private MemoryDirectory getDirectoryForChange() {
+    if (process.isAlive()) {
+      node.handleFileChange();
+    }
+    if (!process.isAlive()) {
+      throw new ProcessCrashError();
+    }
+    return directory;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return directory.listFiles();
+  }
+
+  @Override
+  public void createFile(String name) throws IOException {
+    getDirectoryForChange().createFile(name);
+  }
+
+  @Override
+  public void resizeFile(String name, long sizeBytes) throws IOException {
+    getDirectoryForChange().resizeFile(name, sizeBytes);
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    getDirectoryForChange().deleteFile(name);
+  }
+
+  @Override
+  public long getFileSize(String name) throws IOException {
+    return directory.getFileSize(name);
+  }
+
+  @Override
+  public int readFile(String name, long position, byte[] buffer) throws IOException {
+    return directory.readFile(name, position, buffer);
+  }
+
+  @Override
+  public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
+    getDirectoryForChange().writeFile(name, position, parts);
+  }
+
+  @Override
+  public void syncFile(String name) throws IOException {
+    getDirectoryForChange().syncFile(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    getDirectoryForChange().syncDirectory();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return directory.getFreeBytes();
+  }
+}

@@ -1,0 +1,267 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.runtime.SimulatedProcess;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with a disk, on which at most one node process runs. */
+public final class SimulatedNode {
+  private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
+
+  private final SimulatedCluster cluster;
+  private final String name;
+  private MemoryDirectory directory = new MemoryDirectory();
+  private @Nullable NodeProcess process;
+  private @Nullable SimulatedProcess runtime;
+  private boolean powered = true;
+  private boolean destroyed;
+  private boolean corrupted;
+  private boolean syncFailureInjected;
+  private boolean diskStalled;
+  private long diskLatencyNanos;
+  private int changesUntilCrash;
+  private boolean crashLosesPower;
+
+  SimulatedNode(SimulatedCluster cluster, String name) {
+    this.cluster = cluster;
+    this.name = name;
+    this.diskLatencyNanos = cluster.getShape().diskLatencyNanos();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the live process, which may be paused. */
+  public @Nullable NodeProcess findProcess() {
+    return isRunning() ? process : null;
+  }
+
+  public NodeProcess getProcess() {
+    NodeProcess current = findProcess();
+    if (current == null) {
+      throw new IllegalStateException("node=" + name + " has no running process");
+    }
+    return current;
+  }
+
+  public boolean isRunning() {
+    return runtime != null && runtime.isAlive();
+  }
+
+  public boolean isDestroyed() {
+    return destroyed;
+  }
+
+  public MemoryDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Starts a process, unless one is running or the machine was destroyed. */
+  public void startProcess() {
+    if (isRunning() || destroyed) {
+      return;
+    }
+    writeTrace("start");
+    powered = true;
+    process = null;
+    runtime = new SimulatedProcess(cluster.getLoop(), name);
+    try {
+      process = new NodeProcess(cluster, this, runtime);
+    } catch (SimulatedDisk.ProcessCrashError _) {
+      cluster.countState(RareState.CRASH_DURING_RECOVERY);
+    } catch (IOException exception) {
+      crashProcess();
+      handleRecoveryFailure(exception);
+    }
+  }
+
+  /** Kills the process. The operating system closes its sockets and keeps its unsynced writes. */
+  public void crashProcess() {
+    writeTrace("crash");
+    changesUntilCrash = 0;
+    if (runtime != null) {
+      runtime.killProcess(true);
+    }
+  }
+
+  /** Stops the machine without closing its sockets, and tears its unsynced writes. */
+  public void losePower() {
+    writeTrace("power loss");
+    changesUntilCrash = 0;
+    powered = false;
+    if (runtime != null) {
+      runtime.killProcess(false);
+    }
+    directory.losePower(cluster.getLoop().getRandom());
+  }
+
+  /** Crashes the process in place of the file change with the ordinal {@code changeCount}. */
+  public void crashAtFileChange(int changeCount, boolean losesPower) {
+    changesUntilCrash = changeCount;
+    crashLosesPower = losesPower;
+  }
+
+  /** Removes the machine and its disk for good. */
+  public void destroyMachine() {
+    losePower();
+    destroyed = true;
+  }
+
+  public void pauseProcess() {
+    writeTrace("pause");
+    if (runtime != null) {
+      runtime.pauseProcess();
+    }
+  }
+
+  public void resumeProcess() {
+    writeTrace("resume");
+    if (runtime != null) {
+      runtime.resumeProcess();
+    }
+  }
+
+  public void wipeDisk() {
+    crashProcess();
+    writeTrace("wipe");
+    cluster.countState(RareState.DISK_WIPED);
+    directory = new MemoryDirectory();
+  }
+
+  /** Replaces the disk with {@code image}, a result of {@link MemoryDirectory#copySyncedState}. */
+  public void rollBackDisk(MemoryDirectory image) {
+    crashProcess();
+    writeTrace("roll back");
+    cluster.countState(RareState.DISK_ROLLED_BACK);
+    directory = image.copySyncedState();
+    directory.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
+  }
+
+  /** Inverts one bit of a random file whose name ends with {@code suffix}. */
+  public void corruptFile(String suffix) {
+    List<String> names = listFiles(suffix);
+    if (names.isEmpty()) {
+      return;
+    }
+    String fileName = cluster.getLoop().drawElement(names);
+    writeTrace("corrupt " + fileName);
+    corrupted = true;
+    try {
+      directory.corruptFile(fileName, cluster.getLoop().getRandom());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Kills the process and deletes a random file whose name ends with {@code suffix}. */
+  public void deleteFile(String suffix) {
+    crashProcess();
+    List<String> names = listFiles(suffix);
+    if (!names.isEmpty()) {
+      String fileName = cluster.getLoop().drawElement(names);
+      writeTrace("delete " + fileName);
+      corrupted = true;
+      directory.deleteFile(fileName);
+    }
+  }
+
+  /** Fails every sync until the process has stopped. */
+  public void failSyncs() {
+    writeTrace("fail syncs");
+    syncFailureInjected = true;
+    directory.setFailingSyncs(true);
+  }
+
+  /** Lets other files take all but {@code freeBytes} of the disk. */
+  public void fillDisk(long freeBytes) {
+    writeTrace("fill disk to freeBytes=" + freeBytes);
+    directory.setCapacityBytes(directory.getUsedBytes() + freeBytes);
+  }
+
+  public void stallDisk() {
+    writeTrace("stall disk");
+    diskStalled = true;
+  }
+
+  public void setDiskLatencyNanos(long diskLatencyNanos) {
+    writeTrace("diskLatencyNanos=" + diskLatencyNanos);
+    this.diskLatencyNanos = diskLatencyNanos;
+  }
+
+  /** Ends slowness, stalls, lack of space and failing syncs. Damage to files stays. */
+  public void restoreDisk() {
+    writeTrace("restore disk");
+    diskStalled = false;
+    changesUntilCrash = 0;
+    diskLatencyNanos = cluster.getShape().diskLatencyNanos();
+    directory.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
+    directory.setFailingSyncs(false);
+  }
+
+  /** Returns whether the operating system refuses connections to a process that is not running. */
+  boolean isPowered() {
+    return powered;
+  }
+
+  boolean isDiskStalled() {
+    return diskStalled;
+  }
+
+  long getDiskLatencyNanos() {
+    return diskLatencyNanos;
+  }
+
+  void handleFileChange() {
+    if (changesUntilCrash > 0 && --changesUntilCrash == 0) {
+      cluster.countState(RareState.CRASH_DURING_DISK_WRITE);
+      if (crashLosesPower) {
+        losePower();
+      } else {
+        crashProcess();
+      }
+    }
+  }
+
+  /** A process may stop with an error only after its disk has failed. */
+  void handleErrorStop(String reason) {
+    writeTrace("stopped with error: " + reason);
+    if (!syncFailureInjected && !corrupted) {
+      throw new AssertionError("node=" + name + " stopped on a healthy disk: " + reason);
+    }
+    cluster.countState(RareState.FAILED_SYNC_STOP);
+    crashProcess();
+    // The kernel drops the pages of a failed sync, so that a later sync succeeds without them.
+    directory.setFailingSyncs(false);
+    directory.losePower(cluster.getLoop().getRandom());
+  }
+
+  private void handleRecoveryFailure(IOException exception) {
+    writeTrace("recovery failed: " + exception);
+    if (String.valueOf(exception.getMessage()).contains("injected sync failure")) {
+      handleErrorStop(exception.toString());
+    } else if (corrupted) {
+      cluster.countState(RareState.UNREADABLE_DIRECTORY);
+      wipeDisk();
+    } else {
+      throw new AssertionError("node=" + name + " cannot open an undamaged directory", exception);
+    }
+  }
+
+  private List<String> listFiles(String suffix) {
+    return directory.listFiles().stream().filter(file -> file.endsWith(suffix)).toList();
+  }
+
+  private void writeTrace(String event) {
+    cluster.getLoop().writeTrace(() -> "FAULT " + name + " " + event);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,177 @@
+package io.chainlog.simulator.invariant;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.TableUpdate;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.storage.LogStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the reference logs from what the processes do, and checks P1 to P8 against them. */
+public final class InvariantChecker {
+  /** What has been checked of one replica in one run of its node. */
+  private static final class ReplicaCursor {
+    private final LogStore replica;
+    private final ReferenceLog log;
+    private long commitOffset;
+    private long lastEpoch;
+    private LogPosition durablePosition = LogPosition.ZERO;
+
+    ReplicaCursor(LogStore replica, ReferenceLog log) {
+      this.replica = replica;
+      this.log = log;
+    }
+  }
+
+  private final Map<Integer, ReferenceLog> logs = new HashMap<>();
+  private final CommitRequiresQuorum quorum;
+  private final ClientOrderIsKept clientOrder = new ClientOrderIsKept();
+  private final ReturningNodeCatchesUp catchUp = new ReturningNodeCatchesUp();
+  private final List<Invariant> invariants;
+  private final RareStateCounter rareStates;
+
+  public InvariantChecker(EventLoop loop, int minChainLength, RareStateCounter rareStates) {
+    this.rareStates = rareStates;
+    this.quorum = new CommitRequiresQuorum(loop, minChainLength);
+    this.invariants =
+        List.of(
+            new AcknowledgedEntryPersists(),
+            new RequestOccupiesOneOffset(),
+            new ReadersAgreeOnEntries(),
+            new ReadsAreCurrentAndCommitted(),
+            quorum,
+            new SingleHead(),
+            clientOrder,
+            catchUp);
+  }
+
+  public ReferenceLog getLog(int logId) {
+    return logs.computeIfAbsent(logId, ReferenceLog::new);
+  }
+
+  /** Returns what must run after every step of {@code node}. */
+  public Runnable createStepObserver(ObservedNode node) {
+    var cursors = new HashMap<Integer, ReplicaCursor>();
+    return () -> {
+      for (LogStore replica : node.getStore().getLogs()) {
+        ReplicaCursor cursor = cursors.get(replica.getLogId());
+        if (cursor == null || !cursor.replica.equals(replica)) {
+          cursor = new ReplicaCursor(replica, getLog(replica.getLogId()));
+          cursors.put(replica.getLogId(), cursor);
+        }
+        observeReplica(node, cursor);
+      }
+    };
+  }
+
+  public void recordTableUpdate(TableUpdate update) {
+    for (ChainConfiguration chain : update.chains()) {
+      ReferenceLog log = getLog(chain.logId());
+      catchUp.checkConfiguration(log, chain);
+      rareStates.countConfiguration(chain);
+      log.addConfiguration(chain);
+    }
+  }
+
+  public void recordReplicatedBatch(int logId, RecordBatch batch) {
+    RecordBatch earlier = batch.isMarker() ? null : getLog(logId).addReplicatedBatch(batch);
+    if (earlier != null && !earlier.equals(batch)) {
+      throw new PromiseViolationError("P3", "logId=" + logId + " has two versions of " + batch);
+    }
+  }
+
+  /** Records a request as the client sends it. The result is null unless it concerns a log. */
+  public @Nullable SentRequest recordRequest(Request request) {
+    if (!(request instanceof Request.LogRequest logRequest)) {
+      return null;
+    }
+    if (request instanceof Request.Append append) {
+      quorum.recordAppend(append.logId(), RequestKey.parseKey(append.entry(), 0));
+    }
+    ReferenceLog log = getLog(logRequest.logId());
+    return new SentRequest(logRequest, log, log.getCommitOffset());
+  }
+
+  public void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+    invariants.forEach(invariant -> invariant.checkResponse(node, sent, response));
+    rareStates.countResponse(sent, response);
+  }
+
+  /** Records the order in which an application submits appends to the client library. */
+  public void recordSubmission(int logId, RequestKey key) {
+    clientOrder.recordSubmission(logId, key);
+  }
+
+  /** Records that the client library completed an append without an acknowledgement. */
+  public void recordAbandonment(int logId, RequestKey key) {
+    clientOrder.recordAbandonment(logId, key);
+  }
+
+  /** Records that a majority of the controllers has just committed a command. */
+  public void recordControllerMajority() {
+    quorum.recordControllerMajority();
+  }
+
+  private void observeReplica(ObservedNode node, ReplicaCursor cursor) {
+    LogStore replica = cursor.replica;
+    LogPosition durablePosition = replica.getDurablePosition();
+    if (!durablePosition.equals(cursor.durablePosition)) {
+      if (durablePosition.isBefore(cursor.durablePosition)) {
+        rareStates.countState(RareState.SYNCED_SUFFIX_TRUNCATED);
+      }
+      cursor.durablePosition = durablePosition;
+      quorum.recordDurablePosition(node.getIdentity(), replica.getLogId(), durablePosition);
+    }
+    observeLastEpoch(cursor);
+    for (; cursor.commitOffset < replica.getCommitOffset(); cursor.commitOffset++) {
+      if (cursor.commitOffset == cursor.log.getCommitOffset()) {
+        commitNextBatch(node, replica, cursor.log);
+      }
+      CommittedEntry entry = cursor.log.getEntry(cursor.commitOffset);
+      invariants.forEach(invariant -> invariant.checkReplicaCommit(node, replica, entry));
+    }
+    for (int index = 0; index < invariants.size(); index++) {
+      invariants.get(index).checkStep(node, replica, cursor.log);
+    }
+  }
+
+  private void observeLastEpoch(ReplicaCursor cursor) {
+    var history = cursor.replica.getEpochHistory();
+    if (history.getLastEpoch() != cursor.lastEpoch) {
+      if (history.truncateAfter(cursor.lastEpoch).getLastEpoch() != cursor.lastEpoch) {
+        rareStates.countState(RareState.MARKER_TRUNCATED);
+      }
+      cursor.lastEpoch = history.getLastEpoch();
+    }
+  }
+
+  private void commitNextBatch(ObservedNode node, LogStore replica, ReferenceLog log) {
+    long firstOffset = log.getCommitOffset();
+    long epoch = replica.getEpochHistory().getEpochAt(firstOffset);
+    RecordBatch batch = log.findReplicatedBatch(epoch, firstOffset);
+    if (batch == null) {
+      throw new PromiseViolationError(
+          "P5",
+          "%s committed offset=%d of logId=%d in epoch=%d, which was never replicated"
+              .formatted(node, firstOffset, log.getLogId(), epoch));
+    }
+    int entryIndex = RecordBatch.HEADER_BYTES;
+    for (long offset = firstOffset; offset < batch.getEndOffset(); offset++) {
+      var key = RequestKey.parseKey(batch.getBytes(), entryIndex);
+      var entry = new CommittedEntry(log.getLogId(), offset, key, batch, entryIndex);
+      invariants.forEach(invariant -> invariant.checkFirstCommit(log, entry));
+      log.addEntry(entry);
+      entryIndex += EntryFormat.getEntryLength(batch.getBytes(), entryIndex);
+    }
+    if (epoch < replica.getEpochHistory().getLastEpoch()) {
+      rareStates.countState(RareState.ENTRY_COMMITTED_IN_LATER_EPOCH);
+    }
+  }
+}

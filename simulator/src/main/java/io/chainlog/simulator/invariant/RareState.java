@@ -1,0 +1,35 @@
+package io.chainlog.simulator.invariant;
+
+/** A state that few runs reach. A run of many seeds reports how many seeds reached each one. */
+public enum RareState {
+  FENCED_EPOCH,
+  /** A fenced epoch named a reference, from which another replica had to copy first. */
+  REFERENCE_NAMED,
+  HEAD_FROM_RECOVERY_REPORTS,
+  /** A chain resumed while only one disk of its previous members was available. */
+  SINGLE_RESTARTED_MEMBER,
+  SYNCING_MEMBER,
+  SYNCING_ONLY_SURVIVOR,
+  SYNCED_SUFFIX_TRUNCATED,
+  MARKER_TRUNCATED,
+  ENTRY_COMMITTED_IN_LATER_EPOCH,
+  RETRY_OF_COMMITTED_ENTRY,
+  REQUEST_ID_REUSED,
+  REQUEST_EXPIRED,
+  PREDECESSOR_MISSING,
+  OUTCOME_UNKNOWN,
+  OFFSET_TRIMMED,
+  DISK_FULL_REFUSAL,
+  TRIM_STATE_COPIED,
+  CRASH_DURING_DISK_WRITE,
+  CRASH_DURING_RECOVERY,
+  DAMAGED_SUFFIX,
+  UNREADABLE_DIRECTORY,
+  FAILED_SYNC_STOP,
+  GRACEFUL_STOP,
+  DISK_ROLLED_BACK,
+  DISK_WIPED,
+  NODE_DECLARED_LOST,
+  STALE_CONTROLLER_LEADER,
+  CONTROLLER_SNAPSHOT_RESTORED
+}

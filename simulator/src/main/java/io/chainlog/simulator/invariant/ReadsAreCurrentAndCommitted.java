@@ -1,0 +1,92 @@
+package io.chainlog.simulator.invariant;
+
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+
+/**
+ * P4: an answer describes the log at some instant between the request and the response. The lower
+ * bound is the commit offset when the request was sent, which covers every acknowledged append.
+ */
+final class ReadsAreCurrentAndCommitted extends Invariant {
+  ReadsAreCurrentAndCommitted() {
+    super("P4");
+  }
+
+  @Override
+  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+    boolean valid =
+        switch (response) {
+          case Response.Entries entries -> areValidEntries(sent, entries);
+          case Response.OffsetRange range ->
+              isCurrentEnd(sent, range.latestOffset())
+                  && range.startOffset() <= sent.log().getTrimOffset();
+          case Response.QueryResult result -> isValidResult(sent, result.value());
+          case Response.Refused refused ->
+              refused.code() != ErrorCode.OFFSET_OUT_OF_RANGE || isPastEnd(sent);
+          default -> true;
+        };
+    requireThat(
+        valid,
+        "%s answered %s with %s while the commit offset went from %d to %d",
+        node,
+        sent.request(),
+        response,
+        sent.committedAtSend(),
+        sent.log().getCommitOffset());
+  }
+
+  private static boolean areValidEntries(SentRequest sent, Response.Entries entries) {
+    if (entries.batches().isEmpty()) {
+      return isCurrentEnd(sent, entries.latestOffset())
+          && !(sent.request() instanceof Request.Read read
+              && read.fromOffset() < sent.committedAtSend());
+    }
+    return entries.batches().getLast().getEndOffset() <= sent.log().getCommitOffset()
+        && (entries.latestOffset() == -1 || isCurrentEnd(sent, entries.latestOffset()));
+  }
+
+  private static boolean isCurrentEnd(SentRequest sent, long endOffset) {
+    return sent.committedAtSend() <= endOffset && endOffset <= sent.log().getCommitOffset();
+  }
+
+  private static boolean isPastEnd(SentRequest sent) {
+    return switch (sent.request()) {
+      case Request.Read read -> read.fromOffset() > sent.committedAtSend();
+      case Request.Subscribe subscribe -> subscribe.fromOffset() > sent.committedAtSend();
+      default -> false;
+    };
+  }
+
+  private static boolean isValidResult(SentRequest sent, long value) {
+    ReferenceLog log = sent.log();
+    return switch (sent.request()) {
+      case Request.GetHighestRequestId query ->
+          log.findHighestRequestId(query.clientId(), sent.committedAtSend()) <= value
+              && value <= log.findHighestRequestId(query.clientId(), log.getCommitOffset());
+      case Request.FindRequest query -> {
+        CommittedEntry entry = log.findEntry(new RequestKey(query.clientId(), query.requestId()));
+        yield value == -1
+            ? entry == null
+                || entry.offset() >= sent.committedAtSend()
+                || entry.offset() < log.getTrimOffset()
+            : entry != null && entry.offset() == value;
+      }
+      case Request.FindTimestamp query -> isFirstAtTimestamp(sent, query.timestampMs(), value);
+      default -> false;
+    };
+  }
+
+  private static boolean isFirstAtTimestamp(SentRequest sent, long timestampMs, long offset) {
+    ReferenceLog log = sent.log();
+    if (offset < 0 || offset > log.getCommitOffset()) {
+      return false;
+    }
+    boolean skipsNone =
+        offset <= log.getTrimOffset()
+            || log.getEntry(offset - 1).batch().getTimestampMs() < timestampMs;
+    return skipsNone
+        && (offset >= sent.committedAtSend()
+            || log.getEntry(offset).batch().getTimestampMs() >= timestampMs);
+  }
+}

@@ -1,0 +1,96 @@
+package io.chainlog.simulator.invariant;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.protocol.RecordBatch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The true state of one log: every entry that any node has ever treated as committed, and every
+ * configuration that a controller has published. No fault changes it.
+ */
+public final class ReferenceLog {
+  private final int logId;
+  private final List<CommittedEntry> entries = new ArrayList<>();
+  private final Map<RequestKey, CommittedEntry> entriesByKey = new HashMap<>();
+  private final Map<LogPosition, RecordBatch> replicatedBatches = new HashMap<>();
+  private final TreeMap<Long, ChainConfiguration> configurations = new TreeMap<>();
+  private long trimOffset;
+
+  ReferenceLog(int logId) {
+    this.logId = logId;
+  }
+
+  public int getLogId() {
+    return logId;
+  }
+
+  public long getCommitOffset() {
+    return entries.size();
+  }
+
+  /** Returns the highest trim offset that a controller has published. */
+  public long getTrimOffset() {
+    return trimOffset;
+  }
+
+  public CommittedEntry getEntry(long offset) {
+    return entries.get(Math.toIntExact(offset));
+  }
+
+  public @Nullable CommittedEntry findEntry(RequestKey key) {
+    return entriesByKey.get(key);
+  }
+
+  /** Returns the highest request id of {@code clientId} below {@code endOffset}, or -1. */
+  public long findHighestRequestId(String clientId, long endOffset) {
+    long highest = -1;
+    for (CommittedEntry entry : entries.subList(0, (int) Math.min(endOffset, entries.size()))) {
+      if (entry.key().clientId().equals(clientId)) {
+        highest = Math.max(highest, entry.key().requestId());
+      }
+    }
+    return highest;
+  }
+
+  /** Returns whether the committed entries include exactly {@code batch}. */
+  public boolean containsBatch(RecordBatch batch) {
+    return batch.getFirstOffset() < getCommitOffset()
+        && getEntry(batch.getFirstOffset()).batch().equals(batch);
+  }
+
+  public @Nullable ChainConfiguration findConfiguration(long epoch) {
+    return configurations.get(epoch);
+  }
+
+  /** Returns the last published configuration of each epoch, by ascending epoch. */
+  public Collection<ChainConfiguration> getConfigurations() {
+    return configurations.values();
+  }
+
+  void addConfiguration(ChainConfiguration configuration) {
+    configurations.put(configuration.epoch(), configuration);
+    trimOffset = Math.max(trimOffset, configuration.trimOffset());
+  }
+
+  /** Returns the batch that was replicated earlier at the same epoch and offset. */
+  @Nullable RecordBatch addReplicatedBatch(RecordBatch batch) {
+    return replicatedBatches.putIfAbsent(
+        new LogPosition(batch.getEpoch(), batch.getFirstOffset()), batch);
+  }
+
+  @Nullable RecordBatch findReplicatedBatch(long epoch, long firstOffset) {
+    return replicatedBatches.get(new LogPosition(epoch, firstOffset));
+  }
+
+  void addEntry(CommittedEntry entry) {
+    entries.add(entry);
+    entriesByKey.put(entry.key(), entry);
+  }
+}

@@ -1,0 +1,46 @@
+package io.chainlog.simulator.invariant;
+
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+
+/** P2: a request occupies at most one offset, and deduplication refuses no other request. */
+final class RequestOccupiesOneOffset extends Invariant {
+  RequestOccupiesOneOffset() {
+    super("P2");
+  }
+
+  @Override
+  void checkFirstCommit(ReferenceLog log, CommittedEntry entry) {
+    CommittedEntry original = log.findEntry(entry.key());
+    requireThat(original == null, "%s duplicates %s", entry, original);
+  }
+
+  @Override
+  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+    if (!(sent.request() instanceof Request.Append append
+        && response instanceof Response.Refused refused)) {
+      return;
+    }
+    ReferenceLog log = sent.log();
+    var key = RequestKey.parseKey(append.entry(), 0);
+    CommittedEntry original = log.findEntry(key);
+    if (refused.code() == ErrorCode.REQUEST_ID_REUSED) {
+      requireThat(
+          original != null && !original.hasSameBytes(append.entry()),
+          "%s refused %s as reused, but its committed entry is %s",
+          node,
+          key,
+          original);
+    } else if (refused.code() == ErrorCode.REQUEST_EXPIRED) {
+      requireThat(
+          key.requestId() <= log.findHighestRequestId(key.clientId(), log.getTrimOffset())
+              && (original == null || original.offset() < log.getTrimOffset()),
+          "%s refused %s as expired with trimOffset=%d and original=%s",
+          node,
+          key,
+          log.getTrimOffset(),
+          original);
+    }
+  }
+}

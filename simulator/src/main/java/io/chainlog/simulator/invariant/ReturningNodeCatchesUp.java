@@ -1,0 +1,75 @@
+package io.chainlog.simulator.invariant;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.protocol.Response;
+import io.chainlog.storage.LogStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * P8: a process answers for a log only after a controller has listed that very incarnation as
+ * serving, a head lacks no committed entry, and no controller publishes a second version of an
+ * epoch.
+ */
+final class ReturningNodeCatchesUp extends Invariant {
+  private record Replica(int logId, NodeIdentity identity) {}
+
+  private final Set<Replica> servingReplicas = new HashSet<>();
+
+  ReturningNodeCatchesUp() {
+    super("P8");
+  }
+
+  void checkConfiguration(ReferenceLog log, ChainConfiguration chain) {
+    ChainConfiguration known = log.findConfiguration(chain.epoch());
+    requireThat(
+        known == null
+            || (known.mode() == chain.mode()
+                && (chain.mode() == ChainConfiguration.Mode.FENCED
+                    || listIdentities(known).equals(listIdentities(chain)))),
+        "controllers published both %s and %s",
+        known,
+        chain);
+    for (ChainMember member : chain.members()) {
+      if (member.state() == ChainMember.State.SERVING) {
+        servingReplicas.add(new Replica(chain.logId(), member.identity()));
+      }
+    }
+  }
+
+  @Override
+  void checkStep(ObservedNode node, LogStore replica, ReferenceLog log) {
+    if (log.getCommitOffset() == 0 || !node.isActingHead(log.getLogId())) {
+      return;
+    }
+    CommittedEntry last = log.getEntry(log.getCommitOffset() - 1);
+    if (replica.getEndOffset() <= last.offset()
+        || replica.getEpochHistory().getEpochAt(last.offset()) != last.batch().getEpoch()) {
+      LogPosition end = replica.getEndPosition();
+      requireThat(false, "%s acts as head at %s without %s", node, end, last);
+    }
+  }
+
+  @Override
+  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+    boolean describesLog =
+        response instanceof Response.Acknowledged
+            || response instanceof Response.Entries
+            || response instanceof Response.OffsetRange
+            || response instanceof Response.QueryResult;
+    requireThat(
+        !describesLog
+            || servingReplicas.contains(new Replica(sent.log().getLogId(), node.getIdentity())),
+        "%s sent %s but has never been a serving member",
+        node,
+        response);
+  }
+
+  private static List<NodeIdentity> listIdentities(ChainConfiguration chain) {
+    return chain.members().stream().map(ChainMember::identity).toList();
+  }
+}

@@ -1,0 +1,168 @@
+package io.chainlog.simulator.runtime;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The links between machines. Rules block or drop traffic in one direction. */
+public final class Network {
+  /** Selects messages by their machines and their content. */
+  @FunctionalInterface
+  public interface Rule {
+    boolean matchesMessage(String from, String to, Object message);
+  }
+
+  private record Packet(Object message, Runnable delivery) {}
+
+  private static final long MAX_STRAY_DELAY_NANOS = EventLoop.convertMillis(3_000);
+
+  private final EventLoop loop;
+  private final long latencyNanos;
+  private final List<Rule> blockRules = new ArrayList<>();
+  private final List<Rule> dropRules = new ArrayList<>();
+  private final List<Channel> blockedChannels = new ArrayList<>();
+  private double anomalyProbability;
+  private long congestionNanos;
+
+  public Network(EventLoop loop, long latencyNanos) {
+    this.loop = loop;
+    this.latencyNanos = latencyNanos;
+  }
+
+  /** Returns a rule for all traffic to and from {@code machine}. */
+  public static Rule matchMachine(String machine) {
+    return (from, to, _) -> from.equals(machine) || to.equals(machine);
+  }
+
+  /** Returns a rule for the traffic from {@code source} to {@code target}. */
+  public static Rule matchLink(String source, String target) {
+    return (from, to, _) -> from.equals(source) && to.equals(target);
+  }
+
+  public Channel openChannel(String from, String to) {
+    return new Channel(from, to);
+  }
+
+  /** Holds matching messages, and those behind them in a channel, as TCP does in a partition. */
+  public Rule blockMessages(Rule rule) {
+    blockRules.add(rule);
+    return rule;
+  }
+
+  /** Discards matching messages, as a connection does that is replaced. */
+  public Rule dropMessages(Rule rule) {
+    dropRules.add(rule);
+    return rule;
+  }
+
+  public void removeRule(Rule rule) {
+    blockRules.remove(rule);
+    dropRules.remove(rule);
+    retransmitBlockedMessages();
+  }
+
+  /** Removes all rules, anomalies and congestion. */
+  public void healNetwork() {
+    blockRules.clear();
+    dropRules.clear();
+    anomalyProbability = 0;
+    congestionNanos = 0;
+    retransmitBlockedMessages();
+  }
+
+  /** Sets the probability that an unreliable message is lost, duplicated or delivered late. */
+  public void setAnomalyProbability(double anomalyProbability) {
+    this.anomalyProbability = anomalyProbability;
+  }
+
+  /** Adds a random delay of up to {@code congestionNanos} to every message. */
+  public void setCongestion(long congestionNanos) {
+    this.congestionNanos = congestionNanos;
+  }
+
+  public boolean isReachable(String from, String to, Object message) {
+    return !matchesAny(blockRules, from, to, message) && !matchesAny(dropRules, from, to, message);
+  }
+
+  public long drawLatencyNanos() {
+    return latencyNanos + loop.getRandom().nextLong(latencyNanos + congestionNanos);
+  }
+
+  private void retransmitBlockedMessages() {
+    var channels = List.copyOf(blockedChannels);
+    blockedChannels.clear();
+    for (Channel channel : channels) {
+      var packets = List.copyOf(channel.blockedPackets);
+      channel.blockedPackets.clear();
+      packets.forEach(packet -> channel.sendReliably(packet.message, packet.delivery));
+    }
+  }
+
+  private static boolean matchesAny(List<Rule> rules, String from, String to, Object message) {
+    for (int index = 0; index < rules.size(); index++) {
+      if (rules.get(index).matchesMessage(from, to, message)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** One direction of a connection. */
+  public final class Channel {
+    private final String from;
+    private final String to;
+    private final ArrayDeque<Packet> blockedPackets = new ArrayDeque<>(2);
+    private long lastArrivalNanos;
+
+    private Channel(String from, String to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    public int getBlockedCount() {
+      return blockedPackets.size();
+    }
+
+    /** Delivers once and in order, as late as the rules require. */
+    public void sendReliably(Object message, Runnable delivery) {
+      if (!blockedPackets.isEmpty() || !isReachable(from, to, message)) {
+        if (blockedPackets.isEmpty()) {
+          blockedChannels.add(this);
+        }
+        blockedPackets.add(new Packet(message, delivery));
+        return;
+      }
+      lastArrivalNanos = Math.max(lastArrivalNanos, loop.getNowNanos() + drawLatencyNanos());
+      loop.schedule(lastArrivalNanos - loop.getNowNanos(), traceDelivery(message, delivery));
+    }
+
+    /** Like {@link #sendReliably}, but subject to drop rules, loss, duplication and reordering. */
+    public void sendUnreliably(Object message, Runnable delivery) {
+      if (matchesAny(dropRules, from, to, message)) {
+        return;
+      }
+      if (!loop.drawChance(anomalyProbability)) {
+        sendReliably(message, delivery);
+        return;
+      }
+      if (loop.drawChance(0.5)) {
+        loop.schedule(
+            loop.drawLogUniform(latencyNanos, MAX_STRAY_DELAY_NANOS),
+            () -> openChannel(from, to).sendReliably(message, delivery));
+      }
+      if (loop.drawChance(0.4)) {
+        sendReliably(message, delivery);
+      }
+    }
+
+    private Runnable traceDelivery(Object message, Runnable delivery) {
+      if (!loop.isTracing()) {
+        return delivery;
+      }
+      return () -> {
+        loop.writeTrace(() -> from + "->" + to + " " + message);
+        delivery.run();
+      };
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.chainlog.simulator.workload;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.client.core.ClientCore;
+import io.chainlog.client.core.ClientGroup;
+import io.chainlog.client.core.Connection;
+import io.chainlog.client.core.ConnectionListener;
+import io.chainlog.client.core.CoreEnvironment;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.simulator.cluster.ClientLink;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** A machine that runs the production client core over simulated connections. */
+public final class ClientMachine {
+  private final SimulatedCluster cluster;
+  private final String name;
+  private final ClientGroup group;
+  private final List<ClientLink> links = new ArrayList<>();
+
+  public ClientMachine(SimulatedCluster cluster, String name, Duration appendTimeout) {
+    this.cluster = cluster;
+    this.name = name;
+    var loop = cluster.getLoop();
+    String bootstrap =
+        cluster.getNodes().stream()
+            .map(node -> SimulatedCluster.formatAddress(node.getName()))
+            .collect(Collectors.joining(","));
+    var options =
+        ClientOptions.builder(bootstrap)
+            .setAppendTimeout(appendTimeout)
+            .setSubscriptionCreditBytes((int) loop.drawLogUniform(1 << 10, 1 << 20))
+            .build();
+    var environment =
+        new CoreEnvironment(
+            new SimulatedProcess(loop, name), this::openConnection, loop.getRandom());
+    group = new ClientGroup(environment, options);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public ClientCore createClient(String clientId) {
+    return group.createClient(clientId, "");
+  }
+
+  public long getResendCount() {
+    return group.getResendCount();
+  }
+
+  void resetRandomConnection() {
+    links.removeIf(ClientLink::isClosed);
+    if (!links.isEmpty()) {
+      cluster.getLoop().drawElement(links).resetConnection();
+    }
+  }
+
+  private Connection openConnection(String address, ConnectionListener listener) {
+    SimulatedNode node = cluster.getNode(SimulatedCluster.parseMachine(address));
+    var link =
+        new ClientLink(
+            cluster,
+            name,
+            node,
+            listener::handleResponse,
+            () -> listener.handleClose(new ChainlogException(ErrorCode.UNAVAILABLE, "reset")));
+    links.add(link);
+    return new Connection() {
+      @Override
+      public void sendRequest(Request request) {
+        link.sendRequest(request);
+      }
+
+      @Override
+      public void close() {
+        link.closeConnection();
+      }
+    };
+  }
+}

@@ -1,0 +1,110 @@
+package io.chainlog.simulator.workload;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.LogName;
+import io.chainlog.client.core.ClientCore;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.invariant.CommittedEntry;
+import io.chainlog.simulator.invariant.PromiseViolationError;
+import io.chainlog.simulator.invariant.ReferenceLog;
+import io.chainlog.simulator.invariant.RequestKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An application that appends to one log through the client library, and checks its results. */
+public final class Device {
+  private final SimulatedCluster cluster;
+  private final ClientCore client;
+  private final String clientId;
+  private final LogName logName;
+  private final ReferenceLog log;
+  private final long requestIdMask;
+  private final List<RequestKey> retryableKeys = new ArrayList<>();
+  private final List<RequestKey> refusedKeys = new ArrayList<>();
+  private long submittedCount;
+  private int pendingCount;
+  private int acknowledgedCount;
+
+  /**
+   * The id of the n-th append is {@code n ^ requestIdMask}, so only a mask of 0 keeps the order.
+   */
+  public Device(
+      SimulatedCluster cluster,
+      ClientMachine machine,
+      String clientId,
+      int logIndex,
+      long requestIdMask) {
+    this.cluster = cluster;
+    this.client = machine.createClient(clientId);
+    this.clientId = clientId;
+    this.logName = new LogName(Operator.TOPIC, logIndex);
+    this.log = cluster.getChecker().getLog(cluster.getChains().get(logIndex).logId());
+    this.requestIdMask = requestIdMask;
+  }
+
+  public int getPendingCount() {
+    return pendingCount;
+  }
+
+  public int getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  public void submitAppend() {
+    var key = new RequestKey(clientId, submittedCount++ ^ requestIdMask);
+    cluster.getChecker().recordSubmission(log.getLogId(), key);
+    sendAppend(
+        key,
+        result -> {
+          (result.status() == AppendResult.Status.REFUSED ? refusedKeys : retryableKeys).add(key);
+          if (!result.isAcknowledged()) {
+            cluster.getChecker().recordAbandonment(log.getLogId(), key);
+          }
+        });
+  }
+
+  /** Appends a request again whose result, of any age, was acknowledged or unknown. */
+  void resubmitAppend() {
+    if (!retryableKeys.isEmpty()) {
+      sendAppend(cluster.getLoop().drawElement(retryableKeys), _ -> {});
+    }
+  }
+
+  void checkRefusedAppends() {
+    for (RequestKey key : refusedKeys) {
+      if (log.findEntry(key) != null) {
+        throw new PromiseViolationError("P5", "the refused " + key + " is in the log");
+      }
+    }
+  }
+
+  private void sendAppend(RequestKey key, Consumer<AppendResult> callback) {
+    pendingCount++;
+    client.append(
+        logName,
+        key.requestId(),
+        Payloads.createPayload(key, 0),
+        result -> {
+          pendingCount--;
+          acknowledgedCount += result.isAcknowledged() ? 1 : 0;
+          callback.accept(result);
+          // The library would catch an error that a callback throws.
+          cluster.getLoop().schedule(0, () -> checkResult(key, result));
+        });
+  }
+
+  private void checkResult(RequestKey key, AppendResult result) {
+    cluster.getLoop().writeTrace(() -> "RESULT " + clientId + " " + result);
+    CommittedEntry entry = log.findEntry(key);
+    if (result.isAcknowledged() && (entry == null || entry.offset() != result.offset())) {
+      throw new PromiseViolationError("P1", key + " got " + result + " but is " + entry);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return clientId + " pendingCount=" + pendingCount;
+  }
+}

@@ -1,0 +1,82 @@
+package io.chainlog.simulator.workload;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.core.ClientCore;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.invariant.PromiseViolationError;
+import io.chainlog.simulator.invariant.ReferenceLog;
+import java.nio.charset.StandardCharsets;
+
+/** An application that follows one log from offset 0 and must get every entry once, in order. */
+final class TailingReader implements SubscriptionListener {
+  private final SimulatedCluster cluster;
+  private final ClientCore client;
+  private final LogName logName;
+  private final ReferenceLog log;
+  private long nextOffset;
+
+  TailingReader(SimulatedCluster cluster, ClientMachine machine, int logIndex) {
+    this.cluster = cluster;
+    this.client = machine.createClient("reader");
+    this.logName = new LogName(Operator.TOPIC, logIndex);
+    this.log = cluster.getChecker().getLog(cluster.getChains().get(logIndex).logId());
+  }
+
+  void startReading() {
+    client.subscribe(logName, StartPosition.atOffset(nextOffset), this);
+  }
+
+  boolean hasReadAll() {
+    return nextOffset == log.getCommitOffset();
+  }
+
+  @Override
+  public void handleEntry(LogEntry entry) {
+    byte[] bytes =
+        EntryFormat.encodeEntry(
+            entry.getClientId().getBytes(StandardCharsets.UTF_8),
+            entry.getRequestId(),
+            entry.getPayload());
+    if (entry.getOffset() != nextOffset
+        || nextOffset >= log.getCommitOffset()
+        || !log.getEntry(nextOffset).hasSameBytes(bytes)) {
+      reportViolation("received " + entry);
+    }
+    nextOffset++;
+  }
+
+  @Override
+  public void handleError(ChainlogException error) {
+    if (error.getErrorCode() == ErrorCode.OFFSET_TRIMMED && nextOffset < log.getTrimOffset()) {
+      nextOffset = log.getTrimOffset();
+      cluster.getLoop().schedule(0, this::startReading);
+    } else {
+      reportViolation("ended with " + error);
+    }
+  }
+
+  /** The library would catch an error that a listener throws. */
+  private void reportViolation(String detail) {
+    var violation = new PromiseViolationError("P3", this + " " + detail);
+    cluster
+        .getLoop()
+        .schedule(
+            0,
+            () -> {
+              throw violation;
+            });
+  }
+
+  @Override
+  public String toString() {
+    return "reader of logId=%d at offset=%d of %d"
+        .formatted(log.getLogId(), nextOffset, log.getCommitOffset());
+  }
+}
