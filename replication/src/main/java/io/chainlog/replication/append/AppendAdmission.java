@@ -3,6 +3,7 @@ package io.chainlog.replication.append;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.ReplicaContext;
@@ -44,10 +45,14 @@ final class AppendAdmission {
     UncommittedEntries uncommitted = sequencer.getEntries();
     long originalOffset = uncommitted.findOffset(append, append.getRequestId());
     if (originalOffset != UncommittedEntries.NOT_FOUND) {
-      if (!uncommitted.isSameEntry(originalOffset, append)) {
-        return refuseReusedId(connection, append, originalOffset);
-      }
-      sequencer.addRetry(connection, append, originalOffset);
+      // The original may still be truncated, so even a refusal waits for its commit.
+      sequencer.addRetry(
+          connection,
+          originalOffset,
+          uncommitted.isSameEntry(originalOffset, append)
+              ? new Response.Acknowledged(
+                  append.getCorrelationId(), append.getRequestId(), originalOffset)
+              : createReuseRefusal(append, originalOffset));
       return Outcome.FINISHED;
     }
     long highestRequestId =
@@ -101,34 +106,36 @@ final class AppendAdmission {
         original.entryIndex(),
         append.getBuffer(),
         append.getEntryIndex())) {
-      return refuseReusedId(connection, append, original.offset());
+      connection.sendResponse(createReuseRefusal(append, original.offset()));
+      return Outcome.FINISHED;
     }
     connection.sendAcknowledgement(
         append.getCorrelationId(), append.getRequestId(), original.offset());
     return Outcome.FINISHED;
   }
 
-  private Outcome refuseReusedId(
-      ClientConnection connection, AppendView append, long originalOffset) {
-    return refuseAppend(
-        connection,
-        append,
+  private static Response createReuseRefusal(AppendView append, long originalOffset) {
+    return new Response.Refused(
+        append.getCorrelationId(),
         ErrorCode.REQUEST_ID_REUSED,
-        "offset=" + originalOffset + " has this request id with another payload");
+        formatRefusal(
+            append, "offset=" + originalOffset + " has this request id with another payload"),
+        null);
   }
 
   private Outcome refuseAppend(
       ClientConnection connection, AppendView append, ErrorCode code, String cause) {
     replica.refuseRequest(
-        connection,
-        append.getCorrelationId(),
-        code,
-        "clientId="
-            + EntryFormat.getClientId(append.getBuffer(), append.getEntryIndex())
-            + " requestId="
-            + append.getRequestId()
-            + ": "
-            + cause);
+        connection, append.getCorrelationId(), code, formatRefusal(append, cause));
     return Outcome.FINISHED;
+  }
+
+  private static String formatRefusal(AppendView append, String cause) {
+    return "clientId="
+        + EntryFormat.getClientId(append.getBuffer(), append.getEntryIndex())
+        + " requestId="
+        + append.getRequestId()
+        + ": "
+        + cause;
   }
 }

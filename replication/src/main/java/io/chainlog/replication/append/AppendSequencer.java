@@ -20,8 +20,7 @@ final class AppendSequencer {
   private static final int SLOT_BYTES = 64;
 
   /** A retry that arrived while its original was uncommitted. */
-  private record WaitingRetry(
-      ClientConnection connection, int correlationId, long requestId, long offset) {}
+  private record WaitingRetry(ClientConnection connection, long offset, Response answer) {}
 
   private final ReplicaContext replica;
   private final LogStore log;
@@ -69,10 +68,9 @@ final class AppendSequencer {
     }
   }
 
-  /** Acknowledges {@code append} when its original, at {@code offset}, commits. */
-  void addRetry(ClientConnection connection, AppendView append, long offset) {
-    retries.add(
-        new WaitingRetry(connection, append.getCorrelationId(), append.getRequestId(), offset));
+  /** Sends {@code answer} to a retry when its original, at {@code offset}, commits. */
+  void addRetry(ClientConnection connection, long offset, Response answer) {
+    retries.add(new WaitingRetry(connection, offset, answer));
     account.addBytes(SLOT_BYTES);
   }
 
@@ -107,9 +105,7 @@ final class AppendSequencer {
         retry != null && retry.offset() < commitOffset;
         retry = retries.peek()) {
       retries.remove();
-      retry
-          .connection()
-          .sendAcknowledgement(retry.correlationId(), retry.requestId(), retry.offset());
+      retry.connection().sendResponse(retry.answer());
       slotCount++;
     }
     account.addBytes(-entryBytes - slotCount * SLOT_BYTES);
@@ -121,7 +117,9 @@ final class AppendSequencer {
     LogRoute route = replica.createRoute();
     entries.sendUnknownOutcomes(route);
     for (WaitingRetry retry : retries) {
-      retry.connection().sendResponse(new Response.OutcomeUnknown(retry.correlationId(), route));
+      retry
+          .connection()
+          .sendResponse(new Response.OutcomeUnknown(retry.answer().correlationId(), route));
     }
     account.releaseAll();
   }
