@@ -43,9 +43,13 @@ final class ChainPlanner {
         return null;
       }
     }
-    return failures.size() == health.getFailures().size()
+    if (failures.size() > health.getFailures().size()) {
+      return planEpoch(new ChainHealth(health.getView(), failures));
+    }
+    // An epoch of silent members commits nothing, and if their disks are gone, nothing covers it.
+    return health.getWorkingMembers().stream().anyMatch(member -> member.node().isLive())
         ? plan
-        : new ChainPlanner(new ChainHealth(health.getView(), failures)).createPlan();
+        : null;
   }
 
   /** Returns an epoch with the same members and {@code head} first. The chain must be whole. */
