@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Requires a cluster without faults to reach whole chains with identical replicas. */
-final class RecoveryCheck {
+public final class RecoveryCheck {
   /** Longer than the longest backoff of a node that was removed repeatedly. */
   private static final long TIMEOUT_NANOS = EventLoop.convertMillis(120_000);
 
@@ -26,7 +26,7 @@ final class RecoveryCheck {
   private final EventLoop loop;
   private final long deadlineNanos;
 
-  RecoveryCheck(SimulatedCluster cluster, Operator operator) {
+  public RecoveryCheck(SimulatedCluster cluster, Operator operator) {
     this.cluster = cluster;
     this.operator = operator;
     this.loop = cluster.getLoop();
@@ -44,12 +44,12 @@ final class RecoveryCheck {
     }
   }
 
-  void waitUntilChainsAreWhole() {
+  public void waitUntilChainsAreWhole() {
     waitUntil(operator::areChainsWhole, () -> "the chains are not whole");
   }
 
   /** Starts again whenever a chain changes, so that its final members are the verified ones. */
-  void verifyReplicas() {
+  public void verifyReplicas() {
     List<ChainConfiguration> chains;
     do {
       waitUntilChainsAreWhole();

@@ -2,6 +2,7 @@ package io.chainlog.simulator;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -16,6 +17,10 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description = "Runs seeded fault simulations. Exits with 1 if a seed fails.")
 public final class SimulatorCommand implements Callable<Integer> {
+  private static final Pattern IDENTITY =
+      Pattern.compile(
+          "NodeIdentity\\[nodeId=(\\w+), storageId=-?(\\d{1,3})\\d*, incarnation=(\\d{1,3})\\d*]");
+
   @SuppressWarnings("NullAway.Init")
   @Spec
   private CommandSpec spec;
@@ -51,7 +56,8 @@ public final class SimulatorCommand implements Callable<Integer> {
   }
 
   private boolean traceSeed(PrintWriter output) {
-    Throwable failure = Simulation.runSeed(firstSeed, output::println).failure();
+    Throwable failure =
+        Simulation.runSeed(firstSeed, line -> output.println(abbreviateIdentities(line))).failure();
     if (failure != null) {
       failure.printStackTrace(output);
     }
@@ -76,5 +82,10 @@ public final class SimulatorCommand implements Callable<Integer> {
     if (value < 1) {
       throw new ParameterException(spec.commandLine(), option + "=" + value + " is not positive");
     }
+  }
+
+  /** Prints an identity as the node id and the first digits of its storage id and incarnation. */
+  private static String abbreviateIdentities(String line) {
+    return IDENTITY.matcher(line).replaceAll("$1/$2/$3").replace("ChainMember[identity=", "[");
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -9,28 +10,40 @@ import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the topic and watches the status. Its only repair is {@code node declare-lost}, for a
- * destroyed machine that the status names. It never accepts a data loss or deletes a replica.
+ * Creates the topic and watches the status. It runs a repair command only if the status names it:
+ * {@code node declare-lost} for a destroyed machine, and {@code log accept-data-loss} if every
+ * member of one epoch has lost its disk. The invariants allow no loss even then.
  */
 public final class Operator {
   public static final String TOPIC = "events";
 
   private static final long STATUS_INTERVAL_NANOS = EventLoop.convertMillis(100);
 
+  private static final Pattern LOST_EPOCH =
+      Pattern.compile("no intact replica of epoch (\\d+) is left");
+
   private final SimulatedCluster cluster;
   private @Nullable ClusterStatus status;
-  private boolean declaresNodesLost = true;
+  private boolean repairsLogs = true;
+  private boolean maintenanceEnded;
 
   public Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
     cluster.getLoop().schedule(STATUS_INTERVAL_NANOS, this::requestStatus);
   }
 
-  public void setDeclaresNodesLost(boolean declaresNodesLost) {
-    this.declaresNodesLost = declaresNodesLost;
+  public void setRepairsLogs(boolean repairsLogs) {
+    this.repairsLogs = repairsLogs;
+  }
+
+  /** From now on, reverts every drain and copy limit that the status shows. */
+  public void endMaintenance() {
+    maintenanceEnded = true;
   }
 
   /** Returns the logs of the last status that a leader gave. */
@@ -88,10 +101,55 @@ public final class Operator {
           .anyMatch(replica -> replica.state() == LogStatus.ReplicaState.DIVERGED)) {
         throw new AssertionError("a replica was told to truncate committed entries: " + log);
       }
-      if (declaresNodesLost && !log.resolution().isEmpty()) {
+      if (repairsLogs && !log.resolution().isEmpty()) {
         declareDestroyedNodesLost(log);
+        acceptLossOfEpoch(log);
       }
     }
+    if (maintenanceEnded) {
+      revertMaintenance(received);
+    }
+  }
+
+  private void revertMaintenance(ClusterStatus received) {
+    if (received.copyLimitBytesPerSecond() != 0) {
+      sendRequest(new AdminRequest.SetCopyLimit(0));
+    }
+    for (NodeStatus node : received.nodes()) {
+      if (node.state() == NodeStatus.State.DRAINING || node.state() == NodeStatus.State.DRAINED) {
+        sendRequest(new AdminRequest.UndrainNode(node.id()));
+      }
+    }
+  }
+
+  /**
+   * An epoch whose members are all gone may have committed entries, as far as a controller can
+   * tell. The operator first starts every other node, so that the longest replica can report.
+   */
+  private void acceptLossOfEpoch(LogStatus log) {
+    Matcher matcher = LOST_EPOCH.matcher(log.waitReason());
+    if (!maintenanceEnded || !matcher.matches() || !areAllNodesUp()) {
+      return;
+    }
+    ChainConfiguration lost =
+        cluster
+            .getChecker()
+            .getLog(log.logId())
+            .findConfiguration(Long.parseLong(matcher.group(1)));
+    if (lost == null
+        || lost.members().stream().noneMatch(member -> cluster.runsOnSameDisk(member.identity()))) {
+      cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
+      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), false));
+    }
+  }
+
+  private boolean areAllNodesUp() {
+    return status != null
+        && status.nodes().stream()
+            .allMatch(
+                node ->
+                    node.state() == NodeStatus.State.UP
+                        || cluster.getNode(node.id()).isDestroyed());
   }
 
   private void createTopic(ClusterStatus received) {
@@ -117,6 +175,13 @@ public final class Operator {
 
   @Override
   public String toString() {
-    return status == null ? "no status" : status.logs() + " " + status.nodes();
+    if (status == null) {
+      return "no status";
+    }
+    return status.logs().stream().map(log -> log.state() + ": " + log.waitReason()).toList()
+        + " "
+        + status.nodes().stream().map(node -> node.id() + " " + node.state()).toList()
+        + " "
+        + status.logs();
   }
 }

@@ -128,6 +128,12 @@ public final class SimulatedCluster {
     epochListeners.add(listener);
   }
 
+  /** Returns whether a live process has the data directory that {@code identity} had. */
+  boolean runsOnSameDisk(NodeIdentity identity) {
+    NodeProcess process = getNode(identity.nodeId()).findProcess();
+    return process != null && process.getIdentity().storageId() == identity.storageId();
+  }
+
   public void countState(RareState state) {
     rareStates.countState(state);
   }

@@ -42,13 +42,12 @@ public final class SurvivorObserver {
     }
     if (liveMembers.isEmpty()
         && next.mode() == ChainConfiguration.Mode.RUNNING
-        && previous.members().stream().filter(this::runsOnSameDisk).count() == 1) {
+        && previous.members().stream()
+                .map(ChainMember::identity)
+                .filter(cluster::runsOnSameDisk)
+                .count()
+            == 1) {
       cluster.countState(RareState.SINGLE_RESTARTED_MEMBER);
     }
-  }
-
-  private boolean runsOnSameDisk(ChainMember member) {
-    NodeProcess process = cluster.getNode(member.identity().nodeId()).findProcess();
-    return process != null && process.getIdentity().storageId() == member.identity().storageId();
   }
 }

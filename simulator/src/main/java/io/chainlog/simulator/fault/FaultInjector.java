@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * epoch within milliseconds, where a timer alone would rarely put them.
  */
 public final class FaultInjector {
-  private static final int MAX_DESTROYED_MACHINES = 3;
 
   private final SimulatedCluster cluster;
   private final Operator operator;
@@ -78,6 +77,7 @@ public final class FaultInjector {
     pendingUndos.forEach(Runnable::run);
     pendingUndos.clear();
     network.healNetwork();
+    operator.endMaintenance();
   }
 
   private void runFaultTimer() {
@@ -316,7 +316,8 @@ public final class FaultInjector {
     // An older image of this disk could hold corruption that the budget no longer counts.
     diskImages.remove(node);
     long destroyedCount = cluster.getNodes().stream().filter(SimulatedNode::isDestroyed).count();
-    if (destroysMachine && destroyedCount < MAX_DESTROYED_MACHINES) {
+    // One of the clients' bootstrap addresses must stay.
+    if (destroysMachine && destroyedCount + 1 < cluster.getShape().nodeCount()) {
       injectTemporarily(node::destroyMachine, cluster::addNode);
     } else {
       stopNode(node, SimulatedNode::wipeDisk);

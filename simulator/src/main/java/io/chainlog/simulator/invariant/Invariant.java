@@ -2,6 +2,7 @@ package io.chainlog.simulator.invariant;
 
 import io.chainlog.protocol.Response;
 import io.chainlog.storage.LogStore;
+import org.jspecify.annotations.Nullable;
 
 /** One promise. {@link InvariantChecker} calls each hook, and a hook throws on a violation. */
 abstract class Invariant {
@@ -23,7 +24,8 @@ abstract class Invariant {
   /** Runs when {@code node} writes {@code response} to a client's connection. */
   void checkResponse(ObservedNode node, SentRequest sent, Response response) {}
 
-  final void requireThat(boolean condition, String format, Object... arguments) {
+  @SuppressWarnings("AnnotateFormatMethod")
+  final void requireThat(boolean condition, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new PromiseViolationError(promise, format.formatted(arguments));
     }

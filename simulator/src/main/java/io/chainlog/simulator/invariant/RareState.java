@@ -30,6 +30,8 @@ public enum RareState {
   DISK_ROLLED_BACK,
   DISK_WIPED,
   NODE_DECLARED_LOST,
+  /** Only a former member survived, so the log resumed on {@code log accept-data-loss}. */
+  ALL_MEMBERS_OF_EPOCH_LOST,
   STALE_CONTROLLER_LEADER,
   CONTROLLER_SNAPSHOT_RESTORED
 }
