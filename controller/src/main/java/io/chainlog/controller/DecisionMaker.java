@@ -12,19 +12,26 @@ import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.LogEditor;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the leader's next changes. A log is examined when a report about it changes, at every
- * tick while it is unsettled, and in a sweep of all logs once a second.
+ * tick while it is unsettled, and once in each sweep. A sweep is spread over many ticks, so that no
+ * poll waits for it.
  */
 final class DecisionMaker {
+  private static final int TICKS_PER_SWEEP = 20;
+  private static final int MAX_BALANCE_STEPS_PER_SWEEP = 2;
+
   /** The number of chain configurations a second that retention may push to nodes, in total. */
   private static final long MAX_TRIM_PUSHES_PER_SECOND = 20_000;
 
@@ -36,7 +43,15 @@ final class DecisionMaker {
   private final ClusterObserver observer;
   private final NavigableSet<Integer> changedLogs = new TreeSet<>();
   private final NavigableSet<Integer> unsettledLogs = new TreeSet<>();
-  private boolean isSweepDue = true;
+  private final NavigableSet<Integer> sweptLogs = new TreeSet<>();
+  private final NavigableSet<Integer> trimmableLogs = new TreeSet<>();
+
+  /** By log id. They go out with the next change, or at the end of the sweep. */
+  private final Map<Integer, Command.CommitOffset> commitOffsets = new TreeMap<>();
+
+  private int sweepTick;
+  private boolean hasSweepEnded;
+  private int balanceStepCount;
   private long nextTrimTimeMs;
 
   DecisionMaker(ClusterState state, long nowMs) {
@@ -57,11 +72,13 @@ final class DecisionMaker {
   void handleTick(long nowMs) {
     registry.expireApplicants(nowMs);
     observer.detectSilence(nowMs, changedLogs::add);
+    for (int logId = sweepTick; logId < state.getLogCount(); logId += TICKS_PER_SWEEP) {
+      sweptLogs.add(logId);
+    }
     changedLogs.addAll(unsettledLogs);
-  }
-
-  void requestSweep() {
-    isSweepDue = true;
+    changedLogs.addAll(sweptLogs);
+    sweepTick = (sweepTick + 1) % TICKS_PER_SWEEP;
+    hasSweepEnded |= sweepTick == 0;
   }
 
   void handleChange(Change change, long nowMs) {
@@ -75,60 +92,78 @@ final class DecisionMaker {
 
   Decision makeDecision(long nowMs) {
     var changes = new ArrayList<>(registry.takeRegistrations());
-    if (!isSweepDue && changedLogs.isEmpty()) {
+    boolean recordsOffsets = hasSweepEnded;
+    if (hasSweepEnded || !changedLogs.isEmpty()) {
+      changes.addAll(planLogs(nowMs));
+    }
+    if (changes.isEmpty() && !recordsOffsets) {
       return new Decision(changes, List.of());
     }
-    List<ChainView> views =
-        isSweepDue
-            ? observer.viewChains(nowMs)
-            : changedLogs.stream().map(logId -> observer.viewChain(logId, nowMs)).toList();
-    changedLogs.clear();
+    var decision = new Decision(changes, List.copyOf(commitOffsets.values()));
+    commitOffsets.clear();
+    return decision;
+  }
+
+  /** Returns at most one change for each log, because each is made from the log's present state. */
+  private Collection<Change.PutLog> planLogs(long nowMs) {
     Placement placement = observer.createPlacement(nowMs);
-    var logChanges = new TreeMap<Integer, Change.PutLog>();
-    for (ChainView view : sortShortestFirst(views)) {
-      int logId = view.getChain().logId();
-      LogPlanner.Plan plan = LogPlanner.planLog(view, placement);
-      if (plan.change() != null) {
-        logChanges.put(logId, plan.change());
-      }
-      if (plan.settled()) {
-        unsettledLogs.remove(logId);
-      } else {
-        unsettledLogs.add(logId);
+    var changes = new TreeMap<Integer, Change.PutLog>();
+    Consumer<Change.PutLog> addChange = put -> changes.putIfAbsent(put.log().chain().logId(), put);
+    for (ChainView view : viewShortestFirst(nowMs)) {
+      Change.PutLog change = planLog(view, placement);
+      if (change != null) {
+        addChange.accept(change);
       }
     }
-    boolean recordsAllOffsets = isSweepDue;
-    if (isSweepDue) {
-      isSweepDue = false;
-      planMaintenance(views, placement, nowMs)
-          .forEach(change -> logChanges.putIfAbsent(change.log().chain().logId(), change));
+    changedLogs.clear();
+    sweptLogs.clear();
+    if (hasSweepEnded) {
+      hasSweepEnded = false;
+      balanceStepCount = 0;
+      planHolders().forEach(addChange);
+      planTrims(nowMs).forEach(addChange);
     }
-    changes.addAll(logChanges.values());
-    return new Decision(
-        changes,
-        views.stream()
-            .filter(view -> recordsAllOffsets || logChanges.containsKey(view.getChain().logId()))
-            .filter(view -> view.getCommitOffset() > view.recordedCommitOffset())
-            .map(
-                view ->
-                    new Command.CommitOffset(
-                        view.getChain().logId(), view.getEpoch(), view.getCommitOffset()))
-            .toList());
+    return changes.values();
   }
 
   /** The shortest chains get the first choice of spares. */
-  private static List<ChainView> sortShortestFirst(List<ChainView> views) {
-    return views.stream()
-        .sorted(
-            Comparator.comparingLong(
-                view ->
-                    view.getRegisteredMembers().stream().filter(m -> m.node().isLive()).count()))
+  private List<ChainView> viewShortestFirst(long nowMs) {
+    return changedLogs.stream()
+        .map(logId -> observer.viewChain(logId, nowMs))
+        .collect(
+            Collectors.groupingBy(ChainView::countLiveMembers, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
         .toList();
   }
 
-  /** Returns changes that can wait. The first one for a log counts, if it has no other change. */
-  private List<Change.PutLog> planMaintenance(
-      List<ChainView> views, Placement placement, long nowMs) {
+  private Change.@Nullable PutLog planLog(ChainView view, Placement placement) {
+    int logId = view.getChain().logId();
+    long commitOffset = view.getCommitOffset();
+    if (commitOffset > view.recordedCommitOffset()) {
+      commitOffsets.put(logId, new Command.CommitOffset(logId, view.getEpoch(), commitOffset));
+    }
+    LogPlanner.Plan plan = LogPlanner.planLog(view, placement);
+    if (plan.settled()) {
+      unsettledLogs.remove(logId);
+    } else {
+      unsettledLogs.add(logId);
+    }
+    if (plan.change() != null || !sweptLogs.contains(logId)) {
+      return plan.change();
+    }
+    if (findRetentionOffset(view) > view.getChain().trimOffset()) {
+      trimmableLogs.add(logId);
+    }
+    Change.PutLog step =
+        balanceStepCount < MAX_BALANCE_STEPS_PER_SWEEP ? Balancer.planStep(view, placement) : null;
+    balanceStepCount += step == null ? 0 : 1;
+    return step;
+  }
+
+  /** Lists a node as a holder again if it reports a replica, as after a rollback of its disk. */
+  private List<Change.PutLog> planHolders() {
     var changes = new ArrayList<Change.PutLog>();
     observer
         .findUnlistedHolders()
@@ -138,27 +173,34 @@ final class DecisionMaker {
               nodeIds.forEach(editor::addHolder);
               changes.add(new Change.PutLog(editor.buildLog(), null));
             });
-    changes.addAll(Balancer.planRound(views, placement));
-    if (nowMs >= nextTrimTimeMs) {
-      List<Change.PutLog> trims = views.stream().flatMap(this::planRetention).toList();
-      long pushCount = (long) trims.size() * placement.getNodes().size();
-      nextTrimTimeMs = nowMs + pushCount * 1000 / MAX_TRIM_PUSHES_PER_SECOND;
-      changes.addAll(trims);
-    }
     return changes;
   }
 
-  /** Trims to where the head proposes, if it knew the topic's present retention limits. */
-  private Stream<Change.PutLog> planRetention(ChainView view) {
+  private List<Change.PutLog> planTrims(long nowMs) {
+    if (nowMs < nextTrimTimeMs || trimmableLogs.isEmpty()) {
+      return List.of();
+    }
+    List<Change.PutLog> trims =
+        trimmableLogs.stream()
+            .map(logId -> observer.viewChain(logId, nowMs))
+            .map(view -> view.log().editLog().raiseTrimOffset(findRetentionOffset(view)).buildLog())
+            .map(log -> new Change.PutLog(log, null))
+            .toList();
+    trimmableLogs.clear();
+    long pushCount = (long) trims.size() * state.getNodes().size();
+    nextTrimTimeMs = nowMs + pushCount * 1000 / MAX_TRIM_PUSHES_PER_SECOND;
+    return trims;
+  }
+
+  /** Returns where the head proposes to trim, if it knows the topic's present limits, or 0. */
+  private long findRetentionOffset(ChainView view) {
     long topicVersion = state.getTopicOfLog(view.log()).version();
     return view.getRegisteredMembers().stream()
         .filter(member -> view.isHead(member) && member.node().hasTable(topicVersion))
         .filter(head -> head.hasStatus(view.getEpoch(), ReplicaReport.Status.ACTIVE))
         .map(head -> Objects.requireNonNull(head.report()))
-        .map(report -> Math.min(report.retentionOffset(), report.commitOffset()))
-        .filter(offset -> offset > view.getChain().trimOffset())
-        .map(
-            offset ->
-                new Change.PutLog(view.log().editLog().raiseTrimOffset(offset).buildLog(), null));
+        .mapToLong(report -> Math.min(report.retentionOffset(), report.commitOffset()))
+        .findFirst()
+        .orElse(0);
   }
 }

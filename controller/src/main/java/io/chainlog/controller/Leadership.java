@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
   private static final long TICK_MS = 50;
-  private static final long SWEEP_INTERVAL_MS = 1000;
 
   /** A gap between two events of this length means that the leader itself did not run. */
   private static final long PAUSE_MS = 2 * TICK_MS;
@@ -63,7 +62,7 @@ final class Leadership {
 
   private boolean hasEnded;
   private long eventTimeMs;
-  private long sweepTimeMs;
+
   private long pushedVersion;
 
   Leadership(
@@ -148,7 +147,7 @@ final class Leadership {
                   environment.getControllers(), guard.getReason(), requestCounts, afterSequence)));
     } else if (guard.isHalted()
         && request instanceof AdminRequest.AdoptNodeState(boolean preview)) {
-      submitOutcome(decisionMaker, guard.planAdoption(preview, nowMs), callback, nowMs);
+      submitOutcome(guard.planAdoption(preview, nowMs), callback, nowMs);
     } else if (guard.isHalted()) {
       callback.accept(
           new AdminResponse.Failure(
@@ -205,7 +204,7 @@ final class Leadership {
       return;
     }
     decisionMaker = new DecisionMaker(state, nowMs);
-    sweepTimeMs = nowMs;
+
     LOGGER.info("Leading with table version {}", state.getTableVersion());
     for (EarlyPoll early : earlyPolls.values()) {
       recordPoll(decisionMaker.getRegistry(), early.connection(), early.poll(), nowMs);
@@ -236,11 +235,7 @@ final class Leadership {
     long nowMs = readClockMs();
     if (decisionMaker != null) {
       decisionMaker.handleTick(nowMs);
-      if (nowMs - sweepTimeMs >= SWEEP_INTERVAL_MS) {
-        sweepTimeMs = nowMs;
-        decisionMaker.requestSweep();
-        updateSettings(nowMs);
-      }
+      updateSettings(nowMs);
       decideNext(nowMs);
     }
     submitter.handleTick(nowMs);
@@ -262,12 +257,11 @@ final class Leadership {
     while (!submitter.hasPendingDecision() && !adminRequests.isEmpty()) {
       QueuedRequest queued = adminRequests.removeFirst();
       var planner = new AdminPlanner(state, decisionMaker.getObserver(), nowMs);
-      submitOutcome(decisionMaker, planner.planRequest(queued.request()), queued.callback(), nowMs);
+      submitOutcome(planner.planRequest(queued.request()), queued.callback(), nowMs);
     }
   }
 
-  private void submitOutcome(
-      DecisionMaker maker, AdminOutcome outcome, Consumer<AdminResponse> callback, long nowMs) {
+  private void submitOutcome(AdminOutcome outcome, Consumer<AdminResponse> callback, long nowMs) {
     if (outcome.changes().isEmpty()) {
       callback.accept(outcome.response());
     } else if (submitter.hasPendingDecision()) {
@@ -277,11 +271,9 @@ final class Leadership {
           outcome.changes(),
           List.of(),
           nowMs,
-          isApplied -> {
-            maker.requestSweep();
-            callback.accept(
-                isApplied ? outcome.response() : createUnavailable("the leader changed"));
-          });
+          isApplied ->
+              callback.accept(
+                  isApplied ? outcome.response() : createUnavailable("the leader changed")));
     }
   }
 

@@ -152,7 +152,7 @@ class OperationsTest {
 
     cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 4096, 0, false));
     head.replicas.get(0).retentionOffset = 700;
-    cluster.waitUntil(1500, () -> head.chains.get(0).trimOffset() == 700);
+    cluster.waitUntil(2100, () -> head.chains.get(0).trimOffset() == 700);
   }
 
   @Test

@@ -26,11 +26,13 @@ public final class StatusBuilder {
   private final ClusterState state;
   private final List<NodeView> nodes;
   private final List<ChainView> views;
+  private final NodeLoads loads;
 
   public StatusBuilder(ClusterState state, ClusterObserver observer, long nowMs) {
     this.state = state;
     nodes = observer.viewNodes(nowMs);
     views = observer.viewChains(nowMs);
+    loads = observer.getLoads();
   }
 
   public ClusterStatus buildStatus(
@@ -40,7 +42,7 @@ public final class StatusBuilder {
         logs.stream()
             .flatMap(log -> log.members().stream())
             .collect(Collectors.groupingBy(LogStatus.Replica::node, Collectors.counting()));
-    var loads = new NodeLoads(state.getLogs());
+
     return new ClusterStatus(
         state.getSettings().clusterId(),
         state.getTableVersion(),
@@ -48,9 +50,7 @@ public final class StatusBuilder {
         halt,
         state.getSettings().copyLimitBytesPerSecond(),
         nodes.stream()
-            .map(
-                node ->
-                    buildNode(node, replicaCounts.getOrDefault(node.getId(), 0L).intValue(), loads))
+            .map(node -> buildNode(node, replicaCounts.getOrDefault(node.getId(), 0L).intValue()))
             .toList(),
         controllers,
         logs,
@@ -63,7 +63,7 @@ public final class StatusBuilder {
             state.getRemovalCount()));
   }
 
-  private NodeStatus buildNode(NodeView node, int replicaCount, NodeLoads loads) {
+  private NodeStatus buildNode(NodeView node, int replicaCount) {
     NodeDescriptor descriptor = node.node().descriptor();
     Poll poll = node.poll();
     return new NodeStatus(

@@ -13,29 +13,19 @@ import org.jspecify.annotations.Nullable;
  * fewer, which lowers the sum of the squared counts, so the steps end and never oscillate.
  */
 public final class Balancer {
-  private static final int MAX_STEPS_PER_ROUND = 2;
-
   private Balancer() {}
 
-  /** Returns a few head handovers, and moves back to nodes that still hold most of a replica. */
-  public static List<Change.PutLog> planRound(List<ChainView> views, Placement placement) {
-    var changes = new ArrayList<Change.PutLog>();
-    for (ChainView view : views) {
-      if (changes.size() < MAX_STEPS_PER_ROUND
-          && view.epochAgeMs() >= Timeouts.BALANCE_MS
-          && isMovable(view)) {
-        Stream<ReplicaView> returnedHolders =
-            view.replicas().values().stream()
-                .filter(holder -> holder.report() != null && isSteady(holder))
-                .filter(holder -> view.estimateBytesToCopy(holder) <= getMaxReturnBytes(view));
-        Change.PutLog change = planMove(view, returnedHolders, placement);
-        change = change != null ? change : planHandover(view, placement.getLoads());
-        if (change != null) {
-          changes.add(change);
-        }
-      }
+  /** Returns a move back to a node that still holds most of the log, a head handover, or null. */
+  public static Change.@Nullable PutLog planStep(ChainView view, Placement placement) {
+    if (view.epochAgeMs() < Timeouts.BALANCE_MS || !isMovable(view)) {
+      return null;
     }
-    return changes;
+    Stream<ReplicaView> returnedHolders =
+        view.replicas().values().stream()
+            .filter(holder -> !view.isMember(holder) && holder.report() != null && isSteady(holder))
+            .filter(holder -> view.estimateBytesToCopy(holder) <= getMaxReturnBytes(view));
+    Change.PutLog move = planMove(view, returnedHolders, placement);
+    return move != null ? move : planHandover(view, placement.getLoads());
   }
 
   /** Returns at most one move for each log, to any node, whatever it has to copy. */
@@ -99,6 +89,9 @@ public final class Balancer {
             .filter(target -> target.node().getFreeDiskBytes() > logBytes - target.getStoredBytes())
             .filter(t -> !view.getChain().deletions().contains(t.getIdentity().storageId()))
             .toList();
+    if (targets.isEmpty()) {
+      return null;
+    }
     List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
     Comparator<String> byLoad = Comparator.comparingInt(loads::countReplicas);
     // On a tie the tail moves, because moving a head makes clients send again.

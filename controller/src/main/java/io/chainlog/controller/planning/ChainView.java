@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.LogRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -56,12 +57,23 @@ public record ChainView(
     return selectRegistered(log.getMemberIdentities());
   }
 
+  public long countLiveMembers() {
+    return getRegisteredMembers().stream().filter(member -> member.node().isLive()).count();
+  }
+
   public List<ReplicaView> getRegisteredLearners() {
     return selectRegistered(getChain().learners());
   }
 
   private List<ReplicaView> selectRegistered(List<NodeIdentity> identities) {
-    return identities.stream().filter(this::isRegistered).map(this::getReplica).toList();
+    var registered = new ArrayList<ReplicaView>(identities.size());
+    for (NodeIdentity identity : identities) {
+      ReplicaView replica = getReplica(identity);
+      if (replica.getIdentity().equals(identity)) {
+        registered.add(replica);
+      }
+    }
+    return registered;
   }
 
   public boolean isMember(ReplicaView replica) {

@@ -17,11 +17,13 @@ final class LearnerPlanner {
   private final ChainHealth health;
   private final Placement placement;
   private final boolean isUrgent;
+  private final long logBytes;
 
   private LearnerPlanner(ChainHealth health, Placement placement) {
     this.view = health.getView();
     this.health = health;
     this.placement = placement;
+    logBytes = view.getLogBytes();
     isUrgent = view.log().isFenced() || health.isBelowMinimum();
   }
 
@@ -109,7 +111,7 @@ final class LearnerPlanner {
         && !view.isMember(replica)
         && learners.stream().noneMatch(learner -> learner.getId().equals(replica.getId()))
         && !view.getChain().deletions().contains(node.getIdentity().storageId())
-        && (isUrgent || node.getFreeDiskBytes() > view.estimateBytesToCopy(replica));
+        && (isUrgent || node.getFreeDiskBytes() > logBytes - replica.getStoredBytes());
   }
 
   /** A full or draining node is used only for a replica that it has and that the log needs. */

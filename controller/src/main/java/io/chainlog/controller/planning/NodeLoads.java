@@ -37,6 +37,15 @@ public final class NodeLoads {
     }
   }
 
+  /** Returns a copy that can count tentative choices. */
+  public NodeLoads copyLoads() {
+    var copy = new NodeLoads(List.of());
+    copy.replicaCounts.putAll(replicaCounts);
+    copy.headCounts.putAll(headCounts);
+    copy.copyCounts.putAll(copyCounts);
+    return copy;
+  }
+
   public int countReplicas(String nodeId) {
     return replicaCounts.getOrDefault(nodeId, 0);
   }

@@ -2,7 +2,6 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses nodes for replicas during one round of decisions, and counts its own choices so that they
- * spread. It reads the nodes and the logs only once a choice needs them.
+ * spread. It reads the nodes and their loads only once a choice needs them.
  */
 public final class Placement {
   /** Copies for a drain or a rebalance wait while their target has this many. Repairs never do. */
@@ -22,13 +21,13 @@ public final class Placement {
   private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
 
   private final Supplier<List<NodeView>> nodeSupplier;
-  private final Supplier<List<LogRecord>> logSupplier;
+  private final Supplier<NodeLoads> loadSupplier;
   private @Nullable List<NodeView> nodes;
   private @Nullable NodeLoads loads;
 
-  public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<List<LogRecord>> logSupplier) {
+  public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<NodeLoads> loadSupplier) {
     this.nodeSupplier = nodeSupplier;
-    this.logSupplier = logSupplier;
+    this.loadSupplier = loadSupplier;
   }
 
   public List<NodeView> getNodes() {
@@ -40,7 +39,7 @@ public final class Placement {
 
   public NodeLoads getLoads() {
     if (loads == null) {
-      loads = new NodeLoads(logSupplier.get());
+      loads = loadSupplier.get();
     }
     return loads;
   }

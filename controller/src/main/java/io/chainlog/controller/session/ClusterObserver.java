@@ -2,6 +2,7 @@ package io.chainlog.controller.session;
 
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.ReplicaView;
@@ -17,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state, the polls and the leader's timers into views for decisions. */
 public final class ClusterObserver {
@@ -29,6 +31,9 @@ public final class ClusterObserver {
   /** By log id. */
   private final List<LogTimers> logTimers = new ArrayList<>();
 
+  /** Null after a log has changed. */
+  private @Nullable NodeLoads loads;
+
   private boolean massSilence;
 
   public ClusterObserver(ClusterState state, NodeRegistry registry, long nowMs) {
@@ -38,6 +43,7 @@ public final class ClusterObserver {
   }
 
   public void handleLogChange(Change.PutLog change, long nowMs) {
+    loads = null;
     int logId = change.log().chain().logId();
     if (logId == logTimers.size()) {
       logTimers.add(new LogTimers(change.log(), nowMs));
@@ -143,6 +149,13 @@ public final class ClusterObserver {
   }
 
   public Placement createPlacement(long nowMs) {
-    return new Placement(() -> viewNodes(nowMs), state::getLogs);
+    return new Placement(() -> viewNodes(nowMs), () -> getLoads().copyLoads());
+  }
+
+  public NodeLoads getLoads() {
+    if (loads == null) {
+      loads = new NodeLoads(state.getLogs());
+    }
+    return loads;
   }
 }

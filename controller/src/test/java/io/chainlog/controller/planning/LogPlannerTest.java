@@ -86,7 +86,8 @@ class LogPlannerTest {
 
   private static Change.PutLog checkScenario(Scenario scenario) {
     ChainView view = createView(scenario);
-    Change.PutLog change = LogPlanner.planLog(view, new Placement(List::of, List::of)).change();
+    Change.PutLog change =
+        LogPlanner.planLog(view, new Placement(List::of, () -> new NodeLoads(List.of()))).change();
     LogRecord next = change == null ? view.log() : change.log();
     boolean isNewEpoch = change != null && change.cause() != null;
     checkRule(
