@@ -14,6 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,7 +71,9 @@ public final class KafkaBenchMain implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 
   public static void main(String[] arguments) {
-    System.exit(
+    // The admin client warns about every attempt to reach a broker that is starting or killed.
+((Logger) LoggerFactory.getLogger("org.apache.kafka")).setLevel(Level.ERROR);
+System.exit(
         new CommandLine(new KafkaBenchMain())
             .setExecutionExceptionHandler(
                 (failure, commandLine, _) -> {

@@ -72,7 +72,9 @@ final class FaultyDirectory implements StorageDirectory {
     if (switches.get().diskFull() && size > delegate.getFileSize(name)) {
       throw new DiskFullException(name);
     }
-    runChange(() -> delegate.resizeFile(name, size));
+    runChange(() -> {
+preserveRange(name, size, Math.max(0, delegate.getFileSize(name) - size));
+delegate.resizeFile(name, size); });
   }
 
   @Override
@@ -99,14 +101,8 @@ final class FaultyDirectory implements StorageDirectory {
     }
     runChange(
         () -> {
-          for (DiskSnapshot snapshot : snapshots) {
-            if (snapshot.sharesFile(name)) {
-              var oldBytes = new byte[length];
-              delegate.readFile(name, position, oldBytes);
-              snapshot.recordOldBytes(name, position, oldBytes);
-            }
-          }
-          delegate.writeFile(name, position, parts);
+          preserveRange(name, position, length);
+delegate.writeFile(name, position, parts);
         });
   }
 
@@ -127,7 +123,13 @@ final class FaultyDirectory implements StorageDirectory {
     return switches.get().diskFull() ? 0 : delegate.getFreeBytes();
   }
 
-  private void runChange(Change change) throws IOException {
+  private void preserveRange(String name, long position, long length) throws IOException {
+for (DiskSnapshot snapshot : snapshots) { if (snapshot.sharesFile(name)) {
+var oldBytes = new byte[Math.toIntExact(length)];
+delegate.readFile(name, position, oldBytes);
+snapshot.recordOldBytes(name, position, oldBytes); } } }
+
+private void runChange(Change change) throws IOException {
     snapshotLock.readLock().lock();
     try {
       change.applyChange();
