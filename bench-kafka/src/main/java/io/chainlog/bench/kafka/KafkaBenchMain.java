@@ -1,5 +1,7 @@
 package io.chainlog.bench.kafka;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import io.chainlog.bench.ReportFlags;
 import io.chainlog.bench.RunFlags;
 import io.chainlog.bench.report.ShardResult;
@@ -14,8 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -72,8 +72,8 @@ public final class KafkaBenchMain implements Callable<Integer> {
 
   public static void main(String[] arguments) {
     // The admin client warns about every attempt to reach a broker that is starting or killed.
-((Logger) LoggerFactory.getLogger("org.apache.kafka")).setLevel(Level.ERROR);
-System.exit(
+    ((Logger) LoggerFactory.getLogger("org.apache.kafka")).setLevel(Level.ERROR);
+    System.exit(
         new CommandLine(new KafkaBenchMain())
             .setExecutionExceptionHandler(
                 (failure, commandLine, _) -> {

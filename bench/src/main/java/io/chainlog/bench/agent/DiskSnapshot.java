@@ -7,8 +7,8 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -60,13 +60,10 @@ public final class DiskSnapshot {
     }
     for (UndoRecord undo : readJournal().reversed()) {
       try (var file =
-          FileChannel.open(getFilesDirectory().resolve(undo.name()), StandardOpenOption.WRITE)) {
-        ByteBuffer bytes =
-            undo.bytes().hasRemaining() ? undo.bytes() : ByteBuffer.allocate(undo.length());
-        while (bytes.hasRemaining()) {
-          file.write(bytes, undo.position() + bytes.position());
-        }
-        file.truncate(undo.fileBytes());
+          new RandomAccessFile(getFilesDirectory().resolve(undo.name()).toFile(), "rw")) {
+        file.seek(undo.position());
+        file.write(undo.bytes().hasRemaining() ? undo.bytes().array() : new byte[undo.length()]);
+        file.setLength(undo.fileBytes());
       }
     }
     Directories.deleteTree(dataDirectory);

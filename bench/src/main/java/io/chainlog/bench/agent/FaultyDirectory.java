@@ -72,9 +72,11 @@ final class FaultyDirectory implements StorageDirectory {
     if (switches.get().diskFull() && size > delegate.getFileSize(name)) {
       throw new DiskFullException(name);
     }
-    runChange(() -> {
-preserveRange(name, size, Math.max(0, delegate.getFileSize(name) - size));
-delegate.resizeFile(name, size); });
+    runChange(
+        () -> {
+          preserveRange(name, size, Math.max(0, delegate.getFileSize(name) - size));
+          delegate.resizeFile(name, size);
+        });
   }
 
   @Override
@@ -102,7 +104,7 @@ delegate.resizeFile(name, size); });
     runChange(
         () -> {
           preserveRange(name, position, length);
-delegate.writeFile(name, position, parts);
+          delegate.writeFile(name, position, parts);
         });
   }
 
@@ -124,12 +126,16 @@ delegate.writeFile(name, position, parts);
   }
 
   private void preserveRange(String name, long position, long length) throws IOException {
-for (DiskSnapshot snapshot : snapshots) { if (snapshot.sharesFile(name)) {
-var oldBytes = new byte[Math.toIntExact(length)];
-delegate.readFile(name, position, oldBytes);
-snapshot.recordOldBytes(name, position, oldBytes); } } }
+    for (DiskSnapshot snapshot : snapshots) {
+      if (snapshot.sharesFile(name)) {
+        var oldBytes = new byte[Math.toIntExact(length)];
+        delegate.readFile(name, position, oldBytes);
+        snapshot.recordOldBytes(name, position, oldBytes);
+      }
+    }
+  }
 
-private void runChange(Change change) throws IOException {
+  private void runChange(Change change) throws IOException {
     snapshotLock.readLock().lock();
     try {
       change.applyChange();

@@ -1,5 +1,7 @@
 package io.chainlog.bench.chainlog;
 
+import io.chainlog.bench.agent.InstrumentedControllerMain;
+import io.chainlog.bench.agent.InstrumentedNodeMain;
 import io.chainlog.bench.system.Directories;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
@@ -84,7 +86,10 @@ public final class ChainlogSystem implements TargetSystem {
             .setLogCount(size.logs())
             .setChainLength(size.chainLength());
     if (needsInstrumentation(workload, false)) {
-      options.setNodeMainClass("io.chainlog.bench.agent.InstrumentedNodeMain");
+      options.setNodeMainClass(InstrumentedNodeMain.class.getName());
+    }
+    if (needsInstrumentation(workload, true)) {
+      options.setControllerMainClass(InstrumentedControllerMain.class.getName());
     }
     localOptions.accept(options);
     LocalCluster cluster = LocalCluster.startCluster(options.build());
@@ -107,6 +112,12 @@ public final class ChainlogSystem implements TargetSystem {
         throw new IllegalArgumentException(
             "faults has the action %s, which needs a local cluster; with --bootstrap only reconnect_clients is possible"
                 .formatted(fault.action().getKey()));
+      }
+      if ((fault.action() == Action.SLOW_DISK || fault.action() == Action.FULL_DISK)
+          && fault.maySelect(true)) {
+        throw new IllegalArgumentException(
+            "faults has %s with the target %s; expected nodes, because the Raft library does a controller's disk I/O"
+                .formatted(fault.action().getKey(), fault.formatTargets()));
       }
     }
   }

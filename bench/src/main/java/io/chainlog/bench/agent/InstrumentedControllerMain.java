@@ -1,0 +1,51 @@
+package io.chainlog.bench.agent;
+
+import io.chainlog.bench.workload.Fault;
+import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.controllerserver.ControllerServer;
+import io.chainlog.server.ControllerMain;
+import io.chainlog.server.ServerProcess;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** The production controller, with its traffic intercepted so that it can be isolated. */
+public final class InstrumentedControllerMain implements ControllerInstrumentation {
+  private static final long POLL_INTERVAL_MS = 5;
+
+  private final SwitchWatcher watcher;
+
+  private InstrumentedControllerMain(SwitchWatcher watcher) {
+    this.watcher = watcher;
+  }
+
+  /** The argument is the controller's configuration file. */
+  public static void main(String[] arguments) throws IOException {
+    Path configurationFile = Path.of(arguments[0]);
+    var instrumentation =
+        new InstrumentedControllerMain(
+            SwitchWatcher.startWatcher(Objects.requireNonNull(configurationFile.getParent())));
+    ControllerServer server =
+        ControllerServer.startServer(ControllerMain.loadConfig(configurationFile), instrumentation);
+    ServerProcess.runUntilSignal(server, server::awaitTermination);
+  }
+
+  @Override
+  public void initializeChannel(Channel channel) {
+    channel.pipeline().addFirst(new IsolationHandler(watcher, Fault.Traffic.NODES));
+  }
+
+  @Override
+  public void interceptRaftRequest() throws IOException {
+    try {
+      while (watcher.getSwitches().isIsolatedFrom(Fault.Traffic.CONTROLLERS)) {
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while isolated");
+    }
+  }
+}
