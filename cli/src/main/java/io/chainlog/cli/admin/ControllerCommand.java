@@ -51,6 +51,16 @@ public final class ControllerCommand {
   }
 
   @Command(
+      name = "adopt-node-state",
+      description = "Resume after a restore from a log older than the nodes' tables.")
+  void adoptNodeState(
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.AdoptNodeState(change.isPreview()), output);
+  }
+
+  @Command(
       name = "restore",
       description = "Restore a lost majority from one stopped controller's data.")
   void restoreMajority(
