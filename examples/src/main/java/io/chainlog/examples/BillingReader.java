@@ -8,11 +8,12 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -42,17 +43,18 @@ public final class BillingReader {
     try (var client = ChainlogClient.connect(createOptions(arguments[0]), "billing");
         var ledger = new BillingLedger(Path.of(arguments[2]))) {
       new BillingReader(client, ledger).billTopic(arguments[1]);
-    } catch (ChainlogException | IllegalArgumentException | SQLException e) {
+    } catch (ChainlogException | IllegalArgumentException | IOException | SQLException e) {
       System.err.println("billing failed: " + e.getMessage());
       System.exit(1);
     }
   }
 
-  private static ClientOptions createOptions(String bootstrap) {
+  private static ClientOptions createOptions(String bootstrap) throws IOException {
+    String credentialFile = System.getenv("CHAINLOG_CREDENTIAL_FILE");
     String caFile = System.getenv("CHAINLOG_CA_FILE");
     return ClientOptions.builder(bootstrap)
         .setTrustedCertificates(caFile == null ? null : Path.of(caFile))
-        .setCredential(Objects.requireNonNullElse(System.getenv("CHAINLOG_CREDENTIAL"), ""))
+        .setCredential(credentialFile == null ? "" : Files.readString(Path.of(credentialFile)))
         .build();
   }
 

@@ -47,8 +47,15 @@ final class Producer {
   }
 
   void submitAppend(Destination destination, byte[] entry, Consumer<AppendResult> callback) {
+    long requestId = EntryFormat.getRequestId(entry, 0);
+    if (context.isClosed) {
+      // The thread may be about to end, and would then drop a deferred callback.
+      context.runCallback(
+          callback, AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
+      return;
+    }
     unfinishedCount++;
-    usesAutomaticIds |= EntryFormat.getRequestId(entry, 0) == Request.NO_REQUEST_ID;
+    usesAutomaticIds |= requestId == Request.NO_REQUEST_ID;
     long nowNanos = context.getNowNanos();
     var append = new UnroutedAppend(destination, entry, callback, nowNanos);
     List<LogState> logs = routes.findTopic(destination.topic());
