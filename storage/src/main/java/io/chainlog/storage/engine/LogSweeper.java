@@ -65,7 +65,7 @@ final class LogSweeper {
   private void coverBatches(List<RecordBatch> batches) {
     rebuilding = false;
     batches.forEach(state::coverBatch);
-    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.LATER);
+    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.SOON);
     store.checkpointer.startIfDue();
     continueRebuild();
   }

@@ -195,13 +195,12 @@ public final class SharedFileStore implements NodeStore {
   }
 
   void handleCheckpoint() {
-    boolean wasStarted = stream.isStarted();
-    stream.startWriting();
-    hintMerger.startMerges();
-    resumeBackgroundWork();
-    if (!wasStarted) {
+    if (!stream.isStarted()) {
+      stream.startWriting();
       getListener().handleSync();
     }
+    hintMerger.startMerges();
+    resumeBackgroundWork();
   }
 
   private void handleTick() {

@@ -2,7 +2,7 @@ package io.chainlog.storage.format;
 
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.FileSource;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordScanner {
   private static final int WINDOW_BYTES = 496 << 10;
 
-  private final StorageDirectory directory;
+  private final FileSource directory;
   private final StoreFile file;
   private final int endPosition;
   private byte[] window = new byte[0];
@@ -19,7 +19,7 @@ public final class RecordScanner {
   private int position;
 
   /** Creates a scanner of the records that start below {@code endPosition}. */
-  public RecordScanner(StorageDirectory directory, StoreFile file, long endPosition) {
+  public RecordScanner(FileSource directory, StoreFile file, long endPosition) {
     this.directory = directory;
     this.file = file;
     this.endPosition = (int) Math.min(endPosition, Integer.MAX_VALUE - 2L * RecordBatch.MAX_BYTES);

@@ -1,6 +1,7 @@
 package io.chainlog.storage.format;
 
 import io.chainlog.protocol.BigEndian;
+import io.chainlog.storage.io.FileSource;
 import io.chainlog.storage.io.IoErrors;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
@@ -80,8 +81,7 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
    *
    * @throws IOException only if the error is transient
    */
-  public void readBytes(StorageDirectory directory, long position, byte[] buffer)
-      throws IOException {
+  public void readBytes(FileSource directory, long position, byte[] buffer) throws IOException {
     int count = 0;
     try {
       count = directory.readFile(name, position, buffer);

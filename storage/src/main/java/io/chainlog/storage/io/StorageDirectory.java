@@ -10,7 +10,7 @@ import java.util.List;
  * <p>A write is durable after {@link #syncFile}. A creation or deletion is durable after {@link
  * #syncDirectory}. A power loss leaves each byte of an unsynced write with its old or new value.
  */
-public interface StorageDirectory {
+public interface StorageDirectory extends FileSource {
   /** Returns the names of all files in ascending order. */
   List<String> listFiles() throws IOException;
 
@@ -24,9 +24,6 @@ public interface StorageDirectory {
   void deleteFile(String name) throws IOException;
 
   long getFileSize(String name) throws IOException;
-
-  /** Fills {@code buffer} from {@code position}, and returns fewer bytes only at the file's end. */
-  int readFile(String name, long position, byte[] buffer) throws IOException;
 
   /** Writes the concatenation of {@code parts} at {@code position}. */
   void writeFile(String name, long position, List<byte[]> parts) throws IOException;

@@ -1,0 +1,209 @@
+package io.chainlog.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.storage.engine.SharedFileStore;
+import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.StorageExecutor;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** A store on a disk in memory, with simulated time and seeded delays for its blocking tasks. */
+final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listener {
+  private static final long NANOS_PER_MS = 1_000_000;
+  private static final long TIMEOUT_MS = 120_000;
+
+  private record Event(long timeNanos, long sequence, Runnable task) {}
+
+  final Random random;
+  final MemoryDirectory disk = new MemoryDirectory();
+  final List<Throwable> failures = new ArrayList<>();
+  StorageOptions options;
+  NodeStore store;
+  Runnable roundStartHandler = () -> {};
+  Runnable syncHandler = () -> {};
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final Map<Lane, Long> laneIdleNanos = new EnumMap<>(Lane.class);
+  private long nowNanos;
+  private long eventCount;
+  private long remainingOperationCount = Long.MAX_VALUE;
+
+  StoreFixture(long seed, StorageOptions options) {
+    this.random = new Random(seed);
+    this.options = options;
+    restartProcess();
+  }
+
+  /** Drops all state in memory and recovers. Unsynced writes survive, as in a page cache. */
+  void restartProcess() {
+    events.clear();
+    laneIdleNanos.clear();
+    failures.clear();
+    remainingOperationCount = Long.MAX_VALUE;
+    try {
+      store = SharedFileStore.openStore(wrapDisk(), this, this, options, random);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    store.setListener(this);
+  }
+
+  void losePowerAndRestart() {
+    disk.losePower(random);
+    restartProcess();
+  }
+
+  /** Runs until the disk has done {@code count} more operations, so possibly into a task. */
+  void runOperations(int count) {
+    remainingOperationCount = count;
+    runUntil(() -> remainingOperationCount < 0);
+  }
+
+  void runFor(long durationMs) {
+    var elapsed = new boolean[1];
+    schedule(durationMs * NANOS_PER_MS, () -> elapsed[0] = true);
+    runUntil(() -> elapsed[0]);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    long deadlineNanos = nowNanos + TIMEOUT_MS * NANOS_PER_MS;
+    while (!condition.getAsBoolean()) {
+      if (nowNanos > deadlineNanos) {
+        throw new AssertionError("timeout, failures=" + failures);
+      }
+      store.flushWrites();
+      Event event = events.remove();
+      nowNanos = event.timeNanos;
+      event.task.run();
+    }
+  }
+
+  /** Starts an asynchronous operation and returns its result. */
+  <T> T awaitResult(Consumer<Consumer<T>> operation) {
+    var results = new ArrayList<T>();
+    operation.accept(results::add);
+    assertThat(results).as("results inside the call").isEmpty();
+    runUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  void syncLog(LogStore log) {
+    runUntil(() -> log.getDurablePosition().equals(log.getEndPosition()));
+  }
+
+  /** Appends and syncs, one by one, the batches of {@link TestBatches} up to {@code endOffset}. */
+  void appendUpTo(LogStore log, long endOffset) {
+    if (log.getEpochHistory().getLastEpoch() == 0) {
+      log.appendBatch(RecordBatch.createMarker(1, 0));
+    }
+    while (log.getEndOffset() < endOffset) {
+      log.appendBatch(TestBatches.createBatch(log.getEndPosition().epoch(), log.getEndOffset()));
+      syncLog(log);
+    }
+  }
+
+  /** Fills the missing ranges with the batches of {@link TestBatches}, as a peer would. */
+  void fillMissingRanges(LogStore log) {
+    for (OffsetRange range : log.getMissingRanges()) {
+      var batches = new ArrayList<RecordBatch>();
+      for (long offset = range.fromOffset(); offset < range.toOffset(); offset++) {
+        batches.add(TestBatches.createBatch(log.getEpochHistory().getEpochAt(offset), offset));
+      }
+      fillBatches(log, batches);
+    }
+  }
+
+  void fillBatches(LogStore log, List<RecordBatch> batches) {
+    this.<Boolean>awaitResult(done -> log.fillBatches(batches, () -> done.accept(true)));
+  }
+
+  List<RecordBatch> readFrom(LogStore log, long offset) {
+    return awaitResult(done -> log.readBatches(offset, Long.MAX_VALUE, Integer.MAX_VALUE, done));
+  }
+
+  LookupResult findRequest(LogStore log, String clientId, long requestId) {
+    return awaitResult(done -> log.findRequest(clientId.getBytes(UTF_8), requestId, done));
+  }
+
+  List<String> listFiles(String suffix) {
+    return disk.listFiles().stream().filter(name -> name.endsWith(suffix)).toList();
+  }
+
+  @Override
+  public void submitTask(Lane lane, Runnable task, Runnable completion) {
+    if (lane == Lane.WRITER) {
+      roundStartHandler.run();
+    }
+    long idleNanos = lane == Lane.READER ? nowNanos : laneIdleNanos.getOrDefault(lane, 0L);
+    long startNanos = Math.max(nowNanos, idleNanos) + drawDelayNanos();
+    long endNanos = startNanos + drawDelayNanos();
+    laneIdleNanos.put(lane, endNanos);
+    schedule(startNanos - nowNanos, task);
+    schedule(endNanos - nowNanos, completion);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return nowNanos / NANOS_PER_MS;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + delayNanos, eventCount++, task));
+  }
+
+  @Override
+  public void handleSync() {
+    syncHandler.run();
+  }
+
+  @Override
+  public void handleFailure(Throwable cause) {
+    failures.add(cause);
+  }
+
+  private long drawDelayNanos() {
+    return random.nextLong((random.nextInt(20) == 0 ? 30 : 1) * NANOS_PER_MS);
+  }
+
+  private StorageDirectory wrapDisk() {
+    return (StorageDirectory)
+        Proxy.newProxyInstance(
+            StorageDirectory.class.getClassLoader(),
+            new Class<?>[] {StorageDirectory.class},
+            (_, method, arguments) -> {
+              if (--remainingOperationCount < 0) {
+                throw new IllegalStateException("the process has crashed");
+              }
+              try {
+                return method.invoke(disk, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}
