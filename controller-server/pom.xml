@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.chainlog</groupId>
-      <artifactId>chainlog-transport</artifactId>
+      <artifactId>chainlog-http</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,14 +1,18 @@
 package io.chainlog.controllerserver;
 
 import io.chainlog.controllerserver.raft.RaftReplica;
+import io.chainlog.http.monitoring.MonitoringEndpoints;
+import io.chainlog.http.server.HttpListener;
 import io.chainlog.transport.EventLoopScheduler;
 import io.chainlog.transport.EventLoops;
+import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -78,9 +82,8 @@ public final class ControllerServer implements AutoCloseable {
     resources.push(security);
     EventLoopGroup coreGroup = EventLoops.createGroup("controller-core", 1);
     resources.push(() -> shutDownGroup(coreGroup));
-    var driver =
-        new CoreDriver(
-            new EventLoopScheduler(coreGroup.next(), this::handleFailure), this::handleFailure);
+    var scheduler = new EventLoopScheduler(coreGroup.next(), this::handleFailure);
+    var driver = new CoreDriver(scheduler, this::handleFailure);
     var replica =
         RaftReplica.openReplica(
             new RaftReplica.Options(
@@ -101,6 +104,12 @@ public final class ControllerServer implements AutoCloseable {
                   NodeConnection.initializeChannel(channel, driver);
                   instrumentation.initializeChannel(channel);
                 });
+    Optional<ListenAddress> httpAddress = config.findHttpListenAddress();
+    if (httpAddress.isPresent()) {
+      var endpoints = new MonitoringEndpoints(new ControllerProbe(driver, replica, scheduler));
+      resources.push(
+          HttpListener.startListener(httpAddress.get(), security, endpoints.createRoutes()));
+    }
     replica.joinGroup();
     LOGGER.info(
         "Controller {} takes polls at {}", config.id(), config.getPollListenAddress().advertised());

@@ -59,6 +59,10 @@ final class NodeDriver implements NodeEnvironment {
     return core;
   }
 
+  int getClientConnectionCount() {
+    return clientListener.getConnectionCount();
+  }
+
   /** Peers come first, because their messages are on the critical path of every append. */
   void flushOutput() {
     core.flushOutput();

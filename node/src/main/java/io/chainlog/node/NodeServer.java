@@ -1,12 +1,14 @@
 package io.chainlog.node;
 
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.http.NodeHttpServer;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.io.DiskDirectory;
 import io.chainlog.storage.io.ThreadedExecutor;
 import io.chainlog.transport.EventLoops;
+import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoopGroup;
@@ -124,6 +126,13 @@ public final class NodeServer implements AutoCloseable {
     var driver = new NodeDriver(runtime, store, clientGroup);
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
+    ListenAddress httpAddress = config.httpAddress();
+    if (httpAddress != null) {
+      var probe = new NodeProbe(driver, store, coreLoop);
+      resources.push(
+          NodeHttpServer.startServer(
+              httpAddress, config.clientAddress().advertised(), security, probe));
+    }
     driver.startDriver();
     coreLoop.startLoop(driver::flushOutput);
     LOGGER.info(

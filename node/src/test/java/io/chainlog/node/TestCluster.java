@@ -37,7 +37,7 @@ final class TestCluster implements AutoCloseable {
               List.of(controller.getAddress()),
               findFreeAddress(),
               findFreeAddress(),
-              null,
+              findFreeAddress(),
               "",
               "",
               securityConfig,

@@ -64,7 +64,15 @@ public final class RaftReplica implements Closeable {
    * @param waitReason why it does not vote yet, or empty
    */
   public record Status(
-      long term, long commitIndex, String leaderId, boolean caughtUp, String waitReason) {}
+      long term, long commitIndex, String leaderId, boolean caughtUp, String waitReason) {
+    /** Returns why the replica does not count towards a working majority, or empty. */
+    public String describeWait() {
+      if (!waitReason.isEmpty()) {
+        return "not voting yet: " + waitReason;
+      }
+      return !caughtUp ? "copying the Raft log" : leaderId.isEmpty() ? "no leader is known" : "";
+    }
+  }
 
   private RaftReplica(
       ControllerConfig config,

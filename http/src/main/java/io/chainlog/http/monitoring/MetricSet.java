@@ -18,10 +18,14 @@ public final class MetricSet {
   private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new LinkedHashMap<>();
 
-  public void addGauge(String name, String help, double value, String... labels) {
+  public void addGauge(String name, String help, Number value, String... labels) {
     gauges
         .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
-        .dataPoint(GaugeDataPointSnapshot.builder().labels(Labels.of(labels)).value(value).build());
+        .dataPoint(
+            GaugeDataPointSnapshot.builder()
+                .labels(Labels.of(labels))
+                .value(value.doubleValue())
+                .build());
   }
 
   /** Adds a gauge that is 1 or 0. */
@@ -30,11 +34,14 @@ public final class MetricSet {
   }
 
   /** The exposed name ends in {@code _total}. */
-  public void addCounter(String name, String help, double value, String... labels) {
+  public void addCounter(String name, String help, Number value, String... labels) {
     counters
         .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
-            CounterDataPointSnapshot.builder().labels(Labels.of(labels)).value(value).build());
+            CounterDataPointSnapshot.builder()
+                .labels(Labels.of(labels))
+                .value(value.doubleValue())
+                .build());
   }
 
   void addSnapshotsTo(MetricSnapshots.Builder snapshots) {

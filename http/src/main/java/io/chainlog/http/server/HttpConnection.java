@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -185,6 +186,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void finishRequest() {
     releaseBody();
     if (state == State.DISCARDING) {
+      var _ = ((DuplexChannel) channel).shutdownOutput();
+      channel.config().setAutoRead(true);
       var _ = channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
     } else if (keepAlive) {
       state = State.READING;

@@ -1,0 +1,102 @@
+package io.chainlog.controllerserver;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.controllerserver.raft.RaftReplica;
+import io.chainlog.http.monitoring.MetricSet;
+import io.chainlog.http.monitoring.ProcessProbe;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A controller's readiness and metrics. Only the leader adds those of the whole cluster. */
+final class ControllerProbe implements ProcessProbe {
+  private final CoreDriver driver;
+  private final RaftReplica replica;
+  private final Executor coreThread;
+
+  ControllerProbe(CoreDriver driver, RaftReplica replica, Executor coreThread) {
+    this.driver = driver;
+    this.replica = replica;
+    this.coreThread = coreThread;
+  }
+
+  @Override
+  public CompletableFuture<String> findWaitReason() {
+    return CompletableFuture.supplyAsync(() -> replica.getStatus().describeWait(), coreThread);
+  }
+
+  @Override
+  public CompletableFuture<MetricSet> collectMetrics() {
+    var status = new CompletableFuture<Optional<ClusterStatus>>();
+    driver.handleAdmin(
+        new AdminRequest.GetStatus(Long.MAX_VALUE),
+        response ->
+            status.complete(
+                response instanceof AdminResponse.Status(var cluster)
+                    ? Optional.of(cluster)
+                    : Optional.empty()),
+        _ -> status.complete(Optional.empty()));
+    return status.thenApplyAsync(this::createMetrics);
+  }
+
+  private MetricSet createMetrics(Optional<ClusterStatus> cluster) {
+    RaftReplica.Status raft = replica.getStatus();
+    var metrics = new MetricSet();
+    metrics.addFlag("controller_ready", "Whether /ready succeeds.", raft.describeWait().isEmpty());
+    metrics.addFlag(
+        "controller_leader", "Whether it leads with a confirmed majority.", cluster.isPresent());
+    metrics.addGauge("controller_term", "Raft term.", raft.term());
+    metrics.addGauge("controller_commit_index", "Raft commit index.", raft.commitIndex());
+    cluster.ifPresent(status -> addClusterMetrics(metrics, status));
+    return metrics;
+  }
+
+  private static void addClusterMetrics(MetricSet metrics, ClusterStatus status) {
+    ClusterStatus.Counters counters = status.counters();
+    metrics.addCounter("controller_polls", "Polls that this process handled.", counters.polls());
+    metrics.addFlag(
+        "cluster_halted", "Whether the leader has stopped deciding.", !status.halt().isEmpty());
+    metrics.addCounter("cluster_reconfigurations", "New epochs.", counters.reconfigurations());
+    metrics.addCounter("cluster_removals", "Members removed for a fault.", counters.removals());
+    for (NodeStatus.State state : NodeStatus.State.values()) {
+      long count = status.nodes().stream().filter(node -> node.state() == state).count();
+      metrics.addGauge("cluster_nodes", "Nodes by state.", count, "state", formatState(state));
+    }
+    for (LogStatus.State state : LogStatus.State.values()) {
+      long count = status.logs().stream().filter(log -> log.state() == state).count();
+      metrics.addGauge("cluster_logs", "Logs by state.", count, "state", formatState(state));
+    }
+    for (LogStatus log : status.logs()) {
+      addLogMetrics(metrics, log, "topic", log.topic(), "log", Integer.toString(log.log()));
+    }
+  }
+
+  private static void addLogMetrics(MetricSet metrics, LogStatus log, String... labels) {
+    metrics.addFlag(
+        "log_whole", "Whether the chain is whole.", log.state() == LogStatus.State.WHOLE, labels);
+    metrics.addFlag(
+        "log_waiting",
+        "Whether the log commits nothing.",
+        log.state() == LogStatus.State.WAITING,
+        labels);
+    metrics.addGauge("log_epoch", "Current epoch.", log.epoch(), labels);
+    metrics.addGauge("log_commit_offset", "Entries ever committed.", log.commitOffset(), labels);
+    metrics.addGauge("log_stored_bytes", "Size of one replica.", log.storedBytes(), labels);
+    metrics.addGauge(
+        "log_append_bytes_per_second", "Recent append rate.", log.appendBytesPerSecond(), labels);
+    metrics.addGauge(
+        "log_copy_remaining_bytes",
+        "Bytes that members have yet to copy.",
+        log.members().stream().mapToLong(member -> member.copy().remainingBytes()).sum(),
+        labels);
+  }
+
+  private static String formatState(Enum<?> state) {
+    return state.name().toLowerCase(Locale.ROOT);
+  }
+}

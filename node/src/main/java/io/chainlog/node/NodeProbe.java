@@ -1,0 +1,94 @@
+package io.chainlog.node;
+
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.http.monitoring.MetricSet;
+import io.chainlog.http.monitoring.ProcessProbe;
+import io.chainlog.replication.NodeCore;
+import io.chainlog.storage.NodeStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Reads a node's state for monitoring, on the core thread. The append path counts nothing. */
+final class NodeProbe implements ProcessProbe {
+  private final NodeDriver driver;
+  private final NodeStore store;
+  private final Executor coreThread;
+
+  NodeProbe(NodeDriver driver, NodeStore store, Executor coreThread) {
+    this.driver = driver;
+    this.store = store;
+    this.coreThread = coreThread;
+  }
+
+  @Override
+  public CompletableFuture<String> findWaitReason() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            driver.getCore().isReady()
+                ? ""
+                : "the node is stopping, or has no contact with a majority of the controllers",
+        coreThread);
+  }
+
+  @Override
+  public CompletableFuture<MetricSet> collectMetrics() {
+    return CompletableFuture.supplyAsync(this::readMetrics, coreThread);
+  }
+
+  private MetricSet readMetrics() {
+    NodeCore core = driver.getCore();
+    var metrics = new MetricSet();
+    metrics.addFlag("node_ready", "Whether /ready succeeds.", core.isReady());
+    metrics.addGauge(
+        "node_table_version", "Version of the node's chain table.", core.getTable().getVersion());
+    metrics.addGauge(
+        "node_client_connections", "Open client connections.", driver.getClientConnectionCount());
+    metrics.addFlag("node_disk_full", "Whether the disk refuses appends.", store.isDiskFull());
+    metrics.addGauge("node_disk_free_bytes", "Free disk space.", store.getFreeDiskBytes());
+    metrics.addGauge(
+        "node_unsynced_bytes", "Bytes that wait for a sync.", store.getUnsyncedBytes());
+    metrics.addGauge(
+        "node_sync_delay_seconds", "Age of the sync in progress.", store.getSyncDelayNanos() / 1e9);
+    for (ReplicaReport report : core.createReports()) {
+      TopicDescriptor topic = core.getTable().findTopicOfLog(report.logId());
+      if (topic != null) {
+        String logIndex = Integer.toString(topic.logIds().indexOf(report.logId()));
+        addReplicaMetrics(metrics, report, "topic", topic.name(), "log", logIndex);
+      }
+    }
+    return metrics;
+  }
+
+  private void addReplicaMetrics(MetricSet metrics, ReplicaReport report, String... labels) {
+    metrics.addFlag(
+        "replica_head",
+        "Whether the replica holds the head's lease.",
+        driver.getCore().isActingHead(report.logId()),
+        labels);
+    metrics.addFlag(
+        "replica_active",
+        "Whether the replica is a member of an active epoch.",
+        report.status() == ReplicaReport.Status.ACTIVE,
+        labels);
+    metrics.addFlag(
+        "replica_diverged",
+        "Whether the replica stopped because it disagrees with its chain.",
+        report.status() == ReplicaReport.Status.DIVERGED,
+        labels);
+    metrics.addGauge("replica_epoch", "Highest known epoch.", report.epoch(), labels);
+    metrics.addGauge(
+        "replica_commit_offset", "Known commit offset.", report.commitOffset(), labels);
+    metrics.addGauge("replica_stored_bytes", "Size of the replica.", report.storedBytes(), labels);
+    metrics.addGauge(
+        "replica_missing_ranges",
+        "Offset ranges that are damaged or not yet copied.",
+        report.missingRanges().size(),
+        labels);
+    metrics.addCounter(
+        "replica_copied_bytes",
+        "Bytes copied from other nodes.",
+        report.copy().copiedBytes(),
+        labels);
+  }
+}

@@ -1,0 +1,234 @@
+package io.chainlog.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.transport.security.ClusterAuthority;
+import io.chainlog.transport.security.Permissions;
+import io.chainlog.transport.security.Permissions.Action;
+import io.chainlog.transport.security.SecurityConfig;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class HttpApiTest {
+  private static final String APPEND =
+      "/v1/topics/parcels/append?log=0&client_id=truck-7&request_id=";
+  private static final String BATCH = "/v1/topics/parcels/append-batch?client_id=truck-7";
+  private static final String LOG = "/v1/topics/parcels/logs/0/";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private HttpTestClient http;
+
+  @AfterEach
+  void stopCluster() {
+    http.close();
+    cluster.close();
+  }
+
+  @Test
+  void appendsOnceAndReadsEveryByteBack() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a", "b");
+    String acknowledged =
+        "200 {\"status\":\"acknowledged\",\"client_id\":\"truck-7\",\"request_id\":5,\"log\":0,\"offset\":0}";
+    assertThat(http.sendPost(APPEND + 5, "Göteborg \"📦\"\n")).isEqualTo(acknowledged);
+    assertThat(http.sendPost(APPEND + 5, "Göteborg \"📦\"\n")).isEqualTo(acknowledged);
+    assertThat(http.sendPost(APPEND + 5, "other")).startsWith("409").contains("REQUEST_ID_REUSED");
+    byte[] binary = {0, -1, -2, 10};
+    assertThat(http.sendPost(APPEND.replace("log=0", "key=%FF") + 6, binary))
+        .contains("\"offset\":1");
+
+    assertThat(http.sendGet(LOG + "entries/1", BodyHandlers.ofByteArray()).body())
+        .isEqualTo(binary);
+    assertThat(http.sendGet(LOG + "entries"))
+        .containsSubsequence(
+            "\"payload\":\"Göteborg \\\"📦\\\"\\n\"",
+            "\"payload_base64\":\"AP/+Cg==\"",
+            "\"next_offset\":2,\"latest_offset\":2");
+    assertThat(http.sendGet(LOG + "entries?last=1")).doesNotContain("\"offset\":0");
+    assertThat(http.sendGet(LOG + "latest"))
+        .isEqualTo("200 {\"start_offset\":0,\"latest_offset\":2}");
+  }
+
+  @Test
+  void appendsBatchInOrderOrRefusesItWhole() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String valid = "{\"request_id\":9,\"key\":\"p1\",\"payload\":\"x\"}\r\n\r\n";
+    for (String invalid :
+        List.of(
+            "{\"request_id\":1,\"log\":0}",
+            "{\"request_id\":1.5,\"log\":0,\"payload\":\"\"}",
+            "{\"request_id\":[1],\"log\":0,\"payload\":\"\"}",
+            "{\"request_id\":1,\"log\":0,\"payload\":\"\\ud800\"}",
+            "{\"request_id\":1,\"log\":0,\"payload_base64\":\"!\"}",
+            "{\"request_id\":1,\"log\":0,\"payload\":{}}",
+            "{\"request_id\":1,\"log\":0,\"payload\":\"\"",
+            "[]")) {
+      assertThat(http.sendPost(BATCH, valid + invalid)).startsWith("400").contains("line 3");
+    }
+    assertThat(http.sendGet(LOG + "latest")).contains("\"latest_offset\":0");
+
+    String second = "{\"request_id\":\"3\",\"log\":0,\"payload_base64\":\"eQ==\"}";
+    assertThat(http.sendPost(BATCH, "\uFEFF" + valid + second))
+        .startsWith("200")
+        .containsSubsequence("9,\"log\":0,\"offset\":0", "3,\"log\":0,\"offset\":1");
+    assertThat(http.sendPost(BATCH, valid.replace("\"x\"", "\"changed\"") + second))
+        .containsSubsequence("409", "\"refused\"", "\"acknowledged\"");
+  }
+
+  @Test
+  void followsLogThroughSlowReader() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a", "b");
+    Iterator<String> lines = followLog();
+    // More than the sockets, the write buffer and the subscription's credit can hold.
+    int batchCount = 8;
+    int batchSize = 4000;
+    for (int batch = 0; batch < batchCount; batch++) {
+      String body =
+          IntStream.range(batch * batchSize, (batch + 1) * batchSize)
+              .mapToObj(id -> "{\"request_id\":%d,\"payload\":\"%1000d\"}".formatted(id, id))
+              .collect(Collectors.joining("\n"));
+      assertThat(http.sendPost(BATCH + "&log=0", body)).startsWith("200");
+    }
+    for (int offset = 0; offset < batchCount * batchSize; offset++) {
+      assertThat(lines.next())
+          .startsWith("{\"offset\":" + offset + ",")
+          .endsWith(" " + offset + "\"}");
+    }
+  }
+
+  @Test
+  void reportsUnknownOutcomeWhenChainCannotCommit() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "b", "a");
+    assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
+    // The tail stops, and the controller never removes it.
+    cluster.servers.remove("a").close();
+    assertThat(http.sendPost(APPEND + 2, "y")).startsWith("504 {\"status\":\"unknown\"");
+    cluster.controller.publishChain(List.of("b"));
+    assertThat(http.sendPost(APPEND + 2, "y")).startsWith("200").contains("\"offset\":1");
+  }
+
+  @Test
+  void namesCauseOfEachRefusal() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    assertThat(http.sendPost(APPEND + "-1", "x")).startsWith("400").contains("request_id", "'-1'");
+    assertThat(http.sendPost(APPEND + "1&kee=a", "x")).startsWith("400").contains("'kee'");
+    assertThat(http.sendPost(APPEND + "1&key=a", "x")).startsWith("400").contains("exclude");
+    assertThat(http.sendPost(APPEND.replace("truck-7", "") + 1, "x")).startsWith("400");
+    assertThat(http.sendPost(APPEND.replace("parcels", "none") + 1, "x")).startsWith("404");
+    assertThat(http.sendPost(APPEND.replace("log=0", "log=7") + 1, "x")).startsWith("404");
+    assertThat(http.sendPost(APPEND + 1, new byte[TestCluster.MAX_PAYLOAD_BYTES + 1]))
+        .startsWith("413");
+    assertThat(http.sendGet(APPEND + 1)).startsWith("405");
+    assertThat(http.sendGet(LOG + "entries?from=1")).startsWith("416");
+    assertThat(http.sendGet(LOG + "entries/0")).startsWith("416");
+    assertThat(http.sendGet(LOG + "follow?from=1")).startsWith("416");
+    assertThat(http.sendGet("/nothing")).startsWith("404");
+    String post = "POST " + APPEND + "1 HTTP/1.1\r\n";
+    assertThat(sendRaw(post + "Content-Length: 99999999\r\n\r\n")).contains(" 413 ");
+    assertThat(sendRaw(post + "Origin: http://site.example\r\n\r\n")).contains(" 403 ");
+    assertThat(sendRaw("GET /metrics HTTP/1.1\r\nHost: site.example\r\n\r\n")).contains(" 403 ");
+    assertThat(sendRaw("GET /%zz HTTP/1.1\r\n\r\n")).contains(" 400 ");
+    assertThat(sendRaw("not http\r\n\r\n")).contains(" 400 ");
+    assertThat(http.sendGet(LOG + "latest")).contains("\"latest_offset\":0");
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String append = "POST " + APPEND + "%d HTTP/1.1\r\nContent-Length: 1\r\n\r\nx";
+    String requests =
+        append.formatted(1)
+            + "GET /health HTTP/1.1\r\n\r\n"
+            + append.formatted(2)
+            + ("GET " + LOG + "latest HTTP/1.1\r\nConnection: close\r\n\r\n");
+    assertThat(sendRaw(requests))
+        .containsSubsequence("\"offset\":0", "healthy", "\"offset\":1", "\"latest_offset\":2");
+  }
+
+  @Test
+  void reportsReadinessAndMetrics() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    http.sendPost(APPEND + 1, "x");
+    assertThat(http.sendGet("/ready")).startsWith("200");
+    assertThat(http.sendGet("/metrics"))
+        .contains("chainlog_replica_commit_offset{log=\"0\",topic=\"parcels\"} 1.0")
+        .contains("chainlog_node_ready 1.0", "process_cpu_seconds_total");
+  }
+
+  @Test
+  void checksCredentialOfEveryRequestAndOfOpenStream() throws Exception {
+    var authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+    Path member = directory.resolve("member");
+    authority.writeMemberDirectory(member, List.of("127.0.0.1"), Duration.ofDays(1));
+    startCluster(new SecurityConfig(member, false), "a");
+    assertThat(http.sendGet("/health")).startsWith("200");
+    for (String path : List.of("/metrics", "/v1/status", LOG + "latest")) {
+      assertThat(http.sendGet(path)).startsWith("401");
+    }
+
+    var device = new Permissions(Set.of(Action.APPEND), List.of("parcels"), "truck-7");
+    http.credential = authority.issueCredential(device, Duration.ofDays(1)).token();
+    assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
+    assertThat(http.sendPost(APPEND.replace("-7", "-8") + 1, "x")).startsWith("403");
+    assertThat(http.sendPost(BATCH.replace("parcels", "billing"), "")).startsWith("403");
+    for (String path :
+        List.of(
+            "/metrics",
+            "/v1/status",
+            LOG + "latest",
+            LOG + "entries",
+            LOG + "entries/0",
+            LOG + "follow")) {
+      assertThat(http.sendGet(path)).startsWith("403");
+    }
+
+    var reader = new Permissions(Set.of(Action.READ), List.of("*"), "");
+    var issued = authority.issueCredential(reader, Duration.ofDays(1));
+    http.credential = issued.token();
+    assertThat(http.sendPost(APPEND + 2, "x")).startsWith("403");
+    assertThat(http.sendGet("/metrics")).startsWith("200");
+    Iterator<String> lines = followLog();
+    assertThat(lines.next()).contains("\"payload\":\"x\"");
+    Files.writeString(member.resolve("revoked-credentials"), issued.claims().id());
+    assertThat(lines.next()).contains("UNAUTHENTICATED", "revoked");
+    await().until(() -> http.sendGet(LOG + "latest").startsWith("401"));
+  }
+
+  /** Starts a chain, with the HTTP client on its head. */
+  private void startCluster(SecurityConfig security, String... nodeIds) throws Exception {
+    cluster = new TestCluster(directory, security, nodeIds);
+    http = new HttpTestClient(cluster, nodeIds[0]);
+  }
+
+  private Iterator<String> followLog() throws Exception {
+    return http.sendGet(LOG + "follow", BodyHandlers.ofLines())
+        .body()
+        .filter(line -> !line.isEmpty())
+        .iterator();
+  }
+
+  /** Returns all that the server sends until it closes the connection. */
+  private String sendRaw(String request) throws IOException {
+    try (var socket =
+        new Socket("127.0.0.1", cluster.configs.get("a").httpAddress().bind().port())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}
