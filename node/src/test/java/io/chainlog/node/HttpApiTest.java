@@ -9,6 +9,7 @@ import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
@@ -226,7 +227,9 @@ class HttpApiTest {
   /** Returns all that the server sends until it closes the connection. */
   private String sendRaw(String request) throws IOException {
     try (var socket =
-        new Socket("127.0.0.1", cluster.configs.get("a").httpAddress().bind().port())) {
+        new Socket(
+            InetAddress.getLoopbackAddress(),
+            cluster.configs.get("a").httpAddress().bind().port())) {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }

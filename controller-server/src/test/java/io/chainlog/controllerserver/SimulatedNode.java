@@ -1,0 +1,250 @@
+package io.chainlog.controllerserver;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.control.ControlCodec;
+import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.transport.FrameDecoder;
+import io.chainlog.transport.HostPort;
+import io.chainlog.transport.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node without logs that speaks the control protocol. It polls as a real node does, every 90 ms
+ * or, while it knows no leader, every controller every 45 ms. It obeys each configuration at once.
+ */
+final class SimulatedNode {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+
+  /** What all nodes share. {@code deadIds} stands in for the nodes' connections to each other. */
+  record Fleet(
+      List<String> controllerAddresses, Sockets sockets, Set<String> deadIds, Recorder recorder) {}
+
+  interface Recorder {
+    /** Gets each poll that the leader accepted, timed from its intended send time. */
+    void recordPoll(long latencyNanos);
+  }
+
+  private final Fleet fleet;
+  private final EventLoop loop;
+  private final NodeDescriptor descriptor;
+  private final Map<String, Link> links = new HashMap<>();
+  private final Map<Integer, ChainConfiguration> chains = new TreeMap<>();
+  private Link leader;
+  private long clusterId;
+  private long tableVersion;
+  private long sequence;
+  private long tickCount;
+  private long nextTickNanos;
+  private boolean stopped;
+
+  SimulatedNode(int index, Fleet fleet, EventLoop loop) {
+    this.fleet = fleet;
+    this.loop = loop;
+    String id = "node-" + index;
+    var identity = new NodeIdentity(id, index + 1, ThreadLocalRandom.current().nextLong());
+    // Labels only: nothing connects to a simulated node.
+    descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", id, "rack-" + index % 50);
+    tickCount = index;
+    nextTickNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(TICK_NANOS);
+  }
+
+  void startPolling() {
+    var _ =
+        loop.schedule(this::handleTick, nextTickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Crashes the node. */
+  void stopPolling() {
+    fleet.deadIds().add(descriptor.identity().nodeId());
+    loop.execute(
+        () -> {
+          stopped = true;
+          for (Link link : List.copyOf(links.values())) {
+            var _ = link.channel.close();
+          }
+        });
+  }
+
+  private void handleTick() {
+    if (stopped) {
+      return;
+    }
+    if (leader == null || ++tickCount % 2 == 0) {
+      sendPoll(nextTickNanos);
+    }
+    nextTickNanos += TICK_NANOS;
+    startPolling();
+  }
+
+  private void sendPoll(long intendedNanos) {
+    List<ReplicaReport> reports = chains.values().stream().map(this::createReport).toList();
+    var poll =
+        new Poll(clusterId, descriptor, ++sequence, tableVersion, false, false, 1L << 42, reports);
+    byte[] body = ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll));
+    if (leader != null) {
+      leader.sendFrame(body, intendedNanos);
+      return;
+    }
+    for (String address : fleet.controllerAddresses()) {
+      if (!links.containsKey(address)) {
+        new Link(address);
+      } else {
+        links.get(address).sendFrame(body, intendedNanos);
+      }
+    }
+  }
+
+  private ReplicaReport createReport(ChainConfiguration chain) {
+    NodeIdentity self = descriptor.identity();
+    boolean member = chain.findMemberIndex(self) >= 0;
+    ReplicaReport.Status status =
+        member && chain.mode() == ChainConfiguration.Mode.RUNNING
+            ? ReplicaReport.Status.ACTIVE
+            : chain.learners().contains(self)
+                ? ReplicaReport.Status.READY_TO_JOIN
+                : ReplicaReport.Status.IDLE;
+    List<Suspicion> suspicions =
+        chain.members().stream()
+            .map(other -> other.identity().nodeId())
+            .filter(id -> member && fleet.deadIds().contains(id))
+            .map(id -> new Suspicion(id, Suspicion.Reason.DISCONNECTED))
+            .toList();
+    // The same on every node, and growing as under 1,000 appends a second.
+    long offset = System.currentTimeMillis();
+    return new ReplicaReport(
+        chain.logId(),
+        chain.epoch(),
+        status,
+        new LogPosition(chain.epoch(), offset),
+        0,
+        offset,
+        List.of(),
+        true,
+        false,
+        1L << 30,
+        0,
+        1_000_000,
+        1000,
+        CopyProgress.NONE,
+        suspicions);
+  }
+
+  private void applyUpdate(TableUpdate update) {
+    if (update.baseVersion() > tableVersion || update.version() <= tableVersion) {
+      return;
+    }
+    tableVersion = update.version();
+    boolean changed = false;
+    for (ChainConfiguration chain : update.chains()) {
+      if (chains.containsKey(chain.logId())
+          || chain.findMemberIndex(descriptor.identity()) >= 0
+          || chain.learners().contains(descriptor.identity())) {
+        chains.put(chain.logId(), chain);
+        changed = true;
+      }
+    }
+    if (changed) {
+      sendPoll(System.nanoTime());
+    }
+  }
+
+  /** A connection to one controller, with the intended send times of its unanswered polls. */
+  private final class Link {
+    final Channel channel;
+    final Deque<Long> unanswered = new ArrayDeque<>();
+    long updateNanos;
+
+    Link(String address) {
+      var decoder = new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, this::handleFrame);
+      channel =
+          fleet
+              .sockets()
+              .connectToMember(
+                  HostPort.parseAddress(address),
+                  loop,
+                  opened -> opened.pipeline().addLast(decoder))
+              .channel();
+      links.put(address, this);
+      channel
+          .closeFuture()
+          .addListener(
+              _ -> {
+                links.remove(address);
+                forgetLeader();
+              });
+    }
+
+    void sendFrame(byte[] body, long intendedNanos) {
+      if (!channel.isActive()) {
+        return;
+      }
+      // A reply with an update may be unasked, so it counts only if no other follows in one tick.
+      if (updateNanos != 0 && System.nanoTime() - updateNanos > TICK_NANOS) {
+        recordAnswer(updateNanos);
+      }
+      unanswered.add(intendedNanos);
+      var _ =
+          channel.writeAndFlush(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
+    }
+
+    private void handleFrame(ByteBuf input, int frameBytes) {
+      long arrivalNanos = System.nanoTime();
+      byte[] body = ByteBufUtil.getBytes(input.readSlice(frameBytes).skipBytes(Integer.BYTES));
+      var response = (ControlMessage.PollResponse) ControlCodec.decodeMessage(body);
+      if (!(response.reply() instanceof PollReply.Accepted accepted)) {
+        unanswered.poll();
+        forgetLeader();
+        return;
+      }
+      if (leader != this) {
+        // The polls that waited for the election belong to the failover, which is timed apart.
+        leader = this;
+        unanswered.clear();
+      }
+      clusterId = accepted.clusterId();
+      if (accepted.update() == null) {
+        recordAnswer(arrivalNanos);
+      } else {
+        if (!unanswered.isEmpty()) {
+          updateNanos = arrivalNanos;
+        }
+        applyUpdate(accepted.update());
+      }
+    }
+
+    private void recordAnswer(long arrivalNanos) {
+      updateNanos = 0;
+      Long intendedNanos = unanswered.poll();
+      if (intendedNanos != null) {
+        fleet.recorder().recordPoll(arrivalNanos - intendedNanos);
+      }
+    }
+
+    private void forgetLeader() {
+      if (leader == this) {
+        leader = null;
+      }
+    }
+  }
+}
