@@ -47,7 +47,9 @@ final class ChainPlanner {
       return planEpoch(new ChainHealth(health.getView(), failures));
     }
     // An epoch of silent members commits nothing, and if their disks are gone, nothing covers it.
-    return health.getWorkingMembers().stream().anyMatch(member -> member.node().isLive())
+    return health.getWorkingMembers().stream()
+            .map(ReplicaView::node)
+            .anyMatch(node -> node.isLive() && node.silenceMs() < Timeouts.OVERDUE_POLL_MS)
         ? plan
         : null;
   }
