@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One random run: start a cluster, inject faults under load, then require a full recovery. */
 public final class Simulation {
+  /** Until then, the failure detectors use the long timeouts of a new process. */
+  private static final long WARM_UP_NANOS = EventLoop.convertMillis(9_000);
+
+  /** Long enough for the controller to move heads and to order deletions of former replicas. */
+  private static final long MAX_QUIET_NANOS = EventLoop.convertMillis(100_000);
+
   private Simulation() {}
 
   /** Runs {@code seed}, and writes a line for each message and fault to {@code traceOutput}. */
@@ -51,13 +57,20 @@ public final class Simulation {
         .waitUntil(() -> !cluster.getChains().isEmpty(), () -> "the topic was not created");
     SurvivorObserver.observeCluster(cluster);
 
+    if (loop.drawChance(0.1)) {
+      loop.runFor(WARM_UP_NANOS);
+    }
     var workload = new Workload(cluster);
     var faults = new FaultInjector(cluster, operator, workload.getMachines());
     workload.startLoad();
     loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(400)));
-    faults.startFaults();
-    loop.runFor(EventLoop.convertMillis(loop.drawLogUniform(1_000, 8_000)));
-    faults.stopFaults();
+    runFaultPhase(loop, faults);
+    if (loop.drawChance(0.02)) {
+      workload.stopLoad();
+      loop.runFor(loop.drawLogUniform(WARM_UP_NANOS, MAX_QUIET_NANOS));
+      workload.startLoad();
+      runFaultPhase(loop, faults);
+    }
     workload.stopLoad();
 
     var recovery = new RecoveryCheck(cluster, operator);
@@ -66,5 +79,11 @@ public final class Simulation {
     recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
     recovery.verifyReplicas();
     workload.checkRefusedAppends();
+  }
+
+  private static void runFaultPhase(EventLoop loop, FaultInjector faults) {
+    faults.startFaults();
+    loop.runFor(EventLoop.convertMillis(loop.drawLogUniform(1_000, 8_000)));
+    faults.stopFaults();
   }
 }

@@ -16,9 +16,9 @@ public record ClusterShape(
     int minChainLength,
     long networkLatencyNanos,
     long diskLatencyNanos) {
-  /** Returns a cluster with one log and three controllers. */
-  public static ClusterShape createSingleLogShape(int nodeCount, int chainLength) {
-    return new ClusterShape(nodeCount, 3, 1, chainLength, 2, 200_000, 1_000_000);
+  /** Returns a cluster with one log, no spare node and three controllers. */
+  public static ClusterShape createSingleLogShape(int chainLength) {
+    return new ClusterShape(chainLength, 3, 1, chainLength, 2, 200_000, 1_000_000);
   }
 
   public static ClusterShape drawShape(EventLoop loop) {

@@ -30,7 +30,7 @@ public final class Operator {
   private final SimulatedCluster cluster;
   private @Nullable ClusterStatus status;
   private boolean repairsLogs = true;
-  private boolean maintenanceEnded;
+  private boolean revertsMaintenance;
 
   public Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -41,9 +41,9 @@ public final class Operator {
     this.repairsLogs = repairsLogs;
   }
 
-  /** From now on, reverts every drain and copy limit that the status shows. */
-  public void endMaintenance() {
-    maintenanceEnded = true;
+  /** Sets whether it reverts every drain and copy limit that the status shows. */
+  public void setRevertsMaintenance(boolean revertsMaintenance) {
+    this.revertsMaintenance = revertsMaintenance;
   }
 
   /** Returns the logs of the last status that a leader gave. */
@@ -106,7 +106,7 @@ public final class Operator {
         acceptLossOfEpoch(log);
       }
     }
-    if (maintenanceEnded) {
+    if (revertsMaintenance) {
       revertMaintenance(received);
     }
   }
@@ -128,7 +128,7 @@ public final class Operator {
    */
   private void acceptLossOfEpoch(LogStatus log) {
     Matcher matcher = LOST_EPOCH.matcher(log.waitReason());
-    if (!maintenanceEnded || !matcher.matches() || !areAllNodesUp()) {
+    if (!revertsMaintenance || !matcher.matches() || !areAllNodesUp()) {
       return;
     }
     ChainConfiguration lost =

@@ -2,6 +2,7 @@ package io.chainlog.simulator.cluster;
 
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.SimulatedProcess;
+import io.chainlog.storage.io.DiskFullException;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess runtime;
   private boolean powered = true;
   private boolean destroyed;
+  private boolean holdsStore;
   private boolean corrupted;
   private boolean syncFailureInjected;
   private boolean diskStalled;
@@ -72,6 +74,7 @@ public final class SimulatedNode {
     runtime = new SimulatedProcess(cluster.getLoop(), name);
     try {
       process = new NodeProcess(cluster, this, runtime);
+      holdsStore = true;
     } catch (SimulatedDisk.ProcessCrashError _) {
       cluster.countState(RareState.CRASH_DURING_RECOVERY);
     } catch (IOException exception) {
@@ -131,6 +134,7 @@ public final class SimulatedNode {
     writeTrace("wipe");
     cluster.countState(RareState.DISK_WIPED);
     directory = new MemoryDirectory();
+    holdsStore = false;
   }
 
   /** Replaces the disk with {@code image}, a result of {@link MemoryDirectory#copySyncedState}. */
@@ -139,6 +143,7 @@ public final class SimulatedNode {
     writeTrace("roll back");
     cluster.countState(RareState.DISK_ROLLED_BACK);
     directory = image.copySyncedState();
+    holdsStore = false;
     directory.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
   }
 
@@ -153,6 +158,30 @@ public final class SimulatedNode {
     corrupted = true;
     try {
       directory.corruptFile(fileName, cluster.getLoop().getRandom());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Overwrites a random range of a random file with zeros, or cuts the file off there. */
+  public void eraseFileRange() {
+    List<String> names = listFiles("");
+    if (names.isEmpty()) {
+      return;
+    }
+    String fileName = cluster.getLoop().drawElement(names);
+    var random = cluster.getLoop().getRandom();
+    corrupted = true;
+    try {
+      long fileBytes = directory.getFileSize(fileName);
+      long position = random.nextLong(fileBytes + 1);
+      int byteCount = (int) Math.min(fileBytes - position, random.nextInt(1, 4_096));
+      writeTrace("erase " + fileName + " from position=" + position);
+      if (!isRunning() && random.nextBoolean()) {
+        directory.resizeFile(fileName, position);
+      } else {
+        directory.writeFile(fileName, position, List.of(new byte[byteCount]));
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -244,6 +273,8 @@ public final class SimulatedNode {
     writeTrace("recovery failed: " + exception);
     if (String.valueOf(exception.getMessage()).contains("injected sync failure")) {
       handleErrorStop(exception.toString());
+    } else if (exception instanceof DiskFullException && !holdsStore) {
+      writeTrace("has no space for a new store");
     } else if (corrupted) {
       cluster.countState(RareState.UNREADABLE_DIRECTORY);
       wipeDisk();

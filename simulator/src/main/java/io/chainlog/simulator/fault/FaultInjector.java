@@ -1,6 +1,7 @@
 package io.chainlog.simulator.fault;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
@@ -24,6 +25,15 @@ import org.jspecify.annotations.Nullable;
  * epoch within milliseconds, where a timer alone would rarely put them.
  */
 public final class FaultInjector {
+
+  private static final List<Class<?>> DROPPED_MESSAGE_TYPES =
+      List.of(
+          PeerMessage.Replicate.class,
+          PeerMessage.FollowReply.class,
+          PeerMessage.Progress.class,
+          PeerMessage.Commit.class,
+          PeerMessage.LeaseRelease.class,
+          PeerMessage.CopyMessage.class);
 
   private final SimulatedCluster cluster;
   private final Operator operator;
@@ -59,13 +69,14 @@ public final class FaultInjector {
     meanGapNanos = EventLoop.convertMillis(loop.drawLogUniform(60, 800));
     maxDurationNanos = EventLoop.convertMillis(loop.drawLogUniform(300, 6_000));
     epochFaultProbability = random.nextInt(4) * 0.2;
+    cluster.addEpochListener(this::handleNewEpoch);
   }
 
   public void startFaults() {
     active = true;
     loop.writeTrace(() -> "FAULT kinds " + enabledKinds);
     cluster.getConsensus().setDelaysCommands(loop.drawChance(0.3));
-    cluster.addEpochListener(this::handleNewEpoch);
+    operator.setRevertsMaintenance(false);
     runFaultTimer();
   }
 
@@ -77,7 +88,7 @@ public final class FaultInjector {
     pendingUndos.forEach(Runnable::run);
     pendingUndos.clear();
     network.healNetwork();
-    operator.endMaintenance();
+    operator.setRevertsMaintenance(true);
   }
 
   private void runFaultTimer() {
@@ -126,6 +137,7 @@ public final class FaultInjector {
           injectTemporarily(
               () -> network.setAnomalyProbability(random.nextDouble(0.3)),
               () -> network.setAnomalyProbability(0));
+      case LOSS_OF_ONE_MESSAGE_TYPE -> dropMessageType(node.getName());
       case CONGESTION ->
           injectTemporarily(
               () -> network.setCongestion(EventLoop.convertMillis(loop.drawLogUniform(2, 200))),
@@ -139,7 +151,12 @@ public final class FaultInjector {
           injectTemporarily(
               () -> node.fillDisk(loop.drawLogUniform(1, 1 << 20) - 1), node::restoreDisk);
       case FAILED_SYNC -> injectTemporarily(node::failSyncs, () -> repairNode(node));
-      case CORRUPTION, DELETED_FILE, WIPED_DISK, ROLLED_BACK_DISK, DESTROYED_MACHINE -> {
+      case CORRUPTION,
+          ERASED_FILE_RANGE,
+          DELETED_FILE,
+          WIPED_DISK,
+          ROLLED_BACK_DISK,
+          DESTROYED_MACHINE -> {
         if (!node.isDestroyed() && budget.reserveDamage(node)) {
           damageDisk(node, kind);
         }
@@ -154,6 +171,13 @@ public final class FaultInjector {
       case CONTROLLER_ELECTION -> cluster.getConsensus().electOtherLeader();
       case CONTROLLER_MAJORITY_LOSS -> loseControllerMajority();
       case TRIM -> trimLog();
+      case RETENTION ->
+          operator.sendRequest(
+              random.nextBoolean()
+                  ? new AdminRequest.SetRetention(
+                      Operator.TOPIC, random.nextInt(1, 30_000), 0, false)
+                  : new AdminRequest.SetRetention(
+                      Operator.TOPIC, 0, random.nextInt(1, 5_000), false));
       case DRAIN ->
           injectTemporarily(
               () -> operator.sendRequest(new AdminRequest.DrainNode(node.getName(), false)),
@@ -259,6 +283,16 @@ public final class FaultInjector {
         });
   }
 
+  /** Stalls one step of the protocol while heartbeats keep the failure detectors quiet. */
+  private void dropMessageType(String machine) {
+    Class<?> type = loop.drawElement(DROPPED_MESSAGE_TYPES);
+    Network.Rule scope = random.nextBoolean() ? Network.matchMachine(machine) : (_, _, _) -> true;
+    Network.Rule rule =
+        (from, to, message) -> type.isInstance(message) && scope.matchesMessage(from, to, message);
+    loop.writeTrace(() -> "FAULT drop " + type.getSimpleName());
+    injectTemporarily(() -> network.dropMessages(rule), () -> network.removeRule(rule));
+  }
+
   private void splitMachines() {
     var side = new HashSet<>(listMachines().stream().filter(_ -> random.nextBoolean()).toList());
     loop.writeTrace(() -> "FAULT side " + side);
@@ -291,6 +325,13 @@ public final class FaultInjector {
         if (loop.drawChance(0.3)) {
           stopNode(node, SimulatedNode::crashProcess);
         }
+      }
+      case ERASED_FILE_RANGE -> {
+        budget.recordCorruption(node);
+        if (random.nextBoolean()) {
+          stopNode(node, SimulatedNode::crashProcess);
+        }
+        node.eraseFileRange();
       }
       case DELETED_FILE -> {
         budget.recordCorruption(node);

@@ -46,6 +46,7 @@ public final class Workload {
     if (loop.drawChance(0.6)) {
       readers.add(new TailingReader(cluster, loop.drawElement(machines), random.nextInt(logCount)));
     }
+    readers.forEach(TailingReader::startReading);
   }
 
   public List<String> getMachines() {
@@ -56,7 +57,7 @@ public final class Workload {
 
   public void startLoad() {
     active = true;
-    readers.forEach(TailingReader::startReading);
+
     runLoadTimer();
   }
 

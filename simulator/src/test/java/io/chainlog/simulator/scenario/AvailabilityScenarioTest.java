@@ -1,0 +1,81 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.Poll;
+import io.chainlog.simulator.cluster.SimulatedController;
+import io.chainlog.simulator.runtime.Network;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Faults after which the right member, or none, must be removed. */
+class AvailabilityScenarioTest extends Scenario {
+  /** Long enough for the adaptive timeouts to fall from their values at startup. */
+  private static final long WARM_UP_MS = 10_000;
+
+  @RepeatedTest(SEED_COUNT)
+  void removesNobodyWhenAllNodesLoseTheControllersTogether() {
+    startChain(3);
+    for (int count = 0; count < 27; count++) {
+      cluster.addNode();
+    }
+    runFor(1_000);
+
+    network.blockMessages((_, _, message) -> message instanceof Poll);
+    runFor(2_500);
+
+    assertRecovery();
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void removesMemberWithStalledDiskAndNotItsNeighbours() {
+    startChain(3);
+    runFor(WARM_UP_MS);
+
+    nodeB.stallDisk();
+
+    appendEntries(1);
+    assertThat(getMembers()).containsExactly(nodeA, nodeC);
+    assertThat(getChain().epoch()).isEqualTo(2);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void removesOneEndOfBrokenLink() {
+    startChain(3);
+    runFor(WARM_UP_MS);
+
+    network.dropMessages(Network.matchLink(nodeA.getName(), nodeB.getName()));
+
+    appendEntries(1);
+    assertThat(getMembers()).hasSize(2).contains(nodeC);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void rejoinsAfterMissingEveryNotification() {
+    startChain(3);
+    nodeA.pauseProcess();
+    isolateFromServers(nodeA);
+    appendEntries(3);
+    runFor(5_000);
+
+    assertRecovery();
+
+    assertThat(getMembers()).contains(nodeA);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void stopsAdmittingAppendsWithoutControllerMajority() {
+    startChain(3);
+    SimulatedController leader = cluster.getConsensus().getLeader();
+    cluster.getConsensus().getControllers().stream()
+        .filter(controller -> !controller.equals(leader))
+        .forEach(controller -> controller.crashProcess(true));
+    runFor(3_100);
+
+    assertAppendsWait();
+
+    assertRecovery();
+  }
+}
