@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class EventLoop {
   /** No correct run has this many events within one millisecond of simulated time. */
   private static final int MAX_EVENTS_PER_MILLISECOND = 200_000;
+
+  private static final Pattern ARRAY_IDENTITY = Pattern.compile("\\[B@\\w+");
 
   private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
     @Override
@@ -105,7 +108,9 @@ public final class EventLoop {
 
   public void writeTrace(Supplier<String> line) {
     if (traceOutput != null) {
-      traceOutput.accept("%10.3f %s".formatted(nowNanos / 1e6, line.get()));
+      // The text of an array is its identity hash, which differs between two replays.
+      String text = ARRAY_IDENTITY.matcher(line.get()).replaceAll("bytes");
+      traceOutput.accept("%10.3f %s".formatted(nowNanos / 1e6, text));
     }
   }
 
