@@ -22,6 +22,11 @@
       <outputDirectory>.</outputDirectory>
       <includes><include>conf/**</include><include>systemd/**</include></includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../server/src/main/resources/jvm</directory>
+      <outputDirectory>conf/jvm</outputDirectory>
+      <excludes><exclude>small-node.options</exclude></excludes>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -1,9 +1,14 @@
 package io.chainlog.launcher;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.chainlog.launcher.LocalClusterOptions.ProcessOptions;
+import io.chainlog.server.Settings;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,19 +21,14 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
   /** Set by {@code bin/chainlog}: the class path without the benchmark's fault injector. */
   private static final String SERVER_CLASS_PATH_PROPERTY = "chainlog.server.classpath";
 
-  /** Set by {@code bin/chainlog}: a class-data sharing archive of the server's classes. */
-  private static final String CLASS_ARCHIVE_PROPERTY = "chainlog.class.archive";
+  /**
+   * Set by {@code bin/chainlog}: an ahead-of-time cache of the classes on the server class path.
+   */
+  private static final String AOT_CACHE_PROPERTY = "chainlog.aot.cache";
 
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-  private static final List<String> COMMON_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:+PerfDisableSharedMem",
-          "-Dio.netty.leakDetection.level=disabled");
+  private static final int MAX_FULL_SIZE_NODE_COUNT = 8;
 
   static JavaCommand createNodeCommand(LocalClusterOptions options, int nodeCount) {
     int processorCount = Runtime.getRuntime().availableProcessors();
@@ -37,34 +37,26 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
     int processorShare =
         Math.clamp(2L * processorCount / nodeCount, 2, Math.max(2, processorCount));
     List<String> sizing = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + processorShare));
-    if (nodeCount > processorCount && nodeCount > 8) {
-      sizing.addAll(
-          List.of(
-              "-XX:+UseSerialGC",
-              "-Xms32m",
-              "-Xmx128m",
-              "-Xmn16m",
-              "-XX:MaxDirectMemorySize=256m"));
-    } else {
-      sizing.addAll(List.of("-XX:+UseZGC", "-Xms256m", "-Xmx2g"));
-    }
+    boolean isCrowded = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
+    sizing.addAll(readOptions(isCrowded ? "small-node" : "node"));
     return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
   }
 
   static JavaCommand createControllerCommand(LocalClusterOptions options) {
-    List<String> sizing =
-        List.of("-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC", "-Xms64m", "-Xmx512m", "-Xmn32m");
     return createCommand(
-        options.detached(), sizing, options.controller(), "io.chainlog.server.ControllerMain");
+        options.detached(),
+        readOptions("controller"),
+        options.controller(),
+        "io.chainlog.server.ControllerMain");
   }
 
   private static JavaCommand createCommand(
       boolean detached, List<String> sizing, ProcessOptions options, String defaultMainClass) {
-    List<String> jvmOptions = new ArrayList<>(COMMON_OPTIONS);
+    List<String> jvmOptions = new ArrayList<>(readOptions("common"));
     jvmOptions.addAll(sizing);
-    String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
-    if (classArchive != null) {
-      jvmOptions.add("-XX:SharedArchiveFile=" + classArchive);
+    String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
+    if (aotCache != null) {
+      jvmOptions.add("-XX:AOTCache=" + aotCache);
     }
     jvmOptions.addAll(options.jvmOptions());
     String classPath = System.getProperty("java.class.path");
@@ -76,6 +68,18 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
         jvmOptions,
         makeAbsolute(classPath),
         requireNonNullElse(options.mainClass(), defaultMainClass));
+  }
+
+  private static List<String> readOptions(String name) {
+    String resource = "/jvm/" + name + ".options";
+    try (InputStream input = requireNonNull(Settings.class.getResourceAsStream(resource))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new LauncherException("cannot read resource " + resource, e);
+    }
   }
 
   private static String makeAbsolute(String classPath) {

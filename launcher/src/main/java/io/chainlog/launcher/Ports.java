@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Loopback ports for local processes. */
-final class Ports {
+public final class Ports {
   static final String HOST = "127.0.0.1";
 
   // Below Linux's ephemeral range, so that no outgoing connection takes a stopped process's port.
@@ -19,7 +19,7 @@ final class Ports {
   private Ports() {}
 
   /** Returns the first of {@code portCount} consecutive free ports. */
-  static int findFreeRange(int portCount) {
+  public static int findFreeRange(int portCount) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       // Random, so that launchers that start together rarely choose overlapping ranges.
       int basePort = ThreadLocalRandom.current().nextInt(RANGE_START, RANGE_END - portCount);
