@@ -16,7 +16,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The state of a flat data directory at one instant, taken without a pause or a copy.
@@ -40,12 +39,10 @@ public final class DiskSnapshot {
 
   /** Copies the directory of a process that keeps no journal, while it runs. */
   public void copyFiles() throws IOException {
-    Files.createDirectories(getFilesDirectory());
-    for (Path file : Directories.listFiles(dataDirectory)) {
-      Path copy = getFilesDirectory().resolve(dataDirectory.relativize(file));
-      Files.createDirectories(Objects.requireNonNull(copy.getParent()));
+    Files.createDirectories(directory);
+    for (Path path : Directories.listPaths(dataDirectory)) {
       try {
-        Files.copy(file, copy);
+        Files.copy(path, getFilesDirectory().resolve(dataDirectory.relativize(path)));
       } catch (NoSuchFileException exception) {
         // The process has deleted it since the listing.
       }

@@ -28,7 +28,7 @@ final class ChainlogCluster implements TargetCluster {
   private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(60);
 
   /** Short, so that a status request to a paused node or controller soon tries another. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(300);
 
   private final Endpoint endpoint;
   private final @Nullable LocalCluster localCluster;
@@ -39,6 +39,7 @@ final class ChainlogCluster implements TargetCluster {
 
   private long lastChangeSequence;
   private long statusRequestCount;
+  private int failureCount;
   private @Nullable Long previousCopyLimit;
 
   ChainlogCluster(Endpoint endpoint, @Nullable LocalCluster localCluster) {
@@ -54,7 +55,9 @@ final class ChainlogCluster implements TargetCluster {
                             process, localCluster.getControllers().contains(process)))
                 .toList();
     this.setupClient =
-        ChainlogClient.connect(ChainlogDriver.createOptions(endpoint).build(), "bench-admin");
+        ChainlogClient.connect(
+            ChainlogDriver.createOptions(endpoint).setRequestTimeout(Duration.ofSeconds(5)).build(),
+            "bench-admin");
     this.statusClient =
         ChainlogClient.connect(
             ChainlogDriver.createOptions(endpoint).setRequestTimeout(REQUEST_TIMEOUT).build(),
@@ -113,13 +116,16 @@ final class ChainlogCluster implements TargetCluster {
 
   @Override
   public ClusterState fetchState() {
-    // The first request precedes the run and may wait for a connection.
-    AdminClient statusAdmin =
-        statusRequestCount++ == 0 ? admin : new AdminClient(statusClient, Duration.ZERO);
-    return convertStatus(
-        statusAdmin
+    // The first request and every third after a failure get the long timeout, for a busy machine.
+    ChainlogClient client =
+        statusRequestCount++ == 0 || failureCount % 3 == 2 ? setupClient : statusClient;
+    failureCount++;
+    ClusterStatus status =
+        new AdminClient(client, Duration.ZERO)
             .sendRequest(new AdminRequest.GetStatus(lastChangeSequence), AdminResponse.Status.class)
-            .status());
+            .status();
+    failureCount = 0;
+    return convertStatus(status);
   }
 
   @Override

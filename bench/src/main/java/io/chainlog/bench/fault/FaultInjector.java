@@ -2,6 +2,7 @@ package io.chainlog.bench.fault;
 
 import io.chainlog.bench.generator.RunClock;
 import io.chainlog.bench.monitor.ClusterMonitor;
+import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.traffic.EntryIds;
 import io.chainlog.bench.workload.Fault;
@@ -12,19 +13,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Fires the faults of a workload on schedule, each on its own thread. */
 public final class FaultInjector implements AutoCloseable {
@@ -39,12 +39,17 @@ public final class FaultInjector implements AutoCloseable {
   private final Consumer<String> progress;
   private final ProcessFaults processFaults = new ProcessFaults();
   private final ExecutorService executor = Executors.newCachedThreadPool();
-  private final Queue<Future<?>> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<CountDownLatch> runningFaults = new ConcurrentLinkedQueue<>();
+  private final Queue<String> errors = new ConcurrentLinkedQueue<>();
   private final Map<Integer, FiredFault> firedFaults = new ConcurrentHashMap<>();
-  private @Nullable Future<?> scheduler;
+  private CountDownLatch scheduleEnded = new CountDownLatch(0);
 
   /** The start of a fault, or the snapshot that precedes a rollback. */
   private record Step(long timeNanos, int faultIndex, boolean snapshot) {}
+
+  private interface Task {
+    void runTask() throws IOException, InterruptedException, ExecutionException;
+  }
 
   private interface ProcessAction {
     void runAction(TargetProcess process) throws IOException, InterruptedException;
@@ -65,25 +70,16 @@ public final class FaultInjector implements AutoCloseable {
   }
 
   public void startSchedule() {
-    scheduler = executor.submit(this::runSchedule);
+    scheduleEnded = startTask(this::runSchedule);
   }
 
-  /** Throws if a fault could not be injected. */
-  public void checkFailures() throws InterruptedException, ExecutionException {
-    for (Future<?> task : tasks) {
-      if (task.isDone()) {
-        task.get();
-      }
-    }
-    if (scheduler != null && scheduler.isDone()) {
-      scheduler.get();
-    }
-  }
-
-  /** Waits until every fault that has an end has ended. */
-  public void waitForEnd() throws InterruptedException, ExecutionException {
-    Objects.requireNonNull(scheduler).get();
-    waitForTasks();
+  /**
+   * Waits until every fault that has an end has ended, and returns why any could not be injected.
+   */
+  public List<String> waitForEnd() throws InterruptedException {
+    scheduleEnded.await();
+    waitForFaults();
+    return List.copyOf(errors);
   }
 
   public boolean hasActiveFault(TargetProcess process) {
@@ -107,7 +103,7 @@ public final class FaultInjector implements AutoCloseable {
     executor.close();
   }
 
-  private boolean runSchedule() throws IOException, InterruptedException, ExecutionException {
+  private void runSchedule() throws IOException, InterruptedException {
     long delayNanos = 0;
     for (Step step : listSteps()) {
       long timeNanos = step.timeNanos() + delayNanos;
@@ -130,9 +126,8 @@ public final class FaultInjector implements AutoCloseable {
         }
         delayNanos += clock.getTimeNanos() - timeNanos;
       }
-      tasks.add(executor.submit(() -> runFault(step.faultIndex())));
+      runningFaults.add(startTask(() -> runFault(step.faultIndex())));
     }
-    return true;
   }
 
   private List<Step> listSteps() {
@@ -149,8 +144,8 @@ public final class FaultInjector implements AutoCloseable {
   }
 
   /** Returns false if the last phase ends first. */
-  private boolean waitUntilWhole() throws InterruptedException, ExecutionException {
-    waitForTasks();
+  private boolean waitUntilWhole() throws InterruptedException {
+    waitForFaults();
     // A restarted process needs a moment before its state shows.
     long earliestNanos =
         firedFaults.values().stream()
@@ -167,16 +162,19 @@ public final class FaultInjector implements AutoCloseable {
     return true;
   }
 
-  private boolean runFault(int faultIndex) throws InterruptedException, ExecutionException {
+  private void runFault(int faultIndex) throws InterruptedException, ExecutionException {
     Fault fault = workload.faults().get(faultIndex);
     var random = new SplittableRandom(EntryIds.mixBits(workload.seed()) + faultIndex);
     List<TargetProcess> victims = resolveVictims(fault, random);
     List<String> ids = victims.stream().map(TargetProcess::getId).toList();
-    long firedNanos = clock.getTimeNanos();
-    firedFaults.put(faultIndex, new FiredFault(faultIndex, firedNanos, FiredFault.NEVER, ids));
+    var fired =
+        new FiredFault(
+            faultIndex, clock.getTimeNanos(), FiredFault.NEVER, ids, fault.action().endsProcess());
+    firedFaults.put(faultIndex, fired);
     progress.accept(
-        "fault: %s %s %s"
-            .formatted(fault.action().getKey(), fault.formatTargets(), ids.isEmpty() ? "" : ids));
+        "fault: "
+            + fault.action().getKey()
+            + (ids.isEmpty() ? "" : " " + fault.formatTargets() + " " + ids));
     if (fault.action() == Fault.Action.RECONNECT_CLIENTS) {
       reconnectClients.run();
     }
@@ -190,19 +188,14 @@ public final class FaultInjector implements AutoCloseable {
                 snapshotName,
                 victim,
                 new SplittableRandom(corruptionSeed + victims.indexOf(victim))));
-    boolean permanent =
-        fault.durationS() == null
-            && (fault.action() == Fault.Action.KILL || fault.action() == Fault.Action.STOP);
-    if (!permanent) {
-      firedFaults.put(
-          faultIndex, new FiredFault(faultIndex, firedNanos, clock.getTimeNanos(), ids));
+    if (fault.durationS() != null || !fired.exited()) {
+      firedFaults.put(faultIndex, fired.withEnd(clock.getTimeNanos()));
     }
     monitor.pollOftenUntil(clock.getTimeNanos() + ClusterMonitor.SLOW_INTERVAL_NANOS);
     if (fault.action() == Fault.Action.ROLLBACK) {
       runTogether(
           listCandidates(fault), process -> processFaults.discardSnapshot(process, snapshotName));
     }
-    return true;
   }
 
   private List<TargetProcess> resolveVictims(Fault fault, RandomGenerator random)
@@ -247,9 +240,27 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  private void waitForTasks() throws InterruptedException, ExecutionException {
-    for (Future<?> task : tasks) {
-      task.get();
+  private CountDownLatch startTask(Task task) {
+    var ended = new CountDownLatch(1);
+    executor.execute(
+        () -> {
+          try {
+            task.runTask();
+          } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+          } catch (IOException | ExecutionException | RuntimeException failure) {
+            errors.add(Failures.describeFailure(failure));
+            progress.accept("error: " + Failures.describeFailure(failure));
+          } finally {
+            ended.countDown();
+          }
+        });
+    return ended;
+  }
+
+  private void waitForFaults() throws InterruptedException {
+    for (CountDownLatch ended : runningFaults) {
+      ended.await();
     }
   }
 }

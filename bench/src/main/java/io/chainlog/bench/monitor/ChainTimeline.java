@@ -21,6 +21,7 @@ public final class ChainTimeline {
 
   /** Returns whether the chain differs from the previous sample. */
   public boolean addSample(long timeNanos, ClusterState.Chain chain) {
+
     if (samples.isEmpty()) {
       samples.add(new Sample(timeNanos, chain, 0));
       return true;
@@ -55,7 +56,8 @@ public final class ChainTimeline {
    */
   public long findRecoveryNanos(FiredFault fault, Predicate<ClusterState.Chain> recovered) {
     long epoch = findSample(fault.firedNanos()).chain().epoch();
-    if (fault.endNanos() != FiredFault.NEVER) {
+    // A process that has exited returns only in a new epoch.
+    if (!fault.exited() && fault.endNanos() != FiredFault.NEVER) {
       ClusterState.Chain later = findSample(fault.endNanos() + DETECTION_NANOS).chain();
       if (later.epoch() == epoch && recovered.test(later)) {
         return fault.endNanos();

@@ -29,6 +29,9 @@ public final class ClusterMonitor implements AutoCloseable {
   /** A process may still be removed this long after its fault, for example while it restarts. */
   private static final long REMOVAL_GRACE_NANOS = 3_000_000_000L;
 
+  /** A few polls fail at every failover of the node or the controller that answers them. */
+  private static final int REPORTED_FAILURE_COUNT = 5;
+
   private final TargetCluster cluster;
   private final RunClock clock;
   private final Consumer<String> progress;
@@ -151,23 +154,22 @@ public final class ClusterMonitor implements AutoCloseable {
 
   private void runPolls() {
     long pollNanos = clock.getTimeNanos();
-    boolean failed = false;
+    int failureCount = 0;
     while (!Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(FAST_INTERVAL_NANOS);
       long nowNanos = clock.getTimeNanos();
-      if (failed
+      if (failureCount > 0
           || nowNanos < fastUntilNanos.get()
           || nowNanos - pollNanos >= SLOW_INTERVAL_NANOS
           || !getState().isWhole()) {
         pollNanos = nowNanos;
         try {
           recordState(cluster.fetchState());
-          failed = false;
+          failureCount = 0;
         } catch (RuntimeException exception) {
-          if (!failed && !Thread.currentThread().isInterrupted()) {
+          if (++failureCount == REPORTED_FAILURE_COUNT) {
             progress.accept("no cluster status: " + Failures.describeFailure(exception));
           }
-          failed = true;
         }
       }
     }

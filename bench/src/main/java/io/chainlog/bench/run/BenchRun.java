@@ -27,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -106,34 +105,21 @@ public final class BenchRun {
       }
       injector.startSchedule();
       var sampler = new ResourceSampler(cluster.getProcesses(), generators.getPids(), monitor);
-      List<GeneratorResult> appendResults;
-      try {
-        for (Workload.Phase phase : workload.phases()) {
-          for (long timeNanos = phase.startNanos();
-              timeNanos < phase.endNanos();
-              timeNanos += SAMPLE_INTERVAL_NANOS) {
-            clock.sleepUntil(timeNanos);
+      watchPhases(
+          clock,
+          progress,
+          () -> {
             sampler.takeSample();
-            if (timeNanos == phase.startNanos()) {
-              progress.accept(describePhase(phase));
-            }
             generators.checkRunning();
-            injector.checkFailures();
             findUnexpectedExits(cluster, injector);
-          }
-        }
-        clock.sleepUntil(workload.getDurationNanos());
-        sampler.takeSample();
-        injector.waitForEnd();
-        appendResults = generators.finishAppenders();
-      } catch (ExecutionException failure) {
-        throw new IllegalStateException(Failures.describeFailure(failure), failure);
-      }
+          });
+      var errors = new ArrayList<>(injector.waitForEnd());
+      List<GeneratorResult> appendResults = generators.finishAppenders();
       if (observer && !monitor.waitUntilWhole(REPAIR_IDLE_TIMEOUT, REPAIR_TIMEOUT)) {
         warnings.add("not every chain is whole at the end of the run");
       }
       List<FiredFault> faults = injector.listFiredFaults();
-      if (faults.size() < workload.faults().size()) {
+      if (errors.isEmpty() && faults.size() < workload.faults().size()) {
         warnings.add(
             "%d faults did not fire, because waiting for whole chains delayed them past the end"
                 .formatted(workload.faults().size() - faults.size()));
@@ -146,7 +132,7 @@ public final class BenchRun {
               generators,
               options.system(),
               cluster.getEndpoint());
-      progress.accept("checked");
+      errors.addAll(verification.errors());
       findUnexpectedExits(cluster, injector);
       appendResults.forEach(result -> warnings.addAll(result.failures()));
       List<FaultOutcome> outcomes =
@@ -160,7 +146,7 @@ public final class BenchRun {
           describeEnvironment(cluster),
           options.shard(),
           verification.violations(),
-          verification.errors(),
+          errors,
           warnings,
           verification.digests(),
           verification.checked(),
@@ -169,6 +155,23 @@ public final class BenchRun {
           monitor.listEvents(faults),
           sampler.getSamples());
     }
+  }
+
+  /** Runs {@code observation} once a second and at each boundary of a phase. */
+  private void watchPhases(RunClock clock, Consumer<String> progress, Runnable observation)
+      throws InterruptedException {
+    for (Workload.Phase phase : workload.phases()) {
+      clock.sleepUntil(phase.startNanos());
+      progress.accept(describePhase(phase));
+      for (long timeNanos = phase.startNanos();
+          timeNanos < phase.endNanos();
+          timeNanos += SAMPLE_INTERVAL_NANOS) {
+        clock.sleepUntil(timeNanos);
+        observation.run();
+      }
+    }
+    clock.sleepUntil(workload.getDurationNanos());
+    observation.run();
   }
 
   /** The wall clock only aligns the phases of the shards. No check depends on it. */

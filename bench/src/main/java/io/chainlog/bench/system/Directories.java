@@ -39,8 +39,11 @@ public final class Directories {
     }
   }
 
-  /** A directory precedes its content. {@link Files#walk} would fail on a file that vanishes. */
-  private static List<Path> listPaths(Path path) {
+  /**
+   * Returns {@code path} and all below it, parents first. {@link Files#walk} would fail on a file
+   * that vanishes.
+   */
+  public static List<Path> listPaths(Path path) {
     var paths = new ArrayList<>(List.of(path));
     String[] names = Files.isSymbolicLink(path) ? null : path.toFile().list();
     if (names != null) {

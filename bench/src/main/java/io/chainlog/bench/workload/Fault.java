@@ -32,6 +32,10 @@ public record Fault(
     ISOLATE,
     RECONNECT_CLIENTS;
 
+    public boolean endsProcess() {
+      return this == KILL || this == STOP || this == WIPE || this == ROLLBACK;
+    }
+
     public String getKey() {
       return JsonFields.formatKey(this);
     }

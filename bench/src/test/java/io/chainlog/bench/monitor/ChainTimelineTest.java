@@ -21,7 +21,7 @@ class ChainTimelineTest {
 
   @Test
   void ignoresStatesFromBeforeTheControllerNoticedTheFault() {
-    var fault = new FiredFault(0, SECOND, FiredFault.NEVER, List.of("b"));
+    var fault = new FiredFault(0, SECOND, FiredFault.NEVER, List.of("b"), true);
     addSample(2, 1, true, true, Map.of("a", 0L), "a", "b", "c");
     addSample(3, 2, false, false, Map.of("d", 10L), "a", "c");
     addSample(4, 3, true, false, Map.of("d", 50L), "a", "c", "d");
@@ -36,8 +36,8 @@ class ChainTimelineTest {
 
   @Test
   void faultWithoutReconfigurationLastsUntilItsEnd() {
-    var pause = new FiredFault(0, SECOND, 2 * SECOND, List.of("b"));
-    var kill = new FiredFault(0, SECOND, FiredFault.NEVER, List.of("b"));
+    var pause = new FiredFault(0, SECOND, 2 * SECOND, List.of("b"), false);
+    var kill = new FiredFault(0, SECOND, 2 * SECOND, List.of("b"), true);
 
     assertThat(timeline.findRecoveryNanos(pause, ClusterState.Chain::whole)).isEqualTo(2 * SECOND);
     assertThat(timeline.findRecoveryNanos(kill, ClusterState.Chain::whole))

@@ -1,0 +1,197 @@
+package io.chainlog.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.bench.report.Report;
+import io.chainlog.bench.report.ReportFiles;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Runs the command against real processes. */
+@Timeout(300)
+class BenchCommandTest {
+  private static final String WORKLOAD =
+      """
+      {
+        "cluster": {"nodes": 3, "controllers": 1, "logs": 3, "chain_length": 3},
+        "preload_bytes": {"hottest": 102400, "each": 10240},
+        "clients": {"count": 12, "logs_per_client": 2, "skew": 1, "request_ids": "shuffled",
+          "duplicate_fraction": 0.1, "reconnects_per_s": 2},
+        "payload_bytes": {"min": 0, "max": 300},
+        "readers": {"tailing_per_log": 2, "stalled": 1, "replaying": 1},
+        "phases": [
+          {"name": "open", "duration_s": 3, "appends_per_s": 300},
+          {"name": "closed", "duration_s": 1, "appends_per_s": "max", "window": 2}
+        ],
+        "faults": FAULTS,
+        "drain_timeout_s": 120
+      }
+      """;
+
+  @TempDir private Path directory;
+
+  @Test
+  void checksARunWithFaultsAndLeavesNothingBehind() throws IOException {
+    Path workload =
+        writeWorkload(
+            """
+            [{"at_s": 1, "action": "rollback", "target": "head:hottest", "age_s": 0.5},
+             {"at_s": 2, "action": "reconnect_clients"}]
+            """);
+
+    runCommand(
+        "--workload", workload, "--report", getReportFile(), "--dir", directory.resolve("run"));
+
+    Report report = ReportFiles.readJson(getReportFile(), Report.class);
+    assertChecked(report);
+    assertThat(report.faults())
+        .extracting(Report.Fault::action)
+        .containsExactly("rollback", "reconnect_clients");
+    assertThat(report.faults().getFirst().fullyCopiedAfterMs()).isPositive();
+    assertThat(report.phases().getFirst().nodeRssMibMax()).isPositive();
+    assertThat(directory.resolve("run")).isEmptyDirectory();
+    assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  @Test
+  void mergesShardsThatDroveOneRunningCluster() throws IOException {
+    Path workload = writeWorkload("[]");
+    var options =
+        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
+            .setNodeCount(3)
+            .setControllerCount(1);
+    long startTimeS = Instant.now().getEpochSecond();
+    try (LocalCluster cluster = LocalCluster.startCluster(options.build());
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      IntFunction<Runnable> runShard =
+          index ->
+              () ->
+                  runCommand(
+                      "--workload",
+                      workload,
+                      "--bootstrap",
+                      cluster.getBootstrap().getFirst(),
+                      "--dir",
+                      directory,
+                      "--shard-index",
+                      index,
+                      "--shard-count",
+                      2,
+                      "--start-time",
+                      startTimeS,
+                      "--result",
+                      directory.resolve("shard-" + index));
+      CompletableFuture.allOf(
+              CompletableFuture.runAsync(runShard.apply(0), executor),
+              CompletableFuture.runAsync(runShard.apply(1), executor))
+          .join();
+    }
+
+    runCommand(
+        "merge",
+        directory.resolve("shard-1"),
+        directory.resolve("shard-0"),
+        "--report",
+        getReportFile());
+    assertChecked(ReportFiles.readJson(getReportFile(), Report.class));
+
+    Path result = directory.resolve("shard-1");
+    Files.writeString(
+        result, Files.readString(result).replaceAll("\"hash\":-?[0-9]+", "\"hash\":1"));
+    assertThatThrownBy(() -> runCommand("merge", directory.resolve("shard-0"), result))
+        .hasMessageContaining("violated P1");
+  }
+
+  @Test
+  void sigtermEndsEveryProcessAndDeletesTheData() throws IOException {
+    Path runDirectory = directory.resolve("run");
+    Process bench =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                BenchCommandTest.class.getName(),
+                "--workload",
+                writeWorkload("[]").toString(),
+                "--dir",
+                runDirectory.toString())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(bench.inputReader().lines().anyMatch(line -> line.contains("phase open"))).isTrue();
+    List<ProcessHandle> children = bench.descendants().toList();
+
+    bench.toHandle().destroy();
+    bench.onExit().join();
+
+    assertThat(children).hasSizeGreaterThanOrEqualTo(6);
+    await().until(() -> children.stream().noneMatch(ProcessHandle::isAlive));
+    assertThat(runDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesWhatItCannotDoBeforeItStartsAnything() throws IOException {
+    Path workload =
+        writeWorkload("[{\"at_s\": 1, \"action\": \"full_disk\", \"target\": \"controller:all\"}]");
+
+    assertThatThrownBy(() -> runCommand("--workload", workload, "--dir", directory))
+        .hasMessageContaining("full_disk");
+    assertThatThrownBy(() -> runCommand("--workload", workload, "--shard-count", 2))
+        .hasMessageContaining("--bootstrap");
+    assertThatThrownBy(
+            () ->
+                runCommand("--workload", workload, "--report", directory.resolve("missing/report")))
+        .hasMessageContaining("missing/report");
+  }
+
+  /** The command in a JVM of its own, for the test that signals it. */
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new BenchCommand()).execute(arguments));
+  }
+
+  private static void assertChecked(Report report) {
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.errors()).isEmpty();
+    assertThat(report.unacknowledged()).isZero();
+    assertThat(report.phases().getFirst().offeredPerS()).isCloseTo(300, withinPercentage(15));
+    assertThat(report.phases().getLast().offeredPerS()).isPositive();
+    assertThat(report.checked().readBackEntries()).isEqualTo(3 * report.checked().appends());
+    assertThat(report.checked().deliveries())
+        .isGreaterThanOrEqualTo(2 * (report.checked().appends() - 120));
+    assertThat(report.checked().duplicates()).isPositive();
+    assertThat(report.checked().latestOffsetAnswers()).isPositive();
+  }
+
+  private Path getReportFile() {
+    return directory.resolve("report.json");
+  }
+
+  private Path writeWorkload(String faults) throws IOException {
+    return Files.writeString(
+        directory.resolve("workload.json"), WORKLOAD.replace("FAULTS", faults));
+  }
+
+  private static void runCommand(Object... arguments) {
+    var commandLine = new CommandLine(new BenchCommand());
+    new CommandLine.RunLast()
+        .execute(
+            commandLine.parseArgs(
+                Arrays.stream(arguments).map(Object::toString).toArray(String[]::new)));
+  }
+}
