@@ -41,6 +41,7 @@ final class NodeSession extends Activity {
   /** Established connections that timed out since then; a slow link needs a longer timeout. */
   private int silenceCount;
 
+  /** The end of the backoff after {@code lastFailure}. */
   private long reconnectNanos;
 
   /** The time of the last received bytes, or of a later request that found none outstanding. */
@@ -50,7 +51,6 @@ final class NodeSession extends Activity {
     this.context = context;
     this.pool = pool;
     this.address = address;
-    reconnectNanos = context.getNowNanos();
   }
 
   String getAddress() {
@@ -96,7 +96,7 @@ final class NodeSession extends Activity {
     if (isReady()) {
       return true;
     }
-    if (link == null && nowNanos - reconnectNanos >= 0) {
+    if (link == null && (lastFailure == null || nowNanos - reconnectNanos >= 0)) {
       link = new Link();
       link.connection.sendRequest(
           new Request.Hello(

@@ -14,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.List;
@@ -33,6 +34,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private boolean isConnected;
   private boolean isFlushRequested;
   private boolean isClosed;
+  private boolean hasResponse;
 
   NettyConnection(NettyConnector connector, ConnectionListener listener) {
     this.connector = connector;
@@ -129,6 +131,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
         listener.handlePartialResponse();
         return;
       }
+      hasResponse = true;
       listener.handleResponse(ResponseCodec.decodeResponse(input, frameBytes));
     }
     input.skipBytes(input.readableBytes());
@@ -138,7 +141,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
     if (!isClosed) {
-      reportClose(new IOException("the node closed the connection"));
+      String hint =
+          hasResponse || context.pipeline().get(SslHandler.class) != null
+              ? ""
+              : " before its first response; it may require TLS";
+      reportClose(new IOException("the node closed the connection" + hint));
     }
   }
 
