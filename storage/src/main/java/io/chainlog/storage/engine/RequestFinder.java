@@ -2,7 +2,6 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.MalformedDataException;
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.StoredEntry;
 import io.chainlog.storage.dedup.HintIndex;
@@ -28,6 +27,7 @@ final class RequestFinder {
 
   private final SharedFileStore store;
   private final ArrayDeque<Lookup> waitingLookups = new ArrayDeque<>();
+  private final EntryReader entryReader = new EntryReader();
   private int taskCount;
 
   RequestFinder(SharedFileStore store) {
@@ -109,7 +109,7 @@ final class RequestFinder {
       while (!offsets.isEmpty()) {
         long offset = offsets.removeLast();
         if (offset >= log.getStartOffset() && offset < log.getCommitOffset()) {
-          log.readBatches(offset, offset + 1, 1, batches -> checkEntry(offset, batches));
+          entryReader.readEntry(log, offset, entry -> checkEntry(offset, entry));
           return;
         }
       }
@@ -136,16 +136,12 @@ final class RequestFinder {
       }
     }
 
-    private void checkEntry(long offset, List<RecordBatch> batches) {
-      if (batches.isEmpty()) {
+    private void checkEntry(long offset, @Nullable StoredEntry entry) {
+      if (entry == null) {
         exact &= offset < log.getStartOffset();
-      } else {
-        RecordBatch batch = batches.getFirst();
-        int entryIndex = batch.findEntryIndex(offset);
-        if (isRequestedEntry(batch.getBytes(), entryIndex)) {
-          callback.accept(new LookupResult.Found(new StoredEntry(offset, batch, entryIndex)));
-          return;
-        }
+      } else if (isRequestedEntry(entry.batch().getBytes(), entry.entryIndex())) {
+        callback.accept(new LookupResult.Found(entry));
+        return;
       }
       checkNextOffset();
     }
