@@ -1,0 +1,49 @@
+# Keeping pipelined appends in order
+
+## Problem
+
+The design orders a client's appends by letting each name the request that it follows: the head admits an
+append only if that request is in the log. Working through duplicates showed a gap. A client pipelines A, B, C,
+where B repeats an entry that is already in the log. The head drops A as overloaded, finds B in the log, and admits
+C before A. `AppendTest.keepsOrderWhenADuplicateFollowsADroppedAppend` reproduces it. With the rule below removed,
+that test and the first seed of the random fault test fail.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| The head remembers, per connection, client and log, that it dropped an append | Not built. It adds state for every refusal, including those made on the I/O threads, which the core never sees. |
+| Never send C before B is the oldest unfinished append | Correct, but allows two appends per round trip. It remains the fallback. |
+| Prove that B is new | Chosen. |
+
+One `GetHighestRequestId` proves every increasing id above its answer. Other ids need one `FindRequest` each, 512 at
+a time, and only with a backlog of 8 or more. A device with at most two unfinished appends sends neither. A lookup
+cannot see an unfinished earlier append with the same id, so the client counts those itself; without that count the
+first random seed fails.
+
+## Measurements
+
+`io.chainlog.examples.BulkTransfer`: one client, one log, three synced copies on one virtual disk, a fresh JVM for
+each row. The 32-core machine was shared, at a load average of 24 to 42. Each figure is one run of a few seconds, so
+treat them as lower bounds.
+
+| Payload | Entries | Append | Repeat of the same ids | Replay | Single append, p50 |
+| --- | --- | --- | --- | --- | --- |
+| 16 B | 150,000 | 126,000/s | 51,000/s | 854,000/s | 5.0 ms |
+| 16 B | 300,000 | 213,000/s | not finished in 25 s | | |
+| 1 KiB | 150,000 | 103,000/s | 25,000/s | 162 MB/s | 4.7 ms |
+| 64 KiB | 4,000 | 199 MB/s | 108 MB/s | 195 MB/s | 3.6 ms |
+| 1 MiB | 300 | 250 MB/s | 312 MB/s | 167 MB/s | 13.0 ms |
+| 1 KiB, shuffled ids | 10,000 | 4,200/s | 68,000/s | 66 MB/s | 2.7 ms |
+
+The worst gap was the repetition, because the store read and scanned a whole batch for each duplicate.
+
+| Store, repeating 150,000 appends of 1 KiB | Rate |
+| --- | --- |
+| One batch read per lookup | not finished in 25 s (under 6,500/s) |
+| Remember the last batch of each log | 7,300/s. A wrong guess: the client's lookups run ahead of its appends and in parallel, so one remembered batch is rarely the right one. |
+| `EntryReader`: 16 cursors, and neighbouring lookups share a read | 25,000/s |
+
+Two gaps remain, and neither was profiled to the end. The head looks up one client's old or shuffled ids one at a time,
+with a thread switch for each once the hints are on disk, which is the likely limit of the second and last rows.
+Replay stays near the 200 MB/s at which `BulkPacer` starts.
