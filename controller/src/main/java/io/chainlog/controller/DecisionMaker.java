@@ -71,7 +71,7 @@ final class DecisionMaker {
 
   void handleTick(long nowMs) {
     registry.expireApplicants(nowMs);
-    observer.detectSilence(nowMs, changedLogs::add);
+    observer.handleTick(nowMs, changedLogs::add);
     for (int logId = sweepTick; logId < state.getLogCount(); logId += TICKS_PER_SWEEP) {
       sweptLogs.add(logId);
     }
@@ -110,7 +110,7 @@ final class DecisionMaker {
     var changes = new TreeMap<Integer, Change.PutLog>();
     Consumer<Change.PutLog> addChange = put -> changes.putIfAbsent(put.log().chain().logId(), put);
     for (ChainView view : viewShortestFirst(nowMs)) {
-      Change.PutLog change = planLog(view, placement);
+      Change.PutLog change = planLog(view, placement, nowMs);
       if (change != null) {
         addChange.accept(change);
       }
@@ -138,7 +138,7 @@ final class DecisionMaker {
         .toList();
   }
 
-  private Change.@Nullable PutLog planLog(ChainView view, Placement placement) {
+  private Change.@Nullable PutLog planLog(ChainView view, Placement placement, long nowMs) {
     int logId = view.getChain().logId();
     long commitOffset = view.getCommitOffset();
     if (commitOffset > view.recordedCommitOffset()) {
@@ -149,6 +149,9 @@ final class DecisionMaker {
       unsettledLogs.remove(logId);
     } else {
       unsettledLogs.add(logId);
+      if (plan.change() == null) {
+        observer.recordToleratedSuspicions(view, nowMs);
+      }
     }
     if (plan.change() != null || !sweptLogs.contains(logId)) {
       return plan.change();

@@ -181,6 +181,28 @@ class FailoverTest {
   }
 
   @Test
+  void toleratesShortStallsOnlyWhileTheyAreCommon() {
+    for (int cycle = 0; cycle < 60; cycle++) {
+      ModelNode stalled = cluster.getMember(cycle % 2);
+      stalled.paused = true;
+      cluster.runFor(200);
+      stalled.paused = false;
+      cluster.runFor(800);
+    }
+    assertThat(cluster.getStatus().counters().removals()).isBetween(3L, 5L);
+
+    cluster.waitUntilWhole(10_000);
+    ModelNode crashed = cluster.getMember(2);
+    crashed.killProcess();
+    cluster.waitUntil(40, () -> !cluster.getMemberIds().contains(crashed.id));
+
+    cluster.runFor(15_000);
+    ModelNode paused = cluster.getMember(1);
+    paused.paused = true;
+    cluster.waitUntil(145, () -> !cluster.getMemberIds().contains(paused.id));
+  }
+
+  @Test
   void replacesHeadThatStaysIncomplete() {
     head.copyBytesPerSecond = 0;
     head.replicas.get(0).storedBytes--;

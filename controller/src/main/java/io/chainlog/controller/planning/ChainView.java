@@ -18,6 +18,7 @@ import java.util.SortedMap;
  * @param recordedCommitOffset the highest commit offset that the controllers have recorded
  * @param epochAgeMs the time for which this leader has known the present epoch
  * @param massSilence whether many nodes fell silent together, so that silence proves nothing
+ * @param noiseDelayMs how long a stall must be reported before it counts, while stalls are common
  * @param replicas every holder, by node id
  */
 public record ChainView(
@@ -27,11 +28,19 @@ public record ChainView(
     long recordedCommitOffset,
     long epochAgeMs,
     boolean massSilence,
+    long noiseDelayMs,
     SortedMap<String, ReplicaView> replicas) {
 
   public ChainView withLog(LogRecord next) {
     return new ChainView(
-        next, topic, version, recordedCommitOffset, epochAgeMs, massSilence, replicas);
+        next,
+        topic,
+        version,
+        recordedCommitOffset,
+        epochAgeMs,
+        massSilence,
+        noiseDelayMs,
+        replicas);
   }
 
   public ChainConfiguration getChain() {

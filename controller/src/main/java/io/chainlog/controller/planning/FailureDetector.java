@@ -53,7 +53,7 @@ public final class FailureDetector {
     if (!view.log().isFenced()) {
       detector.applyControllerEvidence();
       detector.collectAccusations();
-      boolean hasFoundCulprit = true;
+      boolean hasFoundCulprit = detector.accusations.stream().anyMatch(detector::exceedsNoise);
       while (hasFoundCulprit && !detector.accusations.isEmpty()) {
         hasFoundCulprit =
             detector.blameSilentSuspect()
@@ -115,6 +115,11 @@ public final class FailureDetector {
             .ifPresent(found -> accusations.add(new Accusation(reporter, suspect, found.reason())));
       }
     }
+  }
+
+  private boolean exceedsNoise(Accusation accusation) {
+    return accusation.reason() == Suspicion.Reason.DISCONNECTED
+        || accusation.getDurationMs() >= view.noiseDelayMs();
   }
 
   private boolean blameSilentSuspect() {

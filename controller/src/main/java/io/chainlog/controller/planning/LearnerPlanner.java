@@ -88,7 +88,7 @@ final class LearnerPlanner {
         peers,
         candidates
             .filter(candidate -> isCandidate(candidate, learners))
-            .filter(candidate -> allowsSpare || candidate.report() != null)
+            .filter(candidate -> allowsSpare || isFormerMember(candidate))
             .filter(candidate -> !isPlanned || placement.hasCopyCapacity(candidate.getId()))
             .filter(c -> !isPlanned || move == null || move.targetNode().equals(c.getId())));
   }
@@ -101,6 +101,14 @@ final class LearnerPlanner {
         .min(Comparator.comparingLong(view::estimateBytesToCopy))
         .map(replica -> List.of(replica.getIdentity()))
         .orElse(List.of());
+  }
+
+  /** A spare that was displaced early in its copy is a holder too, and is no better than others. */
+  private boolean isFormerMember(ReplicaView holder) {
+    return holder.report() != null
+        && (view.log().isFenced()
+            || holder.isComplete()
+            || holder.getStoredBytes() >= logBytes / 2);
   }
 
   private boolean isCandidate(ReplicaView replica, List<NodeView> learners) {

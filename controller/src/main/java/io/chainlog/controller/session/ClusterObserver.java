@@ -1,5 +1,6 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
@@ -27,6 +28,7 @@ public final class ClusterObserver {
   private final ClusterState state;
   private final NodeRegistry registry;
   private final RemovalBackoff backoff = new RemovalBackoff();
+  private final NoiseTracker noise = new NoiseTracker();
 
   /** By log id. */
   private final List<LogTimers> logTimers = new ArrayList<>();
@@ -49,15 +51,39 @@ public final class ClusterObserver {
       logTimers.add(new LogTimers(change.log(), nowMs));
       return;
     }
+    List<NodeIdentity> previousMembers = logTimers.get(logId).getLog().getMemberIdentities();
     logTimers.get(logId).recordChange(change, nowMs);
     Change.Cause cause = change.cause();
     if (cause != null && cause.kind() == Reconfiguration.Kind.FAILURE) {
-      cause.failedNodes().forEach(nodeId -> backoff.recordRemoval(nodeId, nowMs));
+      for (NodeIdentity member : previousMembers) {
+        if (change.log().chain().findMemberIndex(member) < 0
+            && cause.failedNodes().contains(member.nodeId())) {
+          backoff.recordRemoval(member.nodeId(), nowMs);
+          noise.recordRemoval(member, nowMs);
+        }
+      }
     }
   }
 
-  /** Checks whether a third of the nodes have recently stopped polling, and lists their logs. */
-  public void detectSilence(long nowMs, IntConsumer affectedLogs) {
+  /** Notes the suspicions in a chain that the leader has decided not to change. */
+  public void recordToleratedSuspicions(ChainView view, long nowMs) {
+    for (ReplicaView member : view.getRegisteredMembers()) {
+      if (member.node().isLive()
+          && member.report() != null
+          && !member.report().suspicions().isEmpty()) {
+        noise.recordSuspicion(member.durations().suspicionMs(), nowMs);
+      }
+    }
+  }
+
+  /** Updates the cluster-wide conditions, and lists the logs of nodes that have fallen silent. */
+  public void handleTick(long nowMs, IntConsumer affectedLogs) {
+    noise.handleTick(registry, nowMs);
+    detectSilence(nowMs, affectedLogs);
+  }
+
+  /** Checks whether a third of the nodes have recently stopped polling. */
+  private void detectSilence(long nowMs, IntConsumer affectedLogs) {
     int silentCount = 0;
     int pollingCount = 0;
     for (NodeRecord node : state.getNodes()) {
@@ -141,6 +167,7 @@ public final class ClusterObserver {
         state.getCommitOffset(logId),
         timers.measureEpochAgeMs(nowMs),
         massSilence,
+        noise.getDelayMs(),
         replicas);
   }
 

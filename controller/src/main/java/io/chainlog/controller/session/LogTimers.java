@@ -56,6 +56,10 @@ final class LogTimers {
     };
   }
 
+  LogRecord getLog() {
+    return log;
+  }
+
   long measureEpochAgeMs(long nowMs) {
     return nowMs - epochStartMs;
   }

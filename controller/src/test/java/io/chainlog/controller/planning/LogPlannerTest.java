@@ -187,7 +187,7 @@ class LogPlannerTest {
       editor.setLearners(List.of(createIdentity("D")));
       replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of(), 0));
     }
-    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 5000, false, replicas);
+    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 5000, false, 0, replicas);
   }
 
   private static ReplicaView createReplica(
