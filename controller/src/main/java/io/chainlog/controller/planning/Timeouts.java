@@ -39,7 +39,7 @@ public final class Timeouts {
   public static final long SPARE_DELAY_MS = 1500;
 
   /** How long a learner may take to become ready before another one is recruited. */
-  public static final long LEARNER_MS = 2000;
+  public static final long LEARNER_MS = 1500;
 
   /** How long a member's copy may make no progress before the member is replaced. */
   public static final long COPY_STALL_MS = 30_000;

@@ -1,0 +1,48 @@
+# Controller commands and the cost of a poll
+
+## Problem
+
+The controller thread answers 10,000 polls a second for 1,000 nodes, with a target of 10 ms at p99,
+and must turn one report into a committed epoch without waiting behind anything. Its commands go
+through a log that may drop, delay or repeat them, across changes of leader.
+
+## Commands
+
+| Option | Assessment |
+| --- | --- |
+| A version for each log, many decisions in flight | Not built. Placement, registration and admin requests read many logs, so each would need its own conflict rule. |
+| One command in flight, no-ops included | Not built. A failover would wait behind a no-op whenever one is in flight. |
+| One revision for the whole state, one decision in flight, no-ops independent of it | Chosen. A second fault waits for at most one commit, and everything that arrives meanwhile shares the next command. A repeated command finds another revision and does nothing. |
+
+The no-op interval was first 250 ms, to save Raft syncs. That was wrong: a node treats its leader as
+unknown, and polls every controller, when its newest confirmed poll is 450 ms old, and that age is the
+no-op interval plus two poll intervals. It is now 140 ms, which the 50 ms tick rounds to 150.
+
+## Sweeps
+
+A poll marks only the logs whose reports changed. Timeouts, deletions, retention and balance need a
+look at every log, which was first one sweep a second. The guess was 2 ms for 1,024 logs.
+
+Wall time inside `ControllerCore` with the test model's 1,000 nodes and 1,024 logs, 20 simulated
+seconds, without sockets or Raft. One run each on a shared 32-core machine (load average 14 before,
+64 after):
+
+| | Poll p50 / p99 | Tick p50 / p99 / max | Longest tick after losing 30 nodes and the leader (two rounds) |
+| --- | --- | --- | --- |
+| One sweep a second | 3.0 / 7.2 µs | 0.5 / 62 / 94 ms | 207, 121 ms |
+| A twentieth of the logs in each tick | 3.3 / 6.4 µs | 2.4 / 7.2 / 8.7 ms | 64, 55 ms |
+
+The single sweep held the thread for about 6% of the time, so it alone decided the poll p99. The second row
+also includes two smaller changes that were not timed separately: node loads are cached between
+changes, and a log's size is no longer computed again for each candidate. Together polls and ticks take
+under a tenth of a core.
+
+What remains at this size: the tick that searches 1,000 nodes for about 90 spares, a status request
+(30 to 37 ms), and creating 1,024 logs at once (about 0.5 s in a cold JVM).
+
+## Restored controllers
+
+A leader halts when a node knows a higher epoch. At first that halt had no end, which made a restore
+from a lagging controller useless. The epochs in between are unknown, so the coverage rule has no
+input. `adopt-node-state` therefore treats each reporting holder as an epoch of its own, so that all
+of them must report after the fence.
