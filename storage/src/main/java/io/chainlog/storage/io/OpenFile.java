@@ -16,7 +16,11 @@ final class OpenFile {
   /** Bounds one transfer, and so the time for which it can occupy the disk ahead of an append. */
   private static final int BUFFER_BYTES = 512 << 10;
 
-  private static final byte[] ZEROS = new byte[PAGE_BYTES];
+  /** Above this average write size, writing zeros first costs more than it saves. */
+  private static final int SMALL_WRITE_BYTES = 8 << 10;
+
+  private static final int ZERO_FILL_BYTES = 256 << 10;
+  private static final byte[] ZEROS = new byte[ZERO_FILL_BYTES + PAGE_BYTES];
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(
           () -> ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
@@ -35,6 +39,11 @@ final class OpenFile {
   private byte[] tailBytes = new byte[0];
 
   private long tailPosition;
+
+  /** The end of the pages that were written, zeros included. */
+  private long filledPosition;
+
+  private long averageWriteBytes;
 
   OpenFile(FileChannel channel, boolean direct) {
     this.channel = channel;
@@ -61,9 +70,10 @@ final class OpenFile {
   synchronized void writeBytes(long position, List<byte[]> parts) throws IOException {
     unsynced = true;
     if (position != tailPosition) {
-      tailPosition = -1;
-      tailBytes = new byte[(int) (position % alignment)];
-      readBytes(position - tailBytes.length, tailBytes);
+      var storedBytes = new byte[(int) (position % alignment)];
+      readBytes(position - storedBytes.length, storedBytes);
+      tailBytes = storedBytes;
+      tailPosition = position;
     }
     long bufferPosition = position - tailBytes.length;
     ByteBuffer buffer = BUFFER.get().clear().limit(BUFFER_BYTES).put(tailBytes);
@@ -79,10 +89,25 @@ final class OpenFile {
       }
     }
     int length = buffer.position();
-    writeBuffer(buffer.put(ZEROS, 0, alignUp(length) - length), bufferPosition);
+    averageWriteBytes += (bufferPosition + length - position - averageWriteBytes) / 8;
+    int paddedLength = alignUp(length) + countFillBytes(bufferPosition + alignUp(length));
+    writeBuffer(buffer.put(ZEROS, 0, paddedLength - length), bufferPosition);
+    filledPosition = Math.max(filledPosition, bufferPosition + paddedLength);
     tailBytes = new byte[length % alignment];
     buffer.get(length - tailBytes.length, tailBytes);
     tailPosition = bufferPosition + length;
+  }
+
+  /**
+   * The first write to a preallocated page changes metadata, so its sync commits the file system's
+   * journal. A small write therefore also zeroes the following pages, and the next ones avoid that.
+   */
+  private int countFillBytes(long end) throws IOException {
+    if (alignment == 1 || end <= filledPosition || averageWriteBytes > SMALL_WRITE_BYTES) {
+      return 0;
+    }
+    int maxBytes = Math.min(ZERO_FILL_BYTES, BUFFER.get().remaining() / PAGE_BYTES * PAGE_BYTES);
+    return Math.clamp((channel.size() - end) / PAGE_BYTES * PAGE_BYTES, 0, maxBytes);
   }
 
   private void writeBuffer(ByteBuffer buffer, long position) throws IOException {
