@@ -55,20 +55,23 @@ public final class ClientSnapshot {
   }
 
   /**
-   * Merges a client file into the tables of its logs.
+   * Merges a client file into the tables of its logs, and returns its item count.
    *
    * @throws io.chainlog.protocol.MalformedDataException if both copies of a chunk are damaged
    */
-  public static void mergeFile(
+  public static long mergeFile(
       StorageDirectory directory, StoreFile file, IntFunction<ClientTable> tableOfLog)
       throws IOException {
     MirroredFileReader reader = MirroredFileReader.openFile(directory, file);
+    long itemCount = 0;
     for (ByteBuffer item = reader.readItem(); item.hasRemaining(); item = reader.readItem()) {
       ClientTable table = tableOfLog.apply(item.getInt());
       for (int remaining = item.getInt(); remaining > 0; remaining--) {
         table.mergeItem(reader.readItem());
+        itemCount++;
       }
     }
+    return itemCount;
   }
 
   private void writeItems(MirroredFileWriter writer) throws IOException {

@@ -107,6 +107,11 @@ public final class ClientTable {
     }
   }
 
+  /** Declares that the client files hold the whole table. */
+  public void clearChanges() {
+    changedClients.clear();
+  }
+
   /** Returns all clients, or those that changed since the last snapshot. */
   public ClientSnapshot takeSnapshot(int logId, boolean full) {
     BitSet clients = changedClients;

@@ -145,16 +145,23 @@ final class CheckpointJob {
   }
 
   private void snapshotClients() {
-    boolean full = state.needsAllClients || state.clientFiles.size() >= MAX_CLIENT_FILE_COUNT;
+    long clientCount =
+        state.logs.values().stream().mapToLong(log -> log.clients.getClientCount()).sum();
+    boolean full =
+        state.needsAllClients
+            || state.clientFiles.size() >= MAX_CLIENT_FILE_COUNT
+            || state.clientItemCount > 2 * clientCount;
     state.needsAllClients = false;
     if (full) {
       state.clientFiles.forEach(old -> state.retiredFiles.addAll(List.of(old, old.getCompanion())));
       state.clientFiles.clear();
+      state.clientItemCount = 0;
     }
     for (LogState log : state.logs.values()) {
       ClientSnapshot snapshot = log.clients.takeSnapshot(log.logId, full);
       if (snapshot.getClientCount() > 0) {
         clientSnapshots.add(snapshot);
+        state.clientItemCount += snapshot.getClientCount();
       }
     }
     if (!clientSnapshots.isEmpty()) {

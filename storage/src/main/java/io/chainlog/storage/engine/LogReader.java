@@ -2,8 +2,9 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.index.BatchSpan;
 import io.chainlog.storage.index.Segment;
-import io.chainlog.storage.index.SegmentReader;
+import io.chainlog.storage.index.SegmentIndex;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,9 +20,10 @@ import org.slf4j.LoggerFactory;
  */
 final class LogReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
+  private static final int MAX_TASKS_PER_READ = 4;
 
   private interface SegmentTask<T> {
-    T runOn(SegmentReader reader) throws IOException;
+    T runOn(SegmentIndex index) throws IOException;
   }
 
   private final SharedFileStore store;
@@ -58,7 +60,7 @@ final class LogReader {
     Segment candidate = segment;
     runOnSegment(
         candidate,
-        reader -> reader.findTimestamp(timestampMs),
+        index -> index.findTimestamp(timestampMs),
         found -> {
           if (found == candidate.toOffset()) {
             findTimestamp(timestampMs, found, callback);
@@ -78,7 +80,7 @@ final class LogReader {
         long segmentBytes = Math.max(0, remainingBytes);
         runOnSegment(
             segment,
-            reader -> reader.findSizeBoundary(segmentBytes),
+            index -> index.findSizeBoundary(segmentBytes),
             found -> callback.accept(Math.clamp(found, state.startOffset, state.endOffset)),
             () -> findSizeBoundary(byteCount, callback));
         return;
@@ -91,10 +93,10 @@ final class LogReader {
   /** Runs {@code retry} instead of {@code callback} once a damaged index has been replaced. */
   private <T> void runOnSegment(
       Segment segment, SegmentTask<T> task, Consumer<T> callback, Runnable retry) {
-    var reader = new SegmentReader(store.directory, segment);
+    var index = new SegmentIndex(store.directory, segment);
     store.tasks.runRead(
         Lane.READER,
-        () -> task.runOn(reader),
+        () -> task.runOn(index),
         result -> log.runUnlessDeleted(() -> callback.accept(result)),
         () -> store.compactor.repairFile(segment.getDataFile(), () -> log.runUnlessDeleted(retry)));
   }
@@ -105,6 +107,7 @@ final class LogReader {
     private final List<RecordBatch> batches = new ArrayList<>();
     private long offset;
     private long remainingBytes;
+    private int runningTaskCount;
 
     BatchRead(long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
       this.offset = fromOffset;
@@ -135,14 +138,49 @@ final class LogReader {
       long maxBytes = remainingBytes;
       runOnSegment(
           segment,
-          reader -> reader.readBatches(fromOffset, limit, maxBytes),
-          result -> {
-            result.batches().forEach(this::addBatch);
-            result.damagedRanges().forEach(range -> removeDamagedBatch(segment, range));
-            continueRead();
+          index -> {
+            List<BatchSpan> spans = index.findSpans(fromOffset, limit, maxBytes);
+            if (spans.size() == 1) {
+              BatchSpan.loadSpans(store.directory, spans);
+            }
+            return spans;
           },
+          spans -> loadSpans(segment, spans),
           this::continueRead);
       return true;
+    }
+
+    /** Direct I/O has no readahead, so a large read keeps several requests on the disk. */
+    private void loadSpans(Segment segment, List<BatchSpan> spans) {
+      if (spans.getFirst().isLoaded()) {
+        addSpans(segment, spans);
+        return;
+      }
+      int sliceSize = Math.ceilDiv(spans.size(), MAX_TASKS_PER_READ);
+      for (int from = 0; from < spans.size(); from += sliceSize) {
+        List<BatchSpan> slice = spans.subList(from, Math.min(spans.size(), from + sliceSize));
+        runningTaskCount++;
+        store.tasks.runAction(
+            Lane.READER,
+            () -> BatchSpan.loadSpans(store.directory, slice),
+            () -> {
+              if (--runningTaskCount == 0) {
+                log.runUnlessDeleted(() -> addSpans(segment, spans));
+              }
+            });
+      }
+    }
+
+    private void addSpans(Segment segment, List<BatchSpan> spans) {
+      for (BatchSpan span : spans) {
+        for (RecordBatch batch : span.getBatches()) {
+          if (batch.getFirstOffset() <= offset) {
+            addBatch(batch);
+          }
+        }
+        span.getDamagedRanges().forEach(range -> removeDamagedBatch(segment, range));
+      }
+      continueRead();
     }
 
     private boolean needsBatch() {

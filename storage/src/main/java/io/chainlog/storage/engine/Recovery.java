@@ -9,9 +9,10 @@ import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
+import io.chainlog.storage.index.BatchSpan;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.Segment;
-import io.chainlog.storage.index.SegmentReader;
+import io.chainlog.storage.index.SegmentIndex;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -127,10 +128,13 @@ final class Recovery {
   private void loadClients(StoreState state) throws IOException {
     try {
       for (StoreFile file : state.clientFiles) {
-        ClientSnapshot.mergeFile(directory, file, logId -> state.openLog(logId).clients);
+        state.clientItemCount +=
+            ClientSnapshot.mergeFile(directory, file, logId -> state.openLog(logId).clients);
       }
+      state.logs.values().forEach(log -> log.clients.clearChanges());
     } catch (MalformedDataException e) {
       LOGGER.warn("rebuilding the clients of all logs: {}", e.getMessage());
+      state.needsAllClients = true;
       for (LogState log : state.logs.values()) {
         // Only a peer has the trimmed request ids, so the trimmed range becomes missing.
         log.startOffset = 0;
@@ -159,12 +163,11 @@ final class Recovery {
       throws IOException {
     DataFile dataFile = segment.getDataFile();
     try {
-      SegmentReader.ReadResult result =
-          new SegmentReader(directory, segment)
-              .readBatches(fromOffset, Long.MAX_VALUE, Long.MAX_VALUE);
-      if (result.damagedRanges().isEmpty()) {
-        return result.batches();
-      }
+      List<BatchSpan> spans =
+          new SegmentIndex(directory, segment)
+              .findSpans(fromOffset, Long.MAX_VALUE, Long.MAX_VALUE);
+      BatchSpan.loadSpans(directory, spans);
+      return spans.stream().flatMap(span -> span.getBatches().stream()).toList();
     } catch (MalformedDataException e) {
       LOGGER.warn("scanning a data file, because its index is damaged: {}", e.getMessage());
     }

@@ -36,7 +36,10 @@ final class StoreState {
   long nextFileNumber;
 
   /** Whether the next checkpoint must write all clients, because no list of changes will do. */
-  boolean needsAllClients = true;
+  boolean needsAllClients;
+
+  /** The items in all client files, which recovery must merge. */
+  long clientItemCount;
 
   StoreState(long storageId) {
     this.storageId = storageId;

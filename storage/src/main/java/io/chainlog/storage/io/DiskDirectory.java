@@ -55,6 +55,10 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     this.direct = supportsDirectIo(path.resolve(LOCK_FILE), fileStore);
     this.lockChannel = lockDirectory(path);
     this.directoryChannel = FileChannel.open(path, READ);
+    if (IS_LINUX) {
+      // Linking the native calls takes about 100 ms, which the first append must not wait for.
+      Preallocator.linkFunctions();
+    }
   }
 
   /**

@@ -24,6 +24,11 @@ final class Preallocator {
 
   private Preallocator() {}
 
+  /** Loads this class and makes one call without effect. */
+  static void linkFunctions() throws IOException {
+    tryAllocate(Path.of(""), 0, 0);
+  }
+
   /** Extends a file if it can. If it cannot, the writes allocate the space or report the cause. */
   static void tryAllocate(Path path, long position, long length) throws IOException {
     try (Arena arena = Arena.ofConfined()) {

@@ -63,6 +63,7 @@ final class ScaleBenchmark {
       } else {
         printResources();
         benchmark.measureLog(node.store.openLog(0));
+        benchmark.measureCopy(node.store.openLog(0));
       }
       printResources();
     }
@@ -135,6 +136,57 @@ final class ScaleBenchmark {
                   nextOffset[0] = batches.getLast().getEndOffset() % entryCount;
                   done.accept(batches.stream().mapToLong(RecordBatch::getByteCount).sum());
                 }));
+  }
+
+  /** Copies the log into a new one of the same store, as a replacement would, and deletes that. */
+  private void measureCopy(LogStore source) {
+    LogStore target = node.store.openLog(Integer.MAX_VALUE);
+    target.skipTo(
+        source
+            .getEpochHistory()
+            .truncateAfter(source.getEpochHistory().getEpochAt(source.getCommitOffset() - 1)),
+        source.getCommitOffset());
+    var finishedCount = new long[1];
+    int laneCount = 4;
+    long laneEntries = source.getCommitOffset() / laneCount;
+    long startNanos = System.nanoTime();
+    for (int lane = 0; lane < laneCount; lane++) {
+      copyRange(
+          source,
+          target,
+          lane * laneEntries,
+          (lane + 1) * laneEntries,
+          startNanos,
+          () -> finishedCount[0]++);
+    }
+    node.runUntil(() -> finishedCount[0] == laneCount);
+    System.out.printf(
+        "copied bytes: %,.0f/s%n", (double) target.getStoredBytes() / getSecondsSince(startNanos));
+    node.store.deleteLog(target.getLogId());
+    node.runUntil(() -> node.store.getSyncDelayNanos() == 0);
+  }
+
+  private static void copyRange(
+      LogStore source, LogStore target, long from, long to, long startNanos, Runnable callback) {
+    if (from >= to || System.nanoTime() - startNanos > SAMPLE_NANOS) {
+      callback.run();
+      return;
+    }
+    source.readBatches(
+        from,
+        to,
+        1 << 20,
+        batches ->
+            target.fillBatches(
+                batches,
+                () ->
+                    copyRange(
+                        source,
+                        target,
+                        batches.getLast().getEndOffset(),
+                        to,
+                        startNanos,
+                        callback)));
   }
 
   private void startMiss(LogStore log, Runnable callback) {

@@ -1,0 +1,86 @@
+package io.chainlog.storage.index;
+
+import io.chainlog.storage.format.RowTable;
+import io.chainlog.storage.index.BatchSpan.Location;
+import io.chainlog.storage.io.StorageDirectory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Searches the rows of one segment. It is created on the core thread and used by one blocking task.
+ * Every method throws {@link io.chainlog.protocol.MalformedDataException} if the index is damaged.
+ */
+public final class SegmentIndex {
+  private final Segment segment;
+  private final RowTable rows;
+  private final int rowCount;
+  private final long runEndOffset;
+
+  public SegmentIndex(StorageDirectory directory, Segment segment) {
+    this.segment = segment;
+    this.rows = segment.run().openRows(directory);
+    this.rowCount = segment.run().rowCount;
+    this.runEndOffset = segment.run().endOffset;
+  }
+
+  /** Locates batches from the one at {@code fromOffset} up to either limit or the segment's end. */
+  public List<BatchSpan> findSpans(long fromOffset, long toOffset, long maxBytes)
+      throws IOException {
+    var spans = new ArrayList<BatchSpan>();
+    long endOffset = Math.min(toOffset, segment.toOffset());
+    long row = findRow(fromOffset);
+    Location location;
+    do {
+      location = getLocation(row++);
+      if (spans.isEmpty() || !spans.getLast().tryAddLocation(location)) {
+        spans.add(new BatchSpan(segment.getDataFile().file, location));
+      }
+      maxBytes -= location.length();
+    } while (location.endOffset() < endOffset && maxBytes > 0);
+    return spans;
+  }
+
+  /** Returns the first offset of the first batch at or after the time, or the segment's end. */
+  public long findTimestamp(long timestampMs) throws IOException {
+    long row = rows.findFirstRow(BatchRun.TIMESTAMP_COLUMN, timestampMs, rowCount, 0, 0);
+    return clampToSegment(getFirstOffset(row));
+  }
+
+  /** Returns the highest boundary with {@code byteCount} bytes after it, or the segment's start. */
+  public long findSizeBoundary(long byteCount) throws IOException {
+    long maxPrecedingBytes = getPrecedingBytes(findRow(segment.toOffset() - 1) + 1) - byteCount;
+    long location = (maxPrecedingBytes + 1) << Integer.SIZE;
+    long row = rows.findFirstRow(BatchRun.LOCATION_COLUMN, location, rowCount, 0, 0);
+    return clampToSegment(getFirstOffset(row));
+  }
+
+  private long clampToSegment(long offset) {
+    return Math.clamp(offset, segment.fromOffset(), segment.toOffset());
+  }
+
+  private long findRow(long offset) throws IOException {
+    return rows.findFirstRow(
+        BatchRun.END_OFFSET_COLUMN,
+        offset + 1,
+        rowCount,
+        (double) segment.run().firstOffset,
+        (double) runEndOffset);
+  }
+
+  private Location getLocation(long row) throws IOException {
+    long location = rows.getValue(row, BatchRun.LOCATION_COLUMN);
+    int length = BatchRun.getEndBytes(location) - getPrecedingBytes(row);
+    return new Location(getFirstOffset(row), getFirstOffset(row + 1), (int) location, length);
+  }
+
+  private long getFirstOffset(long row) throws IOException {
+    return row == 0
+        ? segment.run().firstOffset
+        : rows.getValue(row - 1, BatchRun.END_OFFSET_COLUMN);
+  }
+
+  private int getPrecedingBytes(long row) throws IOException {
+    return row == 0 ? 0 : BatchRun.getEndBytes(rows.getValue(row - 1, BatchRun.LOCATION_COLUMN));
+  }
+}
