@@ -1,6 +1,7 @@
 package io.chainlog.protocol;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,14 @@ public final class RecordBatch {
       throw new MalformedDataException("entries do not match the header of " + batch);
     }
     return batch;
+  }
+
+  public static long countBytes(List<RecordBatch> batches) {
+    long byteCount = 0;
+    for (RecordBatch batch : batches) {
+      byteCount += batch.getByteCount();
+    }
+    return byteCount;
   }
 
   /** Returns the backing array, which the caller must not modify. */

@@ -1,6 +1,7 @@
 package io.chainlog.replication;
 
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.storage.LogStore;
 import java.util.Arrays;
 
 /**
@@ -47,6 +48,25 @@ public final class AppendView {
 
   public long getRequestId() {
     return EntryFormat.getRequestId(buffer, entryIndex);
+  }
+
+  public String getClientId() {
+    return EntryFormat.getClientId(buffer, entryIndex);
+  }
+
+  public byte[] copyClientIdBytes() {
+    return Arrays.copyOfRange(
+        buffer,
+        entryIndex + EntryFormat.HEADER_BYTES,
+        EntryFormat.getPayloadIndex(buffer, entryIndex));
+  }
+
+  /** Returns the highest request id of this append's client that {@code log} has committed. */
+  public long findHighestRequestId(LogStore log) {
+    return log.getHighestRequestId(
+        buffer,
+        entryIndex + EntryFormat.HEADER_BYTES,
+        EntryFormat.getClientIdLength(buffer, entryIndex));
   }
 
   public int getEntryLength() {

@@ -33,8 +33,8 @@ final class AppendAdmission {
   }
 
   /**
-   * Decides an append. A lookup result is valid only if no append of the same client was sequenced
-   * since this method asked for it.
+   * Decides an append. A lookup result is valid only if its request id was neither uncommitted when
+   * the lookup started nor sequenced since.
    */
   Outcome admitAppend(
       ClientConnection connection,
@@ -55,13 +55,7 @@ final class AppendAdmission {
               : createReuseRefusal(append, originalOffset));
       return Outcome.FINISHED;
     }
-    long highestRequestId =
-        replica
-            .getLog()
-            .getHighestRequestId(
-                append.getBuffer(),
-                append.getEntryIndex() + EntryFormat.HEADER_BYTES,
-                EntryFormat.getClientIdLength(append.getBuffer(), append.getEntryIndex()));
+    long highestRequestId = append.findHighestRequestId(replica.getLog());
     if (append.getRequestId() <= highestRequestId && !(ownLookup instanceof LookupResult.Absent)) {
       return answerFromLookup(connection, append, ownLookup);
     }
@@ -132,7 +126,7 @@ final class AppendAdmission {
 
   private static String formatRefusal(AppendView append, String cause) {
     return "clientId="
-        + EntryFormat.getClientId(append.getBuffer(), append.getEntryIndex())
+        + append.getClientId()
         + " requestId="
         + append.getRequestId()
         + ": "

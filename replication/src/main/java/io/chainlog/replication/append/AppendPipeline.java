@@ -1,6 +1,5 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
@@ -8,15 +7,7 @@ import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.storage.LogStore;
-import io.chainlog.storage.LookupResult;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The head's handling of appends, from arrival to acknowledgement. It lasts while the replica stays
@@ -33,14 +24,10 @@ public final class AppendPipeline {
   private final AppendAdmission admission;
   private final AppendBudget.Account heldAccount;
   private final ArrayDeque<HeldAppend> waiting = new ArrayDeque<>();
-  private final Map<String, ArrayDeque<HeldAppend>> clientQueues = new LinkedHashMap<>();
-
-  /** Clients whose lookup has finished. */
-  private final ArrayDeque<String> readyClientIds = new ArrayDeque<>();
+  private final ClientQueues clientQueues;
 
   private MemberRole role;
   private boolean sealDue;
-  private boolean closed;
 
   public AppendPipeline(ReplicaContext replica, MemberRole role) {
     this.replica = replica;
@@ -50,6 +37,7 @@ public final class AppendPipeline {
     this.sequencer = new AppendSequencer(replica);
     this.admission = new AppendAdmission(replica, sequencer);
     this.heldAccount = node.getAppendBudget().held.openAccount();
+    this.clientQueues = new ClientQueues(replica, sequencer.getEntries(), this::admitHeldAppend);
   }
 
   /** Continues in the next epoch, of which this replica is head as well. */
@@ -60,7 +48,7 @@ public final class AppendPipeline {
   public void handleAppend(ClientConnection connection, AppendView append) {
     boolean admitting = waiting.isEmpty() && canAdmit();
     if (admitting
-        && findClientQueue(append) == null
+        && !clientQueues.isClientQueued(append)
         && admission.admitAppend(connection, append, null, null, isDiskFull())
             == AppendAdmission.Outcome.FINISHED) {
       return;
@@ -76,7 +64,7 @@ public final class AppendPipeline {
     var held = new HeldAppend(connection, append);
     heldAccount.addBytes(held.getByteCount());
     if (admitting) {
-      dispatchAppend(held);
+      clientQueues.dispatchAppend(held);
     } else {
       waiting.add(held);
     }
@@ -93,11 +81,11 @@ public final class AppendPipeline {
    */
   public void flushAppends() {
     sequencer.acknowledgeCommitted();
-    while (!readyClientIds.isEmpty() && canAdmit()) {
-      resumeClient(readyClientIds.remove());
+    while (clientQueues.hasReadyClient() && canAdmit()) {
+      clientQueues.resumeReadyClient();
     }
     while (!waiting.isEmpty() && canAdmit()) {
-      dispatchAppend(waiting.remove());
+      clientQueues.dispatchAppend(waiting.remove());
     }
     if (sequencer.hasOpenBatch()
         && role.hasAppendedMarker()
@@ -113,9 +101,8 @@ public final class AppendPipeline {
 
   /** Answers every unfinished append, because the replica is no longer head. */
   public void closePipeline() {
-    closed = true;
     sequencer.abandonAppends();
-    clientQueues.values().forEach(queue -> queue.forEach(this::redirectAppend));
+    clientQueues.removeAppends(this::redirectAppend);
     waiting.forEach(this::redirectAppend);
     heldAccount.releaseAll();
   }
@@ -136,74 +123,14 @@ public final class AppendPipeline {
     return role.getHeartbeats().isAnyDiskFull();
   }
 
-  private @Nullable ArrayDeque<HeldAppend> findClientQueue(AppendView append) {
-    return clientQueues.isEmpty() ? null : clientQueues.get(getClientId(append));
-  }
-
-  private void dispatchAppend(HeldAppend held) {
-    ArrayDeque<HeldAppend> queue = findClientQueue(held.append);
-    if (queue != null) {
-      queue.add(held);
-    } else if (!admitOrLookUp(held)) {
-      clientQueues.put(getClientId(held.append), new ArrayDeque<>(List.of(held)));
+  private AppendAdmission.Outcome admitHeldAppend(HeldAppend held) {
+    AppendAdmission.Outcome outcome =
+        admission.admitAppend(
+            held.connection, held.append, held.ownLookup, held.predecessorLookup, isDiskFull());
+    if (outcome == AppendAdmission.Outcome.FINISHED) {
+      heldAccount.addBytes(-held.getByteCount());
     }
-  }
-
-  private void resumeClient(String clientId) {
-    ArrayDeque<HeldAppend> queue = Objects.requireNonNull(clientQueues.get(clientId));
-    if (admitOrLookUp(queue.element())) {
-      queue.remove();
-      if (queue.isEmpty()) {
-        clientQueues.remove(clientId);
-      } else {
-        readyClientIds.addFirst(clientId);
-      }
-    }
-  }
-
-  /** Returns whether the append is finished. Otherwise a lookup has started. */
-  private boolean admitOrLookUp(HeldAppend held) {
-    switch (admission.admitAppend(
-        held.connection, held.append, held.ownLookup, held.predecessorLookup, isDiskFull())) {
-      case FINISHED -> {
-        heldAccount.addBytes(-held.getByteCount());
-        return true;
-      }
-      case NEEDS_OWN_LOOKUP ->
-          startLookup(held.append, held.append.getRequestId(), result -> held.ownLookup = result);
-      case NEEDS_PREDECESSOR_LOOKUP ->
-          startLookup(
-              held.append,
-              held.append.getPreviousRequestId(),
-              result -> held.predecessorLookup = result);
-    }
-    return false;
-  }
-
-  private void startLookup(AppendView append, long requestId, Consumer<LookupResult> resultSetter) {
-    byte[] clientId =
-        Arrays.copyOfRange(
-            append.getBuffer(),
-            append.getEntryIndex() + EntryFormat.HEADER_BYTES,
-            EntryFormat.getPayloadIndex(append.getBuffer(), append.getEntryIndex()));
-    log.findRequest(
-        clientId,
-        requestId,
-        result -> {
-          resultSetter.accept(result);
-          if (result instanceof LookupResult.Undetermined) {
-            node.getScheduler().schedule(NodeContext.TICK_NANOS, () -> markClientReady(append));
-          } else {
-            markClientReady(append);
-          }
-        });
-  }
-
-  private void markClientReady(AppendView append) {
-    if (!closed) {
-      readyClientIds.add(getClientId(append));
-      replica.requestFlush();
-    }
+    return outcome;
   }
 
   private void redirectAppend(HeldAppend held) {
@@ -212,9 +139,5 @@ public final class AppendPipeline {
         held.append.getCorrelationId(),
         ErrorCode.NOT_HEAD,
         "the head has changed");
-  }
-
-  private static String getClientId(AppendView append) {
-    return EntryFormat.getClientId(append.getBuffer(), append.getEntryIndex());
   }
 }

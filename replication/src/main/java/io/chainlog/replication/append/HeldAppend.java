@@ -13,6 +13,7 @@ final class HeldAppend {
   final AppendView append;
   @Nullable LookupResult ownLookup;
   @Nullable LookupResult predecessorLookup;
+  boolean lookupPending;
 
   HeldAppend(ClientConnection connection, AppendView append) {
     this.connection = connection;

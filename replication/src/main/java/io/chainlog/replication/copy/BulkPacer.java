@@ -57,7 +57,7 @@ public final class BulkPacer {
   /** Records a finished transfer, and returns the unused part of its chunk to the rate. */
   public void recordTransfer(List<RecordBatch> batches) {
     recordDiskUse();
-    nextStartNanos -= computeDurationNanos(CHUNK_BYTES - countBytes(batches));
+    nextStartNanos -= computeDurationNanos(CHUNK_BYTES - RecordBatch.countBytes(batches));
   }
 
   public void recordSync(long durationNanos) {
@@ -82,10 +82,6 @@ public final class BulkPacer {
     tickSyncCount = 0;
     sourceCongested = false;
     rateLimited = false;
-  }
-
-  static long countBytes(List<RecordBatch> batches) {
-    return batches.stream().mapToLong(RecordBatch::getByteCount).sum();
   }
 
   void recordDiskUse() {

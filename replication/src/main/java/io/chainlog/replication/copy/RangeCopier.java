@@ -324,7 +324,7 @@ public final class RangeCopier {
   }
 
   private void storeBatches(CopyLane lane, List<RecordBatch> batches) {
-    long byteCount = BulkPacer.countBytes(batches);
+    long byteCount = RecordBatch.countBytes(batches);
     copiedBytes.addAmount(byteCount);
     copiedEntryCount += batches.getLast().getEndOffset() - batches.getFirst().getFirstOffset();
     long limit = node.getTable().getCopyLimitBytesPerSecond();

@@ -11,6 +11,7 @@ import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Pushes consecutive committed batches to one reader while it has credit. */
 final class Subscription {
@@ -23,10 +24,10 @@ final class Subscription {
   private final ReadRefusals refusals;
   private final ClientConnection connection;
   private final int correlationId;
+  private final ReadAhead readAhead;
   private long nextOffset;
   private long creditBytes;
   private long lastSendNanos;
-  private boolean reading;
   private boolean heartbeatPending;
   private boolean closed;
 
@@ -42,6 +43,8 @@ final class Subscription {
     this.refusals = refusals;
     this.connection = connection;
     this.correlationId = request.correlationId();
+    this.readAhead =
+        new ReadAhead(replica, Math.clamp(request.creditBytes(), 1, BulkPacer.CHUNK_BYTES));
     this.nextOffset = request.fromOffset();
     this.creditBytes = request.creditBytes();
     this.lastSendNanos = replica.getNode().getNowNanos();
@@ -57,17 +60,22 @@ final class Subscription {
 
   void cancelSubscription() {
     closed = true;
+    readAhead.discardReads();
   }
 
   void failSubscription(ErrorCode code) {
     if (!closed) {
-      closed = true;
+      cancelSubscription();
       refusals.refuseTemporarily(connection, correlationId, code);
     }
   }
 
   void handleTick() {
     if (replica.getNode().getNowNanos() - lastSendNanos >= HEARTBEAT_NANOS) {
+      // A reader that has stopped must not keep batches in memory.
+      if (!canSend()) {
+        readAhead.discardReads();
+      }
       requestHeartbeat();
     }
   }
@@ -81,29 +89,36 @@ final class Subscription {
   }
 
   void pushBatches() {
-    while (!closed
-        && !reading
-        && creditBytes > 0
-        && nextOffset < log.getCommitOffset()
-        && connection.isWritable()) {
-      int maxBytes = (int) Math.min(creditBytes, BulkPacer.CHUNK_BYTES);
-      List<RecordBatch> batches = collectCachedBatches(maxBytes);
+    while (canSend() && nextOffset < log.getCommitOffset()) {
+      List<RecordBatch> batches = nextOffset < log.getStartOffset() ? List.of() : pollBatches();
+      if (batches == null) {
+        return;
+      }
       if (batches.isEmpty()) {
-        reading = true;
-        replica.getNode().getBulkPacer().submitTransfer(() -> readFromDisk(maxBytes));
+        refuseNextOffset();
       } else {
         sendBatches(batches);
       }
     }
   }
 
+  private boolean canSend() {
+    return !closed && creditBytes > 0 && connection.isWritable();
+  }
+
+  private @Nullable List<RecordBatch> pollBatches() {
+    List<RecordBatch> cached =
+        readAhead.isIdle()
+            ? collectCachedBatches((int) Math.min(creditBytes, BulkPacer.CHUNK_BYTES))
+            : List.of();
+    return cached.isEmpty() ? readAhead.pollBatches(nextOffset) : cached;
+  }
+
   private List<RecordBatch> collectCachedBatches(int maxBytes) {
     var batches = new ArrayList<RecordBatch>(2);
     long offset = nextOffset;
     int byteCount = 0;
-    while (offset >= log.getStartOffset()
-        && offset < log.getCommitOffset()
-        && byteCount < maxBytes) {
+    while (offset < log.getCommitOffset() && byteCount < maxBytes) {
       RecordBatch batch = log.findCachedBatch(offset);
       if (batch == null) {
         break;
@@ -115,37 +130,8 @@ final class Subscription {
     return batches;
   }
 
-  private void readFromDisk(int maxBytes) {
-    if (closed) {
-      return;
-    }
-    if (nextOffset < log.getStartOffset()) {
-      refuseNextOffset();
-      return;
-    }
-    log.readBatches(
-        nextOffset,
-        log.getCommitOffset(),
-        maxBytes,
-        batches -> {
-          reading = false;
-          replica.getNode().getBulkPacer().recordTransfer(batches);
-          if (closed) {
-            return;
-          }
-          if (batches.isEmpty()) {
-            refuseNextOffset();
-          } else {
-            sendBatches(batches);
-          }
-          replica.requestFlush();
-        });
-  }
-
   private void sendBatches(List<RecordBatch> batches) {
-    for (RecordBatch batch : batches) {
-      creditBytes -= batch.getByteCount();
-    }
+    creditBytes -= RecordBatch.countBytes(batches);
     nextOffset = batches.getLast().getEndOffset();
     lastSendNanos = replica.getNode().getNowNanos();
     connection.sendResponse(new Response.Entries(correlationId, batches, -1));
@@ -165,7 +151,7 @@ final class Subscription {
   }
 
   private void refuseNextOffset() {
-    closed = true;
+    cancelSubscription();
     refusals.refuseOffset(connection, correlationId, nextOffset);
   }
 }

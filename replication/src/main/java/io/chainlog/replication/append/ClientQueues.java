@@ -1,0 +1,152 @@
+package io.chainlog.replication.append;
+
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.NodeContext;
+import io.chainlog.replication.ReplicaContext;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.LookupResult;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The appends of clients that wait for an exact lookup, in order of arrival. A lookup holds back
+ * only its own client, and the lookups for that client's next appends overlap with it.
+ */
+final class ClientQueues {
+  private static final int LOOKAHEAD_COUNT = 16;
+
+  private final ReplicaContext replica;
+  private final LogStore log;
+  private final UncommittedEntries uncommitted;
+  private final Function<HeldAppend, AppendAdmission.Outcome> admitter;
+  private final Map<String, ArrayDeque<HeldAppend>> queues = new LinkedHashMap<>();
+
+  /** The clients whose first append has no lookup in progress. */
+  private final LinkedHashSet<String> readyClientIds = new LinkedHashSet<>();
+
+  ClientQueues(
+      ReplicaContext replica,
+      UncommittedEntries uncommitted,
+      Function<HeldAppend, AppendAdmission.Outcome> admitter) {
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.uncommitted = uncommitted;
+    this.admitter = admitter;
+  }
+
+  boolean isClientQueued(AppendView append) {
+    return !queues.isEmpty() && queues.containsKey(append.getClientId());
+  }
+
+  boolean hasReadyClient() {
+    return !readyClientIds.isEmpty();
+  }
+
+  /** Admits the append, or queues it. The head must be able to admit. */
+  void dispatchAppend(HeldAppend held) {
+    String clientId = held.append.getClientId();
+    ArrayDeque<HeldAppend> queue = queues.computeIfAbsent(clientId, _ -> new ArrayDeque<>(2));
+    queue.add(held);
+    if (queue.size() == 1) {
+      admitFirstAppend(clientId);
+    }
+  }
+
+  /** Admits one append of a ready client. The head must be able to admit. */
+  void resumeReadyClient() {
+    admitFirstAppend(readyClientIds.removeFirst());
+  }
+
+  void removeAppends(Consumer<HeldAppend> action) {
+    queues.values().forEach(queue -> queue.forEach(action));
+    queues.clear();
+    readyClientIds.clear();
+  }
+
+  private void admitFirstAppend(String clientId) {
+    ArrayDeque<HeldAppend> queue = Objects.requireNonNull(queues.get(clientId));
+    HeldAppend first = queue.element();
+    switch (admitter.apply(first)) {
+      case FINISHED -> {
+        queue.remove();
+        if (queue.isEmpty()) {
+          queues.remove(clientId);
+        } else if (!queue.element().lookupPending) {
+          readyClientIds.addFirst(clientId);
+        }
+      }
+      case NEEDS_OWN_LOOKUP -> {
+        startOwnLookup(first);
+        lookAhead(queue);
+      }
+      case NEEDS_PREDECESSOR_LOOKUP ->
+          startLookup(
+              first,
+              first.append.getPreviousRequestId(),
+              result -> first.predecessorLookup = result);
+    }
+  }
+
+  /**
+   * A result stays valid until its append's turn if the id is neither uncommitted now nor used by
+   * an earlier append in the queue, because nothing else can add that id to the log meanwhile.
+   */
+  private void lookAhead(ArrayDeque<HeldAppend> queue) {
+    long highestRequestId = queue.element().append.findHighestRequestId(log);
+    var earlierRequestIds = new LinkedHashSet<Long>();
+    queue.stream()
+        .limit(LOOKAHEAD_COUNT)
+        .forEachOrdered(
+            held -> {
+              long requestId = held.append.getRequestId();
+              if (earlierRequestIds.add(requestId)
+                  && held.ownLookup == null
+                  && !held.lookupPending
+                  && uncommitted.findOffset(held.append, requestId)
+                      == UncommittedEntries.NOT_FOUND) {
+                if (requestId > highestRequestId) {
+                  held.ownLookup = new LookupResult.Absent();
+                } else {
+                  startOwnLookup(held);
+                }
+              }
+            });
+  }
+
+  private void startOwnLookup(HeldAppend held) {
+    startLookup(held, held.append.getRequestId(), result -> held.ownLookup = result);
+  }
+
+  private void startLookup(HeldAppend held, long requestId, Consumer<LookupResult> resultSetter) {
+    held.lookupPending = true;
+    log.findRequest(
+        held.append.copyClientIdBytes(),
+        requestId,
+        result -> {
+          resultSetter.accept(result);
+          if (result instanceof LookupResult.Undetermined) {
+            replica
+                .getNode()
+                .getScheduler()
+                .schedule(NodeContext.TICK_NANOS, () -> finishLookup(held));
+          } else {
+            finishLookup(held);
+          }
+        });
+  }
+
+  private void finishLookup(HeldAppend held) {
+    held.lookupPending = false;
+    String clientId = held.append.getClientId();
+    ArrayDeque<HeldAppend> queue = queues.get(clientId);
+    if (queue != null && queue.element().equals(held)) {
+      readyClientIds.add(clientId);
+      replica.requestFlush();
+    }
+  }
+}
