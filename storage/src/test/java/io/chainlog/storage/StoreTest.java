@@ -139,6 +139,20 @@ final class StoreTest {
   }
 
   @Test
+  void trimsOnlyWholeBatches() {
+    appendAndCommit(log, 1);
+    var entries = List.of(new TestBatches.Entry("d", 0, 0), new TestBatches.Entry("d", 1, 0));
+    log.appendBatch(TestBatches.createBatch(1, 1, entries));
+    log.commitTo(3);
+    log.trimTo(2);
+    fixture.runFor(1000);
+    assertThat(log.getStartOffset()).isEqualTo(1);
+
+    log.trimTo(3);
+    fixture.runUntil(() -> log.getStartOffset() == 3);
+  }
+
+  @Test
   void returnsDiskSpaceAfterTrimming() {
     appendAndCommit(log, 3000);
     long usedBytes = fixture.disk.getUsedBytes();
@@ -150,13 +164,15 @@ final class StoreTest {
   }
 
   @Test
-  void compactsFilesThatDeletedLogsShared() {
+  void compactsFilesThatDeletedLogsSharedEvenOnFullDisk() {
     for (int endOffset = 1; endOffset <= 500; endOffset++) {
       for (int logId = 1; logId <= 5; logId++) {
         appendAndCommit(fixture.store.openLog(logId), endOffset);
       }
     }
     long usedBytes = fixture.disk.getUsedBytes();
+    fixture.disk.setCapacityBytes(usedBytes + RESERVED_BYTES * 3 / 4);
+    fixture.runUntil(fixture.store::isDiskFull);
     List.of(2, 3, 4, 5).forEach(fixture.store::deleteLog);
     fixture.runFor(20_000);
     fixture.losePowerAndRestart();

@@ -8,6 +8,7 @@ import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,9 @@ final class CopyWriter {
 
   /** Writes queued batches, unless they must wait for a checkpoint or for disk space. */
   void startWrite() {
-    if (writing || requests.isEmpty() || store.isDiskFull() || store.checkpointer.isOverdue()) {
+    if (writing
+        || requests.stream().noneMatch(this::hasSpaceFor)
+        || store.checkpointer.isOverdue()) {
       return;
     }
     boolean isNewFile = openFile == null;
@@ -101,14 +104,24 @@ final class CopyWriter {
         () -> completeWrite(dataFile, placements, taken));
   }
 
+  /** Compaction may use half of the reserve, because it is what frees a full disk. */
+  private boolean hasSpaceFor(Request request) {
+    return store.hasSpaceFor(request.source == null ? 0 : -store.options.reservedDiskBytes() / 2);
+  }
+
   private List<Placement> takeRequests(int startPosition, List<Request> taken) {
     var placements = new ArrayList<Placement>();
     int position = startPosition;
     int entryCount = 0;
-    while (!requests.isEmpty()
+    Iterator<Request> iterator = requests.iterator();
+    while (iterator.hasNext()
         && position - startPosition < MAX_WRITE_BYTES
         && entryCount < MAX_WRITE_ENTRIES) {
-      Request request = requests.remove();
+      Request request = iterator.next();
+      if (!hasSpaceFor(request)) {
+        continue;
+      }
+      iterator.remove();
       taken.add(request);
       for (RecordBatch batch : request.batches) {
         if (request.needsBatch(batch)) {

@@ -14,6 +14,10 @@ final class LogSweeper {
   private final SharedFileLog log;
   private final LogState state;
   private long trimOffset;
+
+  /** The end of the last batch that was read but reached past the trim offset. */
+  private long nextBoundaryOffset;
+
   private boolean trimming;
   private boolean rebuilding;
 
@@ -25,7 +29,7 @@ final class LogSweeper {
 
   void trimTo(long offset) {
     trimOffset = Math.max(trimOffset, Math.min(offset, state.commitOffset));
-    if (!trimming && state.startOffset < trimOffset) {
+    if (!trimming && state.startOffset < trimOffset && nextBoundaryOffset <= trimOffset) {
       trimming = true;
       long fromOffset = state.startOffset;
       log.readBatches(
@@ -52,7 +56,9 @@ final class LogSweeper {
   private void trimBatches(long fromOffset, List<RecordBatch> batches) {
     trimming = false;
     for (RecordBatch batch : batches) {
-      if (batch.getFirstOffset() == state.startOffset && batch.getEndOffset() <= trimOffset) {
+      if (batch.getEndOffset() > trimOffset) {
+        nextBoundaryOffset = batch.getEndOffset();
+      } else if (batch.getFirstOffset() == state.startOffset) {
         state.trimBatch(batch);
       }
     }
