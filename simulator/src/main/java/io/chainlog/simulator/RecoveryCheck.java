@@ -24,13 +24,24 @@ public final class RecoveryCheck {
   private final SimulatedCluster cluster;
   private final Operator operator;
   private final EventLoop loop;
+  private final List<SimulatedNode> faultyNodes;
   private final long deadlineNanos;
 
   public RecoveryCheck(SimulatedCluster cluster, Operator operator) {
+    this(cluster, operator, List.of(), TIMEOUT_NANOS);
+  }
+
+  /** {@code faultyNodes} are not restarted. */
+  RecoveryCheck(
+      SimulatedCluster cluster,
+      Operator operator,
+      List<SimulatedNode> faultyNodes,
+      long timeoutNanos) {
+    this.faultyNodes = faultyNodes;
     this.cluster = cluster;
     this.operator = operator;
     this.loop = cluster.getLoop();
-    this.deadlineNanos = loop.getNowNanos() + TIMEOUT_NANOS;
+    this.deadlineNanos = loop.getNowNanos() + timeoutNanos;
   }
 
   /** Runs until {@code condition} holds, and restarts stopped nodes as a supervisor would. */
@@ -39,7 +50,9 @@ public final class RecoveryCheck {
       if (loop.getNowNanos() > deadlineNanos) {
         throw new PromiseViolationError("recovery", failure.get() + "; status: " + operator);
       }
-      cluster.getNodes().forEach(SimulatedNode::startProcess);
+      cluster.getNodes().stream()
+          .filter(node -> !faultyNodes.contains(node))
+          .forEach(SimulatedNode::startProcess);
       loop.runFor(CHECK_INTERVAL_NANOS);
     }
   }

@@ -4,10 +4,13 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.cluster.SurvivorObserver;
 import io.chainlog.simulator.fault.FaultInjector;
+import io.chainlog.simulator.fault.PermanentFault;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.Workload;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ public final class Simulation {
 
   /** Long enough for the controller to move heads and to order deletions of former replicas. */
   private static final long MAX_QUIET_NANOS = EventLoop.convertMillis(100_000);
+
+  private static final long AVAILABILITY_TIMEOUT_NANOS = EventLoop.convertMillis(20_000);
 
   private Simulation() {}
 
@@ -79,6 +84,27 @@ public final class Simulation {
     recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
     recovery.verifyReplicas();
     workload.checkRefusedAppends();
+    if (PermanentFault.isTolerable(cluster) && loop.drawChance(0.15)) {
+      // A planned stop that is still in progress would be a second fault.
+      recovery.waitUntil(
+          () -> cluster.areAllNodesReady() && operator.areChainsWhole(),
+          () -> "a node is not ready");
+      checkAvailability(cluster, operator, workload);
+    }
+  }
+
+  /** Requires acknowledgements and deliveries on every log while one member stays faulty. */
+  private static void checkAvailability(
+      SimulatedCluster cluster, Operator operator, Workload workload) {
+    EventLoop loop = cluster.getLoop();
+    PermanentFault fault = loop.drawElement(List.of(PermanentFault.values()));
+    SimulatedNode node = fault.injectFault(cluster);
+    loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(4_000)));
+    workload.submitFinalAppends();
+    new RecoveryCheck(cluster, operator, List.of(node), AVAILABILITY_TIMEOUT_NANOS)
+        .waitUntil(
+            workload::isFinished,
+            () -> "%s on %s, and clients still wait: %s".formatted(fault, node, workload));
   }
 
   private static void runFaultPhase(EventLoop loop, FaultInjector faults) {

@@ -36,7 +36,8 @@ public final class ConsensusModel {
     this.cluster = cluster;
     this.loop = cluster.getLoop();
     for (int index = 0; index < cluster.getShape().controllerCount(); index++) {
-      controllers.add(new SimulatedController(cluster, this, "controller" + index));
+      controllers.add(
+          new SimulatedController(cluster, this, SimulatedCluster.CONTROLLER_PREFIX + index));
     }
     loop.schedule(0, this::runElectionTimer);
   }

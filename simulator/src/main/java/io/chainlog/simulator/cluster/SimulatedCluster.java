@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 public final class SimulatedCluster {
   private static final String PORT_SUFFIX = ":7000";
 
+  static final String CONTROLLER_PREFIX = "controller";
+  private static final String NODE_PREFIX = "node";
+
   private final EventLoop loop;
   private final ClusterShape shape;
   private final Network network;
@@ -48,6 +51,14 @@ public final class SimulatedCluster {
     return address.substring(0, address.length() - PORT_SUFFIX.length());
   }
 
+  public static boolean isNode(String machine) {
+    return machine.startsWith(NODE_PREFIX);
+  }
+
+  public static boolean isController(String machine) {
+    return machine.startsWith(CONTROLLER_PREFIX);
+  }
+
   /** Starts all controllers, and the number of nodes that the shape names. */
   public void startProcesses() {
     consensus.getControllers().forEach(SimulatedController::startProcess);
@@ -58,7 +69,7 @@ public final class SimulatedCluster {
 
   /** Starts a node on a new machine. */
   public SimulatedNode addNode() {
-    var node = new SimulatedNode(this, "node" + nodes.size());
+    var node = new SimulatedNode(this, NODE_PREFIX + nodes.size());
     nodes.add(node);
     nodesByName.put(node.getName(), node);
     node.startProcess();
@@ -121,6 +132,13 @@ public final class SimulatedCluster {
   public boolean isWhole(ChainConfiguration chain) {
     return chain.members().size() >= shape.chainLength()
         && chain.members().stream().allMatch(member -> isWholeMember(chain, member));
+  }
+
+  public boolean areAllNodesReady() {
+    return nodes.stream()
+        .allMatch(
+            node ->
+                node.isDestroyed() || (node.isRunning() && node.getProcess().getCore().isReady()));
   }
 
   /** Adds a listener that gets each epoch when a controller first sends it to a node. */

@@ -69,7 +69,7 @@ public final class Workload {
   public void submitFinalAppends() {
     var machine = new ClientMachine(cluster, "final-client", ClientOptions.UNLIMITED_TIMEOUT);
     for (int logIndex = 0; logIndex < cluster.getShape().logCount(); logIndex++) {
-      var device = new Device(cluster, machine, "final-device", logIndex, 0);
+      var device = new Device(cluster, machine, "final-device" + finalDevices.size(), logIndex, 0);
       finalDevices.add(device);
       device.submitAppend();
     }

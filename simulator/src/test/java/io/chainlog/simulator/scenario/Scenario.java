@@ -212,7 +212,7 @@ abstract class Scenario {
     return network.dropMessages(
         (from, to, message) ->
             isolation.matchesMessage(from, to, message)
-                && (from.startsWith("controller") || to.startsWith("controller")));
+                && (SimulatedCluster.isController(from) || SimulatedCluster.isController(to)));
   }
 
   static void restartNode(SimulatedNode node) {

@@ -1,0 +1,111 @@
+package io.chainlog.simulator.fault;
+
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** The faults that destroy synced data, as far as the {@link DamageBudget} allows. */
+final class DiskDamage {
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final FaultTimeline timeline;
+  private final FaultTargets targets;
+  private final DamageBudget budget;
+  private final Map<SimulatedNode, List<MemoryDirectory>> diskImages = new HashMap<>();
+
+  DiskDamage(
+      SimulatedCluster cluster, Operator operator, FaultTimeline timeline, FaultTargets targets) {
+    this.cluster = cluster;
+    this.loop = cluster.getLoop();
+    this.random = loop.getRandom();
+    this.timeline = timeline;
+    this.targets = targets;
+    this.budget = new DamageBudget(operator);
+  }
+
+  void saveDiskImage() {
+    SimulatedNode node = targets.drawNode();
+    diskImages
+        .computeIfAbsent(node, _ -> new ArrayList<>())
+        .add(node.getDirectory().copySyncedState());
+  }
+
+  void damageDisk(SimulatedNode node, FaultKind kind) {
+    if (node.isDestroyed() || !budget.reserveDamage(node)) {
+      return;
+    }
+    switch (kind) {
+      case CORRUPTION -> {
+        budget.recordCorruption(node);
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+          node.corruptFile(random.nextBoolean() ? ".data" : "");
+        }
+        if (loop.drawChance(0.3)) {
+          timeline.stopNode(node, SimulatedNode::crashProcess);
+        }
+      }
+      case ERASED_FILE_RANGE -> {
+        budget.recordCorruption(node);
+        if (random.nextBoolean()) {
+          timeline.stopNode(node, SimulatedNode::crashProcess);
+        }
+        node.eraseFileRange();
+      }
+      case DELETED_FILE -> {
+        budget.recordCorruption(node);
+        timeline.stopNode(node, each -> each.deleteFile(""));
+      }
+      case ROLLED_BACK_DISK -> rollBackDisk(node);
+      default -> loseDisk(node, kind == FaultKind.DESTROYED_MACHINE);
+    }
+  }
+
+  void loseAllButOneDisk() {
+    if (budget.isFullyRedundant()) {
+      var members = new ArrayList<>(cluster.getMembers(loop.drawElement(cluster.getChains())));
+      SimulatedNode survivor = members.remove(random.nextInt(members.size()));
+      SimulatedNode first = members.getFirst();
+      if (diskImages.containsKey(first) && random.nextBoolean()) {
+        budget.recordDiskLoss(first);
+        rollBackDisk(first);
+      } else {
+        loseDisk(first, random.nextBoolean());
+      }
+      members
+          .subList(1, cluster.getShape().chainLength() - 1)
+          .forEach(member -> loseDisk(member, random.nextBoolean()));
+      if (loop.drawChance(0.7)) {
+        timeline.stopNode(survivor, SimulatedNode::losePower);
+      }
+    }
+  }
+
+  private void rollBackDisk(SimulatedNode node) {
+    List<MemoryDirectory> images = diskImages.get(node);
+    if (images != null) {
+      MemoryDirectory image = random.nextBoolean() ? images.getLast() : loop.drawElement(images);
+      timeline.stopNode(node, each -> each.rollBackDisk(image));
+    }
+  }
+
+  private void loseDisk(SimulatedNode node, boolean destroysMachine) {
+    budget.recordDiskLoss(node);
+    // An older image of this disk could hold corruption that the budget no longer counts.
+    diskImages.remove(node);
+    long destroyedCount = cluster.getNodes().stream().filter(SimulatedNode::isDestroyed).count();
+    // One of the clients' bootstrap addresses must stay.
+    if (destroysMachine && destroyedCount + 1 < cluster.getShape().nodeCount()) {
+      timeline.injectTemporarily(node::destroyMachine, cluster::addNode);
+    } else {
+      timeline.stopNode(node, SimulatedNode::wipeDisk);
+    }
+  }
+}
