@@ -119,6 +119,7 @@ public final class FaultInjector {
       case PAUSE -> timeline.injectTemporarily(node::pauseProcess, node::resumeProcess);
       case ISOLATION -> partitions.applyRule(Network.matchMachine(targets.drawMachine()));
       case ISOLATION_FROM_SERVERS -> partitions.isolateFromServers(node);
+      case ISOLATION_FROM_CONTROLLERS -> partitions.isolateFromControllers(node.getName());
       case ONE_WAY_PARTITION -> partitions.partitionOneWay(node.getName());
       case SPLIT -> partitions.splitMachines();
       case CONNECTION_RESET ->

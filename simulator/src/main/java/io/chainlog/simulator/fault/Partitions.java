@@ -55,7 +55,7 @@ final class Partitions {
 
   void isolateFromControllers(String machine) {
     Network.Rule isolation = Network.matchMachine(machine);
-    applyRule(
+    blockForSeconds(
         (from, to, message) ->
             isolation.matchesMessage(from, to, message)
                 && isController(from.equals(machine) ? to : from));
@@ -90,10 +90,13 @@ final class Partitions {
     applyRule((from, to, _) -> side.contains(from) != side.contains(to));
   }
 
-  /** Lasts longer than a head may admit appends without a majority. */
   void loseControllerMajority() {
-    Network.Rule rule =
-        network.blockMessages((from, to, _) -> isController(from) && isController(to));
+    blockForSeconds((from, to, _) -> isController(from) && isController(to));
+  }
+
+  /** Often outlasts the timeouts after which a head is replaced or stops admitting appends. */
+  private void blockForSeconds(Network.Rule rule) {
+    network.blockMessages(rule);
     timeline.scheduleUndo(
         EventLoop.convertMillis(random.nextInt(1_000, 5_000)), () -> network.removeRule(rule));
   }

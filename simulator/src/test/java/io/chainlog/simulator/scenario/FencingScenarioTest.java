@@ -178,6 +178,19 @@ class FencingScenarioTest extends Scenario {
     assertRecovery();
   }
 
+  /** More repetitions, so that some have a slow clock at the old head and a fast one at the new. */
+  @RepeatedTest(4 * SEED_COUNT)
+  void waitsForTheLeaseOfHeadThatDoesNotLearnOfItsRemoval() {
+    startChain(3);
+
+    isolateFromControllers(nodeA);
+
+    waitForMembers(nodeB, nodeC);
+    assertThat(nodeA.getProcess().isActingHead(LOG_ID)).isTrue();
+    appendEntries(1);
+    assertRecovery();
+  }
+
   private void assertRemovedMemberRefusesQuery(SimulatedNode node) {
     isolateFromServers(node);
     waitUntil(node + " is removed", () -> !getMembers().contains(node));
