@@ -22,3 +22,23 @@ the log's members for the route, and a stream resends only when its head or its 
 
 No alternative was built. In simulated time with a 1 ms round trip, `FailoverTest` bounds the client's share of the wait,
 from the new route to the acknowledgement: 15 ms after a crash, 20 ms after a pause and 4 ms after a handover.
+
+## What the tests missed
+
+On a real clock a new session did not connect on its first use, because its reconnection time was read a moment after the
+caller's time. That cost 100 to 200 ms per address. The scripted clock stood still within a call, so no test saw it; it
+now advances at every reading.
+
+## Measurement
+
+One run of a shortened `failover.json` (6,000 appends/s, 2,000 clients, three synced copies on one virtual disk) on a shared
+32-core machine at a load average of about 48. The load generator's own delay was 21 ms at p99, and the waits were not
+split between client and servers. It had no violation.
+
+| Fault | Worst append wait | Resends |
+| --- | --- | --- |
+| Middle killed | 348 ms | 0 |
+| Tail cut off | 128 ms | 0 |
+| Head killed | 354 ms | 690 |
+| Head paused | 180 ms | 638 |
+| Head stopped | 217 ms | 75 |

@@ -88,6 +88,13 @@ class FailoverTest {
   }
 
   @Test
+  void connectsToANewAddressWithoutWaitingForATimer() {
+    var result = appendText(network.createClient(createOptions()), 1, "second");
+
+    assertThat(network.scheduler.runUntil(result::isDone)).as("four round trips").isEqualTo(4);
+  }
+
+  @Test
   void sharesRouteQueriesAmongAllLateClients() {
     cluster.stallChain();
     var results =

@@ -20,7 +20,8 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public long getMonotonicNanos() {
-    return ORIGIN_NANOS + elapsedNanos;
+    // Like a real clock, it advances between two readings in one call.
+    return ORIGIN_NANOS + ++elapsedNanos;
   }
 
   @Override
@@ -38,7 +39,7 @@ public final class ManualScheduler implements Scheduler {
     while (!timers.isEmpty() && timers.element().elapsedNanos() <= endNanos) {
       runNextTimer();
     }
-    elapsedNanos = endNanos;
+    elapsedNanos = Math.max(elapsedNanos, endNanos);
   }
 
   /** Returns the simulated milliseconds until {@code condition} held. */
@@ -55,7 +56,7 @@ public final class ManualScheduler implements Scheduler {
 
   private void runNextTimer() {
     Timer timer = timers.remove();
-    elapsedNanos = timer.elapsedNanos();
+    elapsedNanos = Math.max(elapsedNanos, timer.elapsedNanos());
     timer.task().run();
   }
 }
