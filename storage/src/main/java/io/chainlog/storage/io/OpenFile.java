@@ -16,9 +16,10 @@ final class OpenFile {
   /** Bounds one transfer, and so the time for which it can occupy the disk ahead of an append. */
   private static final int BUFFER_BYTES = 512 << 10;
 
-  /** Above this average write size, writing zeros first costs more than it saves. */
-  private static final int SMALL_WRITE_BYTES = 8 << 10;
+  /** Above this rate, writing every page twice costs more than it saves. */
+  private static final long MAX_FILL_BYTES_PER_SECOND = 32 << 20;
 
+  private static final int RATE_SAMPLE_BYTES = 1 << 20;
   private static final int ZERO_FILL_BYTES = 256 << 10;
   private static final byte[] ZEROS = new byte[ZERO_FILL_BYTES + PAGE_BYTES];
   private static final ThreadLocal<ByteBuffer> BUFFER =
@@ -43,7 +44,11 @@ final class OpenFile {
   /** The end of the pages that were written, zeros included. */
   private long filledPosition;
 
-  private long averageWriteBytes;
+  /** The start of the present sample of the write rate. */
+  private long samplePosition;
+
+  private long sampleNanos = System.nanoTime();
+  private boolean writesSlowly = true;
 
   OpenFile(FileChannel channel, boolean direct) {
     this.channel = channel;
@@ -89,7 +94,7 @@ final class OpenFile {
       }
     }
     int length = buffer.position();
-    averageWriteBytes += (bufferPosition + length - position - averageWriteBytes) / 8;
+    sampleWriteRate(bufferPosition + length);
     int paddedLength = alignUp(length) + countFillBytes(bufferPosition + alignUp(length));
     writeBuffer(buffer.put(ZEROS, 0, paddedLength - length), bufferPosition);
     filledPosition = Math.max(filledPosition, bufferPosition + paddedLength);
@@ -100,14 +105,26 @@ final class OpenFile {
 
   /**
    * The first write to a preallocated page changes metadata, so its sync commits the file system's
-   * journal. A small write therefore also zeroes the following pages, and the next ones avoid that.
+   * journal. At a low rate such a write also zeroes the following pages, so the next ones avoid
+   * that.
    */
   private int countFillBytes(long end) throws IOException {
-    if (alignment == 1 || end <= filledPosition || averageWriteBytes > SMALL_WRITE_BYTES) {
+    if (alignment == 1 || end <= filledPosition || !writesSlowly) {
       return 0;
     }
     int maxBytes = Math.min(ZERO_FILL_BYTES, BUFFER.get().remaining() / PAGE_BYTES * PAGE_BYTES);
     return Math.clamp((channel.size() - end) / PAGE_BYTES * PAGE_BYTES, 0, maxBytes);
+  }
+
+  private void sampleWriteRate(long end) {
+    if (end - samplePosition >= RATE_SAMPLE_BYTES) {
+      long nowNanos = System.nanoTime();
+      writesSlowly =
+          (double) (end - samplePosition) * 1e9
+              <= (double) MAX_FILL_BYTES_PER_SECOND * (double) (nowNanos - sampleNanos);
+      samplePosition = end;
+      sampleNanos = nowNanos;
+    }
   }
 
   private void writeBuffer(ByteBuffer buffer, long position) throws IOException {
