@@ -53,6 +53,12 @@ final class KafkaProcess implements TargetProcess {
     return Optional.ofNullable(process).filter(Process::isAlive).map(Process::pid);
   }
 
+  /** Kafka has no such probe. */
+  @Override
+  public boolean isReady() {
+    return findPid().isPresent();
+  }
+
   @Override
   public Path getDirectory() {
     return directory;

@@ -2,11 +2,17 @@ package io.chainlog.bench.chainlog;
 
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.launcher.LocalProcess;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** A process of the launcher as a target of faults. */
 record ChainlogProcess(LocalProcess process, boolean isController) implements TargetProcess {
+  private static final int READY_TIMEOUT_MS = 1000;
+
   @Override
   public String getId() {
     return process.getId();
@@ -15,6 +21,26 @@ record ChainlogProcess(LocalProcess process, boolean isController) implements Ta
   @Override
   public Optional<Long> findPid() {
     return process.findPid().stream().boxed().findAny();
+  }
+
+  @Override
+  public boolean isReady() {
+    try {
+      var connection =
+          (HttpURLConnection)
+              URI.create("http://" + process.getHttpAddress() + "/ready")
+                  .toURL()
+                  .openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(READY_TIMEOUT_MS);
+      connection.setReadTimeout(READY_TIMEOUT_MS);
+      try {
+        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException notListening) {
+      return false;
+    }
   }
 
   @Override

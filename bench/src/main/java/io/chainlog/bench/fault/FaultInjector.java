@@ -153,13 +153,20 @@ public final class FaultInjector implements AutoCloseable {
             .mapToLong(fault -> fault.endNanos() + ClusterMonitor.SLOW_INTERVAL_NANOS)
             .max()
             .orElse(Long.MIN_VALUE);
-    while (!monitor.isWholeSince(earliestNanos)) {
+    while (!monitor.isWholeSince(earliestNanos) || hasLaggingController()) {
       if (clock.getTimeNanos() > workload.getDurationNanos()) {
         return false;
       }
       Thread.sleep(POLL_INTERVAL_MS);
     }
     return true;
+  }
+
+  private boolean hasLaggingController() {
+    return processes.stream()
+        .anyMatch(
+            process ->
+                process.isController() && process.findPid().isPresent() && !process.isReady());
   }
 
   private void runFault(int faultIndex) throws InterruptedException, ExecutionException {

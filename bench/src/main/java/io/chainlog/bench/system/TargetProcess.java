@@ -11,6 +11,9 @@ public interface TargetProcess {
 
   Optional<Long> findPid();
 
+  /** Returns false while a restarted process is still catching up with its peers. */
+  boolean isReady();
+
   /** Returns the directory that holds the data directory and survives a wipe. */
   Path getDirectory();
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One scheduled fault.
  *
  * @param durationS null only for a process that is never restarted and for instantaneous actions
- * @param whenWhole whether the fault waits until every chain is whole and earlier faults have ended
+ * @param whenWhole whether it waits for earlier faults to end, whole chains and ready controllers
  */
 public record Fault(
     double atS,

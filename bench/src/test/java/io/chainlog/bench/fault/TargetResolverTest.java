@@ -70,6 +70,11 @@ class TargetResolverTest {
     }
 
     @Override
+    public boolean isReady() {
+      return true;
+    }
+
+    @Override
     public Path getDirectory() {
       return Path.of(getId);
     }
