@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AppendWorker {
   /** Arrivals closer together than this share one wake-up. The delay counts in their latency. */
-  private static final long MIN_TIMER_NANOS = 50_000;
+  private static final long MIN_TIMER_NANOS = 100_000;
 
   /** After this many arrivals the thread reads its sockets before it continues. */
   private static final int MAX_ARRIVALS_PER_WAKEUP = 128;

@@ -15,45 +15,65 @@ import java.util.List;
  */
 record GeneratorSizing(int processCount, int threadCount, int readerThreadCount, long heapMib) {
   private static final int MAX_DESCRIPTORS = 20_000;
-  private static final double APPENDS_PER_THREAD_PER_S = 25_000;
+
+  /**
+   * An append costs a thread about 30 µs, mostly in the kernel, so this keeps it under half busy.
+   */
+  private static final double APPENDS_PER_THREAD_PER_S = 15_000;
+
+  /** A payload of this size costs as much again as the append's system calls. */
+  private static final double BYTES_PER_APPEND_COST = 16_384;
+
   private static final double CLOSED_LOOP_APPENDS_PER_S = 400_000;
+  private static final int PRELOAD_BYTES_PER_THREAD = 100_000_000;
+  private static final int MAX_PRELOAD_THREADS = 4;
+
+  private static final int BASE_HEAP_BYTES = 256 << 20;
+  private static final int HISTORY_BYTES_PER_APPEND = 48;
+  private static final int BYTES_PER_CONNECTION = 10_000;
+
+  /** About two seconds of garbage, so that the collector runs rarely and never stalls a thread. */
+  private static final int HEAP_BYTES_PER_APPEND_PER_S = 7000;
 
   static GeneratorSizing computeSizing(Workload workload, Shard shard) {
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    int clientCount = Math.ceilDiv(workload.clients().count(), shard.count());
+    int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     // One more than the heads, for the member that a client asks during a failover.
+    long connectionsPerClient =
+        Math.min(workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
     long connectionCount =
-        clientCount
-            * (Math.min(workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L);
+        Math.ceilDiv(workload.clients().count(), shard.count()) * connectionsPerClient;
     int processCount = (int) Math.ceilDiv(connectionCount, findDescriptorLimit() * 4 / 5);
-    double ratePerS =
-        workload.phases().stream()
-                .mapToDouble(
-                    phase ->
-                        phase.closedLoopWindow() > 0
-                            ? CLOSED_LOOP_APPENDS_PER_S
-                            : phase.appendsPerS()
-                                * Math.max(1, workload.payloadBytes().getMean() / 4096))
-                .max()
-                .orElseThrow()
-            / shard.count();
-    int preloadThreadCount =
-        workload.preload().hottestBytes() + workload.preload().eachBytes() > 100_000_000 ? 4 : 1;
-    int totalThreadCount =
-        Math.clamp(
-            Math.max(preloadThreadCount, (long) Math.ceil(ratePerS / APPENDS_PER_THREAD_PER_S)),
-            1,
-            Math.max(1, processorCount * 3 / 8));
-    Workload.Readers readers = workload.readers();
-    double historyMib = workload.estimateEntryCount() * 48 / shard.count() / (1 << 20);
-    long heapMib =
-        (long) (256 + (ratePerS / 150 + historyMib + connectionCount / 100.0) / processCount);
+
+    double ratePerS = findPeakRate(workload) / shard.count();
+    long preloadBytes = workload.preload().hottestBytes() + workload.preload().eachBytes();
+    long neededThreadCount =
+        Math.max(
+            (long) Math.ceil(ratePerS / APPENDS_PER_THREAD_PER_S),
+            Math.min(MAX_PRELOAD_THREADS, preloadBytes / PRELOAD_BYTES_PER_THREAD));
+    double sharedHeapBytes =
+        ratePerS * HEAP_BYTES_PER_APPEND_PER_S
+            + workload.estimateEntryCount() / shard.count() * HISTORY_BYTES_PER_APPEND
+            + (double) connectionCount * BYTES_PER_CONNECTION;
+    long heapMib = (long) (BASE_HEAP_BYTES + sharedHeapBytes / processCount) >> 20;
     return new GeneratorSizing(
         processCount,
-        Math.ceilDiv(totalThreadCount, processCount),
+        Math.ceilDiv(Math.clamp(neededThreadCount, 1, maxThreadCount), processCount),
         Math.clamp(
-            readers.tailingPerLog() + readers.replaying(), 1, Math.max(1, processorCount / 2)),
+            workload.readers().tailingPerLog() + workload.readers().replaying(), 1, maxThreadCount),
         Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)));
+  }
+
+  /** Returns the highest rate of any phase, in appends of a small payload. */
+  private static double findPeakRate(Workload workload) {
+    double costFactor = Math.max(1, workload.payloadBytes().getMean() / BYTES_PER_APPEND_COST);
+    return workload.phases().stream()
+        .mapToDouble(
+            phase ->
+                phase.closedLoopWindow() > 0
+                    ? CLOSED_LOOP_APPENDS_PER_S
+                    : phase.appendsPerS() * costFactor)
+        .max()
+        .orElseThrow();
   }
 
   /** ZGC keeps its pauses far below a millisecond, so the generator adds nothing to the p99. */
@@ -68,6 +88,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
         "-XX:+PerfDisableSharedMem",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
+        "-Dio.netty.jfr.enabled=false",
         "-Dio.netty.leakDetection.level=disabled");
   }
 
