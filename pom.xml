@@ -25,6 +25,7 @@
     <module>cli</module>
     <module>distribution</module>
     <module>simulator</module>
+    <module>system-tests</module>
     <module>examples</module>
   </modules>
 

@@ -4,7 +4,7 @@
     <fileSet>
       <directory>${project.basedir}/../bin</directory>
       <outputDirectory>bin</outputDirectory>
-      <includes><include>chainlog</include><include>find-jdk</include></includes>
+      <excludes><exclude>build-checkout</exclude></excludes>
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>

@@ -12,6 +12,8 @@ final class ConfigurationFiles {
   static void writeNodeConfiguration(
       LocalProcess node, List<LocalProcess> controllers, Map<String, String> overrides) {
     Map<String, String> settings = createCommonSettings(node);
+    // Placement then behaves as it does on separate machines.
+    settings.put("host", node.getId());
     settings.put("client-address", node.getAddress());
     settings.put("peer-address", node.getPeerAddress());
     settings.put(

@@ -39,7 +39,10 @@ public final class NodeSettings {
   private static final Setting ADVERTISED_PEER_ADDRESS = describeAdvertisedAddress(PEER_ADDRESS);
   private static final Setting ADVERTISED_HTTP_ADDRESS = describeAdvertisedAddress(HTTP_ADDRESS);
   private static final Setting HOST =
-      new Setting("host", "LABEL", "Machine label. A chain's members get distinct ones.");
+      new Setting(
+          "host",
+          "LABEL",
+          "Machine label, distinct in a chain if possible. Default: the peer host");
   private static final Setting RACK =
       new Setting("rack", "LABEL", "Rack label. A chain's members get distinct ones if possible.");
   private static final Setting MAX_PAYLOAD =
@@ -75,18 +78,20 @@ public final class NodeSettings {
   public static NodeConfig createConfig(Settings settings) {
     SecurityConfig security = CommonSettings.createSecurityConfig(settings);
     var addresses = new AddressReader(settings, security);
+    ListenAddress peerAddress =
+        addresses.readAddress(PEER_ADDRESS, ADVERTISED_PEER_ADDRESS, DEFAULT_PEER_ADDRESS);
     return new NodeConfig(
         settings.getValue(ID, text -> text),
         settings.getValue(DATA_DIRECTORY, Path::of),
         settings.getValue(
             CONTROLLERS, Settings.createListParser(text -> HostPort.parseAddress(text).toString())),
         addresses.readAddress(CLIENT_ADDRESS, ADVERTISED_CLIENT_ADDRESS, DEFAULT_CLIENT_ADDRESS),
-        addresses.readAddress(PEER_ADDRESS, ADVERTISED_PEER_ADDRESS, DEFAULT_PEER_ADDRESS),
+        peerAddress,
         settings
             .findValue(HTTP_ADDRESS, HostPort::parseAddress)
             .map(bind -> addresses.readAddress(HTTP_ADDRESS, ADVERTISED_HTTP_ADDRESS, bind))
             .orElse(null),
-        settings.findValue(HOST, text -> text).orElse(""),
+        settings.findValue(HOST, text -> text).orElse(peerAddress.advertised().host()),
         settings.findValue(RACK, text -> text).orElse(""),
         security,
         settings

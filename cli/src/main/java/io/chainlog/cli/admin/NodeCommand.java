@@ -1,5 +1,6 @@
 package io.chainlog.cli.admin;
 
+import io.chainlog.cli.data.DumpCommand;
 import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
@@ -17,7 +18,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code chainlog node}. */
-@Command(description = "Run, drain and remove nodes.", subcommands = NodeCommand.Run.class)
+@Command(
+    description = "Run, drain and remove nodes, and dump their data files.",
+    subcommands = {NodeCommand.Run.class, DumpCommand.class})
 public final class NodeCommand {
   record StopSafety(boolean safe, List<String> reasons) {}
 

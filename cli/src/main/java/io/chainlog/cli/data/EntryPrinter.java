@@ -9,28 +9,42 @@ import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
-/** Prints entries, one a line. */
+/** Prints entries as JSON, one a line. A payload that is not UTF-8 is printed in Base64. */
 final class EntryPrinter {
-  private EntryPrinter() {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Entry(long offset, String clientId, long requestId, long timestampMs, byte[] payload) {}
 
-  static Consumer<LogEntry> createPrinter(StandardOutput output, boolean isJson) {
-    if (!isJson) {
-      return entry -> output.writeLine(entry.getPayloadBuffer());
-    }
-    var writer = new JsonLineWriter(output);
-    CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
-    return entry ->
-        writer.writeObject(
-            json -> {
-              json.writeNumberProperty("offset", entry.getOffset())
-                  .writeStringProperty("client_id", entry.getClientId())
-                  .writeNumberProperty("request_id", entry.getRequestId())
-                  .writeNumberProperty("timestamp", entry.getTimestampMs());
-              writePayload(json, decoder, entry.getPayload());
-            });
+  private final JsonLineWriter writer;
+  private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
+
+  EntryPrinter(StandardOutput output) {
+    writer = new JsonLineWriter(output);
   }
 
-  private static void writePayload(JsonGenerator json, CharsetDecoder decoder, byte[] payload) {
+  void printEntry(LogEntry entry) {
+    printEntry(
+        new Entry(
+            entry.getOffset(),
+            entry.getClientId(),
+            entry.getRequestId(),
+            entry.getTimestampMs(),
+            entry.getPayload()),
+        _ -> {});
+  }
+
+  void printEntry(Entry entry, Consumer<JsonGenerator> leadingProperties) {
+    writer.writeObject(
+        json -> {
+          leadingProperties.accept(json);
+          json.writeNumberProperty("offset", entry.offset())
+              .writeStringProperty("client_id", entry.clientId())
+              .writeNumberProperty("request_id", entry.requestId())
+              .writeNumberProperty("timestamp", entry.timestampMs());
+          writePayload(json, entry.payload());
+        });
+  }
+
+  private void writePayload(JsonGenerator json, byte[] payload) {
     try {
       String text = decoder.decode(ByteBuffer.wrap(payload)).toString();
       json.writeStringProperty("payload", text);

@@ -88,8 +88,11 @@ public final class ReadCommand implements Callable<Integer> {
     long entryCount = follows ? maxCount : Math.min(maxCount, range.latestOffset() - fromOffset);
     if (entryCount > 0) {
       var output = new StandardOutput();
-      var listener =
-          new CountingListener(EntryPrinter.createPrinter(output, format.isJson()), entryCount);
+      Consumer<LogEntry> printer =
+          format.isJson()
+              ? new EntryPrinter(output)::printEntry
+              : entry -> output.writeLine(entry.getPayloadBuffer());
+      var listener = new CountingListener(printer, entryCount);
       client.subscribe(log, StartPosition.atOffset(fromOffset), listener);
       Streams.flushUntilComplete(output, listener.completion);
     }

@@ -1,0 +1,158 @@
+package io.chainlog.systemtest;
+
+import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
+import static io.chainlog.systemtest.support.Clusters.createInput;
+import static io.chainlog.systemtest.support.Clusters.createOptions;
+import static io.chainlog.systemtest.support.Clusters.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.CommandResult;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** An operator's commands. Tests use distinct topics or logs. */
+final class OperationsIT {
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static Cli cli;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.startCluster(createOptions(directory, 4, 4).setControllerCount(1).build());
+    cli = Cli.createCli(cluster);
+  }
+
+  @AfterAll
+  static void killCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void trimsOnlyAfterConfirmationAndNeverAppendsTrimmedRequestAgain() {
+    String append = "append --log 0 --client-id truck --request-id 0";
+    // Two runs, because a trim deletes whole batches.
+    cli.runCommand(append, createInput(60)).assertSuccess();
+    cli.runCommand(append, createInput(100)).assertSuccess();
+    waitForCommitOffset(0, 100);
+
+    assertThat(
+            cli.runCommand("log trim --log 0 --before 60 --json")
+                .parseJson()
+                .get("applied")
+                .asBoolean())
+        .isFalse();
+    assertThat(cli.runCommand("read --log 0 --from 0 --count 1").getLines())
+        .containsExactly("event-0");
+    cli.runCommand("log trim --log 0 --before 60 --yes").assertSuccess();
+
+    createWait("the trim")
+        .untilAsserted(
+            () -> cli.runCommand("read --log 0 --from 0").assertFailure("trimmed", "60 to 100"));
+    assertThat(cli.runCommand("read --log 0 --count 1").getLines()).containsExactly("event-60");
+    CommandResult retry = cli.runCommand(append + " --json", "event-0\n");
+    assertThat(retry.output() + retry.error()).containsAnyOf("\"offset\":0}", "REQUEST_EXPIRED");
+    assertThat(cli.runCommand("latest --log 0").getLines()).containsExactly("100");
+  }
+
+  @Test
+  void trimsBySizeAndByAge() {
+    String input = ("x".repeat(1000) + "\n").repeat(5000);
+    cli.runCommand("topic create sized --logs 1 --retention-size 1MB").assertSuccess();
+    cli.runCommand("topic create aged --logs 1").assertSuccess();
+    cli.runCommand("append --topic sized --log 0", input).assertSuccess();
+    cli.runCommand("append --topic aged --log 0", input).assertSuccess();
+
+    createWait("the trim by size").until(() -> fetchStartOffset("sized") > 0);
+    assertThat(fetchStartOffset("sized")).as("at least 1 MB stays").isLessThanOrEqualTo(4100);
+    assertThat(fetchStartOffset("aged")).as("retention is off by default").isZero();
+
+    cli.runCommand("topic set-retention aged --retention-age 1s --yes").assertSuccess();
+    createWait("the trim by age").until(() -> fetchStartOffset("aged") == 5000);
+    assertThat(
+            cli.runCommand("append --topic aged --log 0 --json", "new\n")
+                .parseJson()
+                .get("offset")
+                .asLong())
+        .isEqualTo(5000);
+  }
+
+  @Test
+  void advancesCheckpointOnlyOnConfirmation() {
+    cli.runCommand("topic create checkpoints --logs 1").assertSuccess();
+    cli.runCommand("append --log 1", createInput(3)).assertSuccess();
+
+    assertThat(cli.runCommand("read --log 1 --checkpoint billing").getLines()).hasSize(3);
+    assertThat(
+            cli.runCommand("checkpoint show billing --json")
+                .parseJsonLines()
+                .get(1)
+                .get("lag")
+                .asLong())
+        .isEqualTo(3);
+    JsonNode checkpoint =
+        cli.runCommand("checkpoint set billing --log 1 --offset 2 --json").parseJson();
+
+    assertThat(checkpoint.get("lag").asLong()).isEqualTo(1);
+    assertThat(cli.runCommand("read --log 1 --checkpoint billing").getLines())
+        .containsExactly("event-2");
+    cli.runCommand("checkpoint set billing --log 1 --offset 4").assertFailure("offset 4", "3");
+  }
+
+  @Test
+  void drainsAndRemovesNodeWithoutLosingEntries() {
+    cli.runCommand("append --log 2", createInput(1000)).assertSuccess();
+    String node =
+        cluster.waitUntilWhole(TIMEOUT).logs().stream()
+            .filter(log -> log.topic().equals(LocalCluster.DEFAULT_TOPIC) && log.log() == 2)
+            .findAny()
+            .orElseThrow()
+            .members()
+            .getFirst()
+            .node();
+
+    cli.runCommand("node remove " + node + " --yes").assertFailure(node);
+    cli.runCommand("node drain " + node + " --yes").assertSuccess();
+    createWait("the drain")
+        .until(
+            () ->
+                cluster.fetchStatus().nodes().stream()
+                    .anyMatch(status -> status.state() == NodeStatus.State.DRAINED));
+    cli.runCommand("node remove " + node + " --yes").assertSuccess();
+
+    createWait("the exit").until(() -> !cluster.getProcess(node).isRunning());
+    assertThat(cluster.waitUntilWhole(TIMEOUT).nodes())
+        .extracting(NodeStatus::id)
+        .hasSize(3)
+        .doesNotContain(node);
+    assertThat(cli.runCommand("read --log 2").getLines())
+        .isEqualTo(createInput(1000).lines().toList());
+    cli.runCommand("node drain absent").assertFailure("absent");
+  }
+
+  private static void waitForCommitOffset(int logIndex, long offset) {
+    createWait("the controller's commit offset")
+        .until(
+            () ->
+                cluster.fetchStatus().logs().stream()
+                    .anyMatch(
+                        log ->
+                            log.topic().equals(LocalCluster.DEFAULT_TOPIC)
+                                && log.log() == logIndex
+                                && log.commitOffset() == offset));
+  }
+
+  private static long fetchStartOffset(String topic) {
+    return cli.runCommand("latest --json --log 0 --topic " + topic)
+        .parseJson()
+        .get("start_offset")
+        .asLong();
+  }
+}

@@ -1,0 +1,74 @@
+package io.chainlog.systemtest;
+
+import static io.chainlog.systemtest.support.Clusters.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.systemtest.support.Cli;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Opens the data directories of every release. {@code src/test/fixtures/create-fixture} adds one.
+ */
+final class ReleasedFormatsIT {
+  @TempDir Path directory;
+
+  static List<Path> listFixtures() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
+      return files.filter(file -> file.toString().endsWith(".tar.gz")).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void opensDirectoriesWhole(Path fixture) throws IOException {
+    var unpack = new ProcessBuilder("tar", "-xzf", fixture.toString(), "-C", directory.toString());
+    assertThat(Cli.waitForExit(unpack.start())).isZero();
+    assertThat(
+            Cli.createCli(directory)
+                .runCommand("node dump node-0/data --entries --log-id 0")
+                .getLines())
+        .hasSize(1002);
+
+    try (var cluster =
+        LocalCluster.startCluster(createOptions(directory, 1, 2).setControllerCount(1).build())) {
+      Cli cli = Cli.createCli(cluster);
+      assertStoredOutput(cli, "topic list --json", "topics.json");
+      assertStoredOutput(cli, "read --log 0 --json", "log-0.json");
+      assertStoredOutput(cli, "read --log 1 --json", "log-1.json");
+
+      String append = "append --client-id truck --json ";
+      assertThat(
+              cli.runCommand(append + "--log 0 --request-id 7", "event-7\n")
+                  .parseJson()
+                  .get("offset")
+                  .asLong())
+          .isEqualTo(7);
+      cli.runCommand(append + "--log 1 --request-id 7", "event-7\n")
+          .assertFailure("REQUEST_EXPIRED");
+      JsonNode next = cli.runCommand(append + "--log 0", "new\n").parseJson();
+      assertThat(next.get("request_id").asLong()).isEqualTo(1000);
+      assertThat(next.get("offset").asLong()).isEqualTo(1002);
+    }
+  }
+
+  /** A later release may print more keys, so only the stored ones are compared. */
+  private void assertStoredOutput(Cli cli, String command, String fileName) throws IOException {
+    List<JsonNode> actual = cli.runCommand(command).parseJsonLines();
+    List<String> expectedLines = Files.readAllLines(directory.resolve(fileName));
+    assertThat(actual).isNotEmpty().hasSameSizeAs(expectedLines);
+    for (int index = 0; index < actual.size(); index++) {
+      JsonNode expected = JsonMapper.shared().readTree(expectedLines.get(index));
+      assertThat(actual.get(index).properties()).containsAll(expected.properties());
+    }
+  }
+}

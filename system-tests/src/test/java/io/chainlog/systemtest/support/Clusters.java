@@ -1,0 +1,80 @@
+package io.chainlog.systemtest.support;
+
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalClusterOptions;
+import io.chainlog.launcher.LocalProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+
+/** Shared steps of the system tests. */
+public final class Clusters {
+  /** Bounds every wait. It detects a hang, and says nothing about speed. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  private Clusters() {}
+
+  public static LocalClusterOptions.Builder createOptions(
+      Path directory, int nodeCount, int logCount) {
+    return LocalClusterOptions.createBuilder(directory)
+        .setNodeCount(nodeCount)
+        .setLogCount(logCount);
+  }
+
+  public static ConditionFactory createWait(String description) {
+    return await(description)
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(50))
+        .pollInSameThread();
+  }
+
+  public static LogStatus fetchFirstLog(LocalCluster cluster) {
+    return cluster.fetchStatus().logs().getFirst();
+  }
+
+  /** Returns the members of the first log, from head to tail, once all chains are whole. */
+  public static List<LocalProcess> fetchWholeChain(LocalCluster cluster) {
+    return cluster.waitUntilWhole(TIMEOUT).logs().getFirst().members().stream()
+        .map(member -> cluster.getProcess(member.node()))
+        .toList();
+  }
+
+  /** Waits until the first log is whole in an epoch after {@code epoch}. */
+  public static void waitForRepair(LocalCluster cluster, long epoch) {
+    createWait("a whole chain after epoch " + epoch)
+        .until(() -> cluster.waitUntilWhole(TIMEOUT).logs().getFirst().epoch() > epoch);
+  }
+
+  public static LocalProcess fetchLeader(LocalCluster cluster) {
+    return cluster.fetchStatus().controllers().stream()
+        .filter(ControllerStatus::leader)
+        .map(leader -> cluster.getProcess(leader.id()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Returns the lines {@code event-0} to {@code event-(lineCount - 1)}. */
+  public static String createInput(int lineCount) {
+    return IntStream.range(0, lineCount)
+        .mapToObj(index -> "event-" + index + "\n")
+        .collect(Collectors.joining());
+  }
+
+  public static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
