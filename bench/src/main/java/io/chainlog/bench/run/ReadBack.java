@@ -32,6 +32,11 @@ final class ReadBack {
 
   private static final long RETRY_DELAY_MS = 200;
 
+  /**
+   * Logs are interleaved on disk, so a read waits for many small requests, and many must overlap.
+   */
+  private static final int READS_PER_THREAD = 6;
+
   private final EntryCodec codec;
   private final BlockingQueue<Driver.Reader> idleReaders = new LinkedBlockingQueue<>();
   private final Driver.Reader queryReader;
@@ -43,7 +48,9 @@ final class ReadBack {
   ReadBack(Workload workload, Driver driver, int threadCount) {
     this.codec = new EntryCodec(workload);
     this.queryReader = driver.createReader(0);
-    IntStream.range(0, threadCount).mapToObj(driver::createReader).forEach(idleReaders::add);
+    IntStream.range(0, threadCount * READS_PER_THREAD)
+        .mapToObj(index -> driver.createReader(index % threadCount))
+        .forEach(idleReaders::add);
   }
 
   /** Returns the latest offset by log index, and 0 for the other logs and those that fail. */
