@@ -1,0 +1,1 @@
+"""An independent recorder and checker of the promises in docs/guarantees.md."""

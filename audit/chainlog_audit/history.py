@@ -1,0 +1,119 @@
+"""What the clients sent and received. All times are seconds on one monotonic clock.
+
+A start time is taken before the request is sent and an end time after the response is received, so
+a slow recorder only widens an interval and cannot cause a false violation.
+"""
+
+import gzip
+import json
+import zlib
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+ACKNOWLEDGED = "ACKNOWLEDGED"
+UNKNOWN = "UNKNOWN"
+
+
+class Entry(NamedTuple):
+    client_id: str
+    request_id: int
+    payload_digest: int
+
+
+def create_entry(client_id: str, request_id: int, payload: bytes) -> Entry:
+    return Entry(client_id, request_id, len(payload) << 32 | zlib.crc32(payload))
+
+
+@dataclass(slots=True)
+class Append:
+    """One attempt. `outcome` is ACKNOWLEDGED, UNKNOWN or the name of an error code."""
+
+    log: int
+    entry: Entry
+    start: float
+    node: str = ""
+    end: float = float("inf")
+    outcome: str = UNKNOWN
+    offset: int = -1
+
+
+@dataclass(slots=True)
+class Read:
+    """Consecutive entries. `expected_offset` is the offset that the reader asked for."""
+
+    log: int
+    node: str
+    end: float
+    expected_offset: int
+    first_offset: int
+    entries: list[Entry]
+
+
+QueryKind = Literal["latest", "latest_at_most", "start", "highest", "find"]
+
+
+@dataclass(slots=True)
+class Query:
+    log: int
+    node: str
+    start: float
+    end: float
+    kind: QueryKind
+    value: int
+    client_id: str = ""
+    request_id: int = -1
+
+
+class SubmissionOrder(NamedTuple):
+    log: int
+    client_id: str
+    request_ids: list[int]
+
+
+class Outage(NamedTuple):
+    """An interval within which no append may be both first sent and acknowledged."""
+
+    start: float
+    end: float
+    reason: str
+
+
+class Replica(NamedTuple):
+    """The range that one member returned after the faults ended. Its entries are in `reads`."""
+
+    log: int
+    node: str
+    start_offset: int
+    end_offset: int
+
+
+class Violation(NamedTuple):
+    promise: str
+    message: str
+
+
+@dataclass
+class History:
+    appends: list[Append] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    queries: list[Query] = field(default_factory=list)
+    orders: list[SubmissionOrder] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    replicas: list[Replica] = field(default_factory=list)
+    # (log, epoch, head address) of each route, and (log, epoch, first offset, end offset) of each batch.
+    heads: set[tuple[int, int, str]] = field(default_factory=set)
+    batches: set[tuple[int, int, int, int]] = field(default_factory=set)
+    trim_offsets: dict[int, int] = field(default_factory=dict)
+    faults: list[tuple[float, str]] = field(default_factory=list)
+    # Violations that need no analysis: bad checksums, unexpected exits, a missed recovery deadline.
+    failures: list[Violation] = field(default_factory=list)
+
+    def write_file(self, path: Path) -> None:
+        """Writes one gzip-compressed JSON array a line: the field's name, then one record."""
+        with gzip.open(path, "wt", compresslevel=1) as output:
+            for name, records in vars(self).items():
+                for record in records.items() if isinstance(records, dict) else records:
+                    if isinstance(record, Append | Read | Query):
+                        record = {key: getattr(record, key) for key in record.__slots__}
+                    output.write(json.dumps([name, record]) + "\n")

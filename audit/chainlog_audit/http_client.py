@@ -1,0 +1,94 @@
+"""A client of the HTTP API, written from docs/http-api.md."""
+
+import asyncio
+import base64
+import http.client
+import itertools
+import json
+import random
+import time
+
+from .history import ACKNOWLEDGED, UNKNOWN, Entry, Query, Read, SubmissionOrder, create_entry
+from .session import JsonObject, Session
+from .writers import create_payload
+
+
+def parse_entry(row: JsonObject) -> Entry:
+    """Parses an entry as the HTTP API and `chainlog read --json` print it."""
+    is_text = "payload" in row
+    payload = row["payload"].encode() if is_text else base64.b64decode(row["payload_base64"])
+    return create_entry(row["client_id"], int(row["request_id"]), payload)
+
+
+def record_rows(session: Session, log: int, node: str, offset: int, rows: list[JsonObject]) -> None:
+    for index, row in enumerate(rows):
+        read = Read(log, node, time.monotonic(), offset + index, row["offset"], [parse_entry(row)])
+        session.history.reads.append(read)
+
+
+def _send_request(address: str, path: str, body: bytes | None) -> list[JsonObject]:
+    """Returns the JSON lines of the response, or none after a transport failure."""
+    connection = http.client.HTTPConnection(address, timeout=12)
+    try:
+        connection.request("GET" if body is None else "POST", path, body)
+        return [json.loads(line) for line in connection.getresponse().read().splitlines()]
+    except (OSError, http.client.HTTPException):
+        return []
+    finally:
+        connection.close()
+
+
+async def _append_payloads(
+    session: Session, address: str, log: int, client_id: str, payloads: dict[int, bytes]
+) -> bool:
+    """Sends one request, and returns whether all `payloads` were acknowledged."""
+    if len(payloads) == 1:
+        ((request_id, body),) = payloads.items()
+        path = f"append?request_id={request_id}&"
+    else:
+        path = "append-batch?"
+        body = "\n".join(
+            json.dumps({"request_id": key, "payload_base64": base64.b64encode(value).decode()})
+            for key, value in payloads.items()
+        ).encode()
+    path = f"/v1/topics/{session.topic}/{path}client_id={client_id}&log={log}"
+    appends = [session.begin_append(log, create_entry(client_id, *row)) for row in payloads.items()]
+    rows = await asyncio.to_thread(_send_request, address, path, body)
+    if len(rows) == len(appends):
+        for append, payload, row in zip(appends, payloads.values(), rows):
+            outcomes = {"acknowledged": ACKNOWLEDGED, "unknown": UNKNOWN}
+            outcome = outcomes.get(row["status"]) or row["error"]
+            session.finish_append(append, payload, outcome, row.get("offset", -1))
+    return all(append.outcome == ACKNOWLEDGED for append in appends)
+
+
+async def _read_page(session: Session, address: str, log: int) -> None:
+    start, offset = time.monotonic(), max(0, session.end_offsets[log] - 5)
+    path = f"/v1/topics/{session.topic}/logs/{log}/entries?from={offset}&count=50"
+    for page in await asyncio.to_thread(_send_request, address, path, None):
+        record_rows(session, log, address, offset, page.get("entries", []))
+        if page.get("error") == "OFFSET_OUT_OF_RANGE":
+            query = Query(log, address, start, time.monotonic(), "latest_at_most", offset - 1)
+            session.history.queries.append(query)
+        elif "latest_offset" in page:
+            query = Query(log, address, start, time.monotonic(), "latest", page["latest_offset"])
+            session.history.queries.append(query)
+
+
+async def run_http_client(session: Session, generator: random.Random, log: int) -> None:
+    client_id, request_ids = f"http-{log}", itertools.count()
+    while not session.is_stopping:
+        count = generator.choice([1, 10])
+        payloads = {next(request_ids): create_payload(generator) for _ in range(count)}
+        order = list(payloads)
+        generator.shuffle(order)
+        payloads = {request_id: payloads[request_id] for request_id in order}
+        for attempt_index in itertools.count():
+            await asyncio.sleep(0.1)
+            address = generator.choice(session.http_addresses)
+            if await _append_payloads(session, address, log, client_id, payloads):
+                break
+        # A node abandons an append at its timeout, which ends the promise of order.
+        if attempt_index == 0:
+            session.history.orders.append(SubmissionOrder(log, client_id, order))
+        await _read_page(session, generator.choice(session.http_addresses), log)

@@ -1,0 +1,74 @@
+"""One log as the history shows it, with the indexes that the checks share."""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable
+
+from .history import ACKNOWLEDGED, UNKNOWN, Entry, History
+
+RequestKey = tuple[str, int]
+
+
+class Timeline:
+    """The maximum of the values that were known before a given time."""
+
+    def __init__(self, points: Iterable[tuple[float, int]], default: int) -> None:
+        ordered_points = sorted(points)
+        self._times = [time for time, _ in ordered_points]
+        values = (value for _, value in ordered_points)
+        self._maxima = list(itertools.accumulate(values, max, initial=default))
+
+    def get_maximum_before(self, time: float) -> int:
+        return self._maxima[bisect.bisect_left(self._times, time)]
+
+
+class LogModel:
+    def __init__(self, history: History, log: int) -> None:
+        self.history = history
+        self.log = log
+        self.appends = [append for append in history.appends if append.log == log]
+        self.acknowledged = [append for append in self.appends if append.outcome == ACKNOWLEDGED]
+        self.reads = [read for read in history.reads if read.log == log]
+        self.queries = [query for query in history.queries if query.log == log]
+        self.replicas = [replica for replica in history.replicas if replica.log == log]
+        self.trim_offset = history.trim_offsets.get(log, 0)
+        # None if the final read failed, which is reported separately.
+        self.final_end_offset = max((replica.end_offset for replica in self.replicas), default=None)
+
+        # The latest read of an offset wins, and an acknowledgement stands in for a missing read.
+        self.read_entries: dict[int, Entry] = {}
+        for read in self.reads:
+            self.read_entries.update(enumerate(read.entries, read.first_offset))
+        self.entries = {append.offset: append.entry for append in self.acknowledged}
+        self.entries.update(self.read_entries)
+        self.offsets: dict[RequestKey, int] = {
+            entry[:2]: offset for offset, entry in self.entries.items()
+        }
+
+        # The start of the first attempt that was not refused.
+        self.send_times: dict[Entry, float] = {}
+        for append in self.appends:
+            if append.outcome in (ACKNOWLEDGED, UNKNOWN):
+                earliest = self.send_times.get(append.entry, append.start)
+                self.send_times[append.entry] = min(earliest, append.start)
+
+        end_points = [(append.end, append.offset + 1) for append in self.acknowledged]
+        end_points += [(read.end, read.first_offset + len(read.entries)) for read in self.reads]
+        end_points += [(query.end, query.value) for query in self.queries if query.kind == "latest"]
+        self.end_offsets = Timeline(end_points, 0)
+
+        id_points: dict[str, list[tuple[float, int]]] = defaultdict(list)
+        for append in self.acknowledged:
+            id_points[append.entry.client_id].append((append.end, append.entry.request_id))
+        self._highest_ids = {client: Timeline(points, -1) for client, points in id_points.items()}
+
+    def get_highest_id_before(self, client_id: str, time: float) -> int:
+        timeline = self._highest_ids.get(client_id)
+        return timeline.get_maximum_before(time) if timeline else -1
+
+    def was_sent_before(self, offset: int, time: float) -> bool:
+        """Whether the entry at `offset` can exist at `time`. An unobserved trimmed one can."""
+        if offset not in self.entries:
+            return offset < self.trim_offset or self.final_end_offset is None
+        return self.send_times.get(self.entries[offset], time) < time

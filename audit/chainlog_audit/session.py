@@ -1,0 +1,169 @@
+"""The state that all recorded clients share: routes, connections and the history."""
+
+import asyncio
+import json
+import time
+from collections.abc import Coroutine
+from typing import Any
+
+from .connection import Connection
+from .history import ACKNOWLEDGED, Append, Entry, History, Violation
+from .wire import OK, RequestType, Response, Route, encode_append, encode_string
+
+JsonObject = dict[str, Any]
+LOG_COUNT = 4
+# Only this log is trimmed, so that the others can be compared from offset 0.
+TRIMMED_LOG = LOG_COUNT - 1
+
+
+class Session:
+    def __init__(self, addresses: list[str], topic: str) -> None:
+        self.addresses = addresses
+        self.http_addresses: list[str] = []
+        self.topic = topic
+        self.history = History()
+        self.routes: dict[int, Route] = {}
+        self.is_stopping = False
+        self.acknowledged: list[tuple[Append, bytes]] = []
+        self.end_offsets = [0] * LOG_COUNT
+        self._connections: dict[tuple[str, str], Connection] = {}
+        self._append_responses: set[asyncio.Future[Response]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Runs `coroutine` in the background. An exception in it fails the audit."""
+
+        def finish_task(task: asyncio.Task[None]) -> None:
+            self._tasks.remove(task)
+            if not task.cancelled() and task.exception() is not None:
+                self.record_failure("recorder", f"{coroutine}: {task.exception()!r}")
+
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(finish_task)
+        return task
+
+    def cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def record_failure(self, promise: str, message: str) -> None:
+        self.history.failures.append(Violation(promise, message))
+
+    def get_connection(self, address: str, owner: str = "") -> Connection:
+        connection = self._connections.get((address, owner))
+        if connection is None or connection.is_closed:
+            connection = self._connections[address, owner] = Connection(address, self.history)
+        return connection
+
+    def get_head(self, log: int) -> str | None:
+        return next(iter(self.routes[log].addresses), None)
+
+    def begin_append(self, log: int, entry: Entry, node: str = "") -> Append:
+        append = Append(log, entry, time.monotonic(), node)
+        self.history.appends.append(append)
+        return append
+
+    def finish_append(self, append: Append, payload: bytes, outcome: str, offset: int) -> None:
+        append.end, append.outcome, append.offset = time.monotonic(), outcome, offset
+        if outcome == ACKNOWLEDGED:
+            self.acknowledged.append((append, payload))
+            self.end_offsets[append.log] = max(self.end_offsets[append.log], offset + 1)
+
+    def send_append(
+        self, connection: Connection, log: int, entry: Entry, payload: bytes, previous_id: int = -1
+    ) -> asyncio.Future[Response]:
+        append = self.begin_append(log, entry, connection.address)
+
+        def record_response(future: asyncio.Future[Response]) -> None:
+            self._append_responses.remove(future)
+            if not future.cancelled():
+                response = future.result()
+                request_id, offset = response.values or (entry.request_id, -1)
+                if request_id != entry.request_id:
+                    self.record_failure("protocol", f"{append} got request id {request_id}")
+                self.finish_append(append, payload, response.outcome, offset)
+
+        body = encode_append(self.routes[log].log_id, previous_id, entry, payload)
+        future = connection.send_request(RequestType.APPEND, body)
+        future.add_done_callback(record_response)
+        self._append_responses.add(future)
+        return future
+
+    async def wait_for_append_responses(self) -> None:
+        if self._append_responses:
+            await asyncio.wait(self._append_responses)
+
+    async def poll_routes(self, address: str) -> None:
+        while True:
+            connection = self.get_connection(address)
+            topic = await connection.send_request(RequestType.GET_TOPIC, encode_string(self.topic))
+            for log, route in enumerate(topic.routes if topic.outcome == OK else []):
+                if route.addresses:
+                    self.history.heads.add((log, route.epoch, route.addresses[0]))
+                if route.epoch >= self.routes.get(log, route).epoch:
+                    self.routes[log] = route
+            await asyncio.sleep(0.05)
+
+    async def send_admin_request(self, **fields: object) -> JsonObject | None:
+        """Returns the first answer of a controller leader, or None if no node relays one."""
+        body = encode_string(json.dumps(fields))
+        for address in self.addresses:
+            response = await self.get_connection(address).send_request(RequestType.ADMIN, body)
+            if response.outcome == OK:
+                answer: JsonObject = json.loads(response.text)
+                if answer.get("code") != "UNAVAILABLE":
+                    return answer
+        return None
+
+    async def fetch_status(self) -> JsonObject | None:
+        answer = await self.send_admin_request(type="GetStatus", after_change_sequence=1 << 62)
+        return answer.get("status") if answer else None
+
+    async def create_topic(self, node_count: int) -> None:
+        """Waits for `node_count` nodes, creates the topic and waits for its routes."""
+        while not (status := await self.fetch_status()) or len(status["nodes"]) < node_count:
+            await asyncio.sleep(0.2)
+        self.addresses = [node["address"] for node in status["nodes"]]
+        self.http_addresses = [n["http_address"] for n in status["nodes"] if n["http_address"]]
+        for address in self.addresses:
+            self.start_task(self.poll_routes(address))
+        while len(self.routes) < LOG_COUNT:
+            await self.send_admin_request(
+                type="CreateTopic",
+                topic=self.topic,
+                log_count=LOG_COUNT,
+                chain_length=3,
+                min_chain_length=2,
+                retention_bytes=0,
+                retention_ms=0,
+            )
+            await asyncio.sleep(0.2)
+
+    async def trim_log(self) -> None:
+        offset = self.end_offsets[TRIMMED_LOG] * 3 // 4
+        self.history.trim_offsets[TRIMMED_LOG] = offset
+        await self.send_admin_request(
+            type="TrimLog", topic=self.topic, log=TRIMMED_LOG, offset=offset, preview=False
+        )
+
+    async def wait_until_whole(self, timeout_s: float, cause: str) -> bool:
+        """Waits until all chains are whole and acknowledge appends; records a failure if not."""
+        deadline = time.monotonic() + timeout_s
+        initial_offsets = list(self.end_offsets)
+        reasons: object = "no controller leader answers"
+        while time.monotonic() < deadline:
+            if status := await self.fetch_status():
+                logs = [log for log in status["logs"] if log["topic"] == self.topic]
+                reasons = [
+                    (log["log"], log["state"], log["wait_reason"], log["resolution"])
+                    for log in logs
+                    if log["state"] != "WHOLE"
+                    or not self.is_stopping
+                    and self.end_offsets[log["log"]] == initial_offsets[log["log"]]
+                ]
+                if logs and not reasons:
+                    return True
+            await asyncio.sleep(0.1)
+        self.record_failure("recovery", f"not whole {timeout_s} s after {cause}: {reasons}")
+        return False
