@@ -8,6 +8,7 @@ import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,10 @@ public final class HintMerge {
   private final StoreFile outputFile;
   private final int[] logTags;
   private final long[] startOffsets;
-  private final Cursor[] cursors;
+
+  /** The inputs that have rows left, by their next row. */
+  private final PriorityQueue<Cursor> cursors = new PriorityQueue<>(HintMerge::compareCursors);
+
   private @Nullable RowFileWriter writer;
   private @Nullable HintRun damagedInput;
   private long rowCount;
@@ -44,6 +48,7 @@ public final class HintMerge {
         if (++row < run.rowCount()) {
           key = rows.getValue(row, HintRun.KEY_COLUMN);
           offset = rows.getValue(row, HintRun.OFFSET_COLUMN);
+          cursors.add(this);
         }
       } catch (MalformedDataException e) {
         damagedInput = run;
@@ -63,7 +68,6 @@ public final class HintMerge {
     this.outputFile = outputFile;
     this.logTags = startOffsetsByTag.keySet().stream().mapToInt(tag -> tag).toArray();
     this.startOffsets = startOffsetsByTag.values().stream().mapToLong(offset -> offset).toArray();
-    this.cursors = new Cursor[inputs.size()];
   }
 
   public List<HintRun> getInputs() {
@@ -84,7 +88,7 @@ public final class HintMerge {
     RowFileWriter output = writer != null ? writer : startMerge();
     writer = null;
     for (int step = 0; step < ROWS_PER_STEP; step++) {
-      Cursor next = findLowestCursor();
+      Cursor next = cursors.poll();
       if (next == null) {
         output.finishFile();
         return true;
@@ -105,23 +109,15 @@ public final class HintMerge {
   private RowFileWriter startMerge() throws IOException {
     rowCount = 0;
     lastKey = -1;
-    for (int index = 0; index < cursors.length; index++) {
-      cursors[index] = new Cursor(inputs.get(index));
-      cursors[index].advanceRow();
+    cursors.clear();
+    for (HintRun input : inputs) {
+      new Cursor(input).advanceRow();
     }
     return new RowFileWriter(directory, outputFile, HintRun.COLUMN_COUNT);
   }
 
-  private @Nullable Cursor findLowestCursor() {
-    Cursor lowest = null;
-    for (Cursor cursor : cursors) {
-      if (cursor.row < cursor.run.rowCount()
-          && (lowest == null
-              || HintRun.isBefore(cursor.key, cursor.offset, lowest.key, lowest.offset))) {
-        lowest = cursor;
-      }
-    }
-    return lowest;
+  private static int compareCursors(Cursor left, Cursor right) {
+    return HintRun.compareHints(left.key, left.offset, right.key, right.offset);
   }
 
   private boolean isLive(long key, long offset) {

@@ -33,7 +33,7 @@ public record HintRun(StoreFile file, long rowCount) {
     }
   }
 
-  static boolean isBefore(long key, long offset, long otherKey, long otherOffset) {
-    return key < otherKey || (key == otherKey && offset < otherOffset);
+  static int compareHints(long key, long offset, long otherKey, long otherOffset) {
+    return key != otherKey ? Long.compare(key, otherKey) : Long.compare(offset, otherOffset);
   }
 }

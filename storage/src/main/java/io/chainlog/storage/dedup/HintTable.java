@@ -77,7 +77,7 @@ public final class HintTable {
 
   private static void insertSorted(long[] pairs, int length, long key, long offset) {
     int index = length;
-    while (index > 0 && HintRun.isBefore(key, offset, pairs[index - 2], pairs[index - 1])) {
+    while (index > 0 && HintRun.compareHints(key, offset, pairs[index - 2], pairs[index - 1]) < 0) {
       pairs[index] = pairs[index - 2];
       pairs[index + 1] = pairs[index - 1];
       index -= 2;

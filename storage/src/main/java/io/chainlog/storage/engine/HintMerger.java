@@ -6,22 +6,23 @@ import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Keeps the number of hint runs logarithmic by merging runs of a similar size. Merges of different
+ * Keeps the number of hint runs logarithmic by merging runs of a similar size. Each size has one
+ * merge at a time, so a backlog raises the fan-in and lowers the work per hint. Merges of different
  * sizes take turns, so a long one does not let small runs accumulate.
  */
 final class HintMerger {
   private static final int FAN_IN = 4;
+  private static final int MAX_FAN_IN = 32;
   private static final int HINT_BYTES = HintRun.COLUMN_COUNT * Long.BYTES;
 
   private final SharedFileStore store;
-  private final Set<HintRun> mergingRuns = new HashSet<>();
+  private final BitSet mergingLevels = new BitSet();
 
   HintMerger(SharedFileStore store) {
     this.store = store;
@@ -30,11 +31,12 @@ final class HintMerger {
   void startMerges() {
     var runsByLevel = new TreeMap<Integer, List<HintRun>>();
     for (HintRun run : store.state.hints.getRuns()) {
-      if (!mergingRuns.contains(run)) {
+      if (!mergingLevels.get(computeLevel(run))) {
         runsByLevel.computeIfAbsent(computeLevel(run), _ -> new ArrayList<>()).add(run);
       }
     }
-    for (List<HintRun> runs : runsByLevel.values()) {
+    for (List<HintRun> levelRuns : runsByLevel.values()) {
+      List<HintRun> runs = levelRuns.subList(0, Math.min(levelRuns.size(), MAX_FAN_IN));
       long outputBytes = HINT_BYTES * runs.stream().mapToLong(HintRun::rowCount).sum();
       if (runs.size() >= FAN_IN && store.hasSpaceFor(outputBytes)) {
         startMerge(runs);
@@ -55,7 +57,7 @@ final class HintMerger {
     for (LogState log : store.state.logs.values()) {
       startOffsetsByTag.merge(HintIndex.getLogTag(log.logId), log.startOffset, Math::min);
     }
-    mergingRuns.addAll(inputs);
+    mergingLevels.set(computeLevel(inputs.getFirst()));
     StoreFile outputFile = store.state.allocateFile(StoreFile.Kind.HINTS);
     runStep(new HintMerge(store.directory, inputs, outputFile, startOffsetsByTag));
   }
@@ -79,7 +81,7 @@ final class HintMerger {
 
   private void finishMerge(HintMerge merge) {
     StoreState state = store.state;
-    merge.getInputs().forEach(mergingRuns::remove);
+    mergingLevels.clear(computeLevel(merge.getInputs().getFirst()));
     if (state.hints.getRuns().containsAll(merge.getInputs())) {
       state.hints.replaceRuns(merge.getInputs(), List.of(merge.getOutput()));
       merge.getInputs().forEach(run -> state.retiredFiles.add(run.file()));
