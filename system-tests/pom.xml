@@ -11,6 +11,7 @@
   <description>Tests of the packaged system on real processes, sockets and disks.</description>
   <properties>
     <skipTests>false</skipTests>
+    <system.test.forks>1</system.test.forks>
     <distribution.output>${maven.multiModuleProjectDirectory}/distribution/${output.directory}</distribution.output>
     <installation>${distribution.output}/installation</installation>
   </properties>
@@ -53,6 +54,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>${system.test.forks}</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <chainlog.installation>${installation}</chainlog.installation>
