@@ -1,6 +1,7 @@
 package io.chainlog.node;
 
 import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -14,7 +15,6 @@ import io.chainlog.replication.NodeCore;
 import io.chainlog.replication.NodeEnvironment;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.transport.ListenAddress;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
 
@@ -28,7 +28,7 @@ final class NodeDriver implements NodeEnvironment {
   private final PollSender pollSender;
   private final ClientListener clientListener;
 
-  NodeDriver(NodeRuntime runtime, NodeStore store, EventLoopGroup clientGroup) {
+  NodeDriver(NodeRuntime runtime, NodeStore store, List<NodeLoop> clientLoops) {
     this.runtime = runtime;
     this.store = store;
     NodeConfig config = runtime.config();
@@ -44,14 +44,14 @@ final class NodeDriver implements NodeEnvironment {
     core = new NodeCore(descriptor, config.controllerAddresses(), store, runtime.coreLoop(), this);
     peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
-    clientListener = new ClientListener(runtime, clientGroup, core);
+    clientListener = new ClientListener(runtime, clientLoops, core);
   }
 
   /** Binds both ports before the first poll advertises them. */
   void startDriver() throws IOException {
     loadControlCodec();
     runtime.coreLoop().execute(core::startNode);
-    new PeerAcceptor(runtime, core::handlePeerMessage, core::handlePeerDisconnect).startListening();
+    new PeerAcceptor(runtime, this::handlePeerMessage, core::handlePeerDisconnect).startListening();
     clientListener.startListening();
   }
 
@@ -88,6 +88,13 @@ final class NodeDriver implements NodeEnvironment {
   @Override
   public void stopWithError(String reason) {
     runtime.coreLoop().failNode(new IOException(reason));
+  }
+
+  private void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
+    if (message instanceof PeerMessage.Replicate replicate) {
+      runtime.coreLoop().recordEntries(replicate.batch().getEntryCount());
+    }
+    core.handlePeerMessage(sender, message);
   }
 
   private void handlePollReply(String controllerAddress, PollReply reply) {

@@ -17,5 +17,5 @@ public record NodeRuntime(
     AtomicLong clusterId,
     Sockets sockets,
     NodeInstrumentation instrumentation,
-    CoreLoop coreLoop,
+    NodeLoop coreLoop,
     EventLoop backgroundLoop) {}

@@ -16,10 +16,12 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,13 +32,13 @@ public final class NodeServer implements AutoCloseable {
   /** Longer than the core's own timeout for a handover. */
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
-  private final CoreLoop coreLoop;
+  private final NodeLoop coreLoop;
   private final NodeDriver driver;
 
   /** Completes when all resources are closed: exceptionally after a failure. */
   private final CompletableFuture<Boolean> termination;
 
-  private NodeServer(CoreLoop coreLoop, NodeDriver driver, Deque<AutoCloseable> resources) {
+  private NodeServer(NodeLoop coreLoop, NodeDriver driver, Deque<AutoCloseable> resources) {
     this.coreLoop = coreLoop;
     this.driver = driver;
     this.termination =
@@ -84,12 +86,12 @@ public final class NodeServer implements AutoCloseable {
   /** Hands the node's roles to other nodes, and then stops it. */
   @Override
   public void close() {
-    coreLoop.execute(() -> driver.getCore().beginShutdown(coreLoop::stopLoop));
+    coreLoop.execute(() -> driver.getCore().beginShutdown(coreLoop::stopNode));
     termination
         .exceptionally(_ -> false)
         .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
-    coreLoop.stopLoop();
+    coreLoop.stopNode();
   }
 
   /** Pushes each resource as it opens it, so that they close in the opposite order. */
@@ -101,7 +103,8 @@ public final class NodeServer implements AutoCloseable {
     resources.push(security);
     DiskDirectory directory = DiskDirectory.openDirectory(config.dataDirectory());
     resources.push(directory);
-    var coreLoop = new CoreLoop();
+    var stopRequest = new CompletableFuture<Boolean>();
+    var coreLoop = new NodeLoop("core", stopRequest);
     var storageExecutor = new ThreadedExecutor(coreLoop);
     resources.push(storageExecutor);
     NodeStore store =
@@ -112,8 +115,13 @@ public final class NodeServer implements AutoCloseable {
             StorageOptions.DEFAULT,
             random);
 
-    EventLoopGroup backgroundGroup = createGroup("background", 1, resources);
-    EventLoopGroup clientGroup = createGroup("client", config.clientThreadCount(), resources);
+    EventLoopGroup backgroundGroup = EventLoops.createGroup("background", 1);
+    resources.push(() -> backgroundGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
+    List<NodeLoop> clientLoops =
+        IntStream.range(0, config.clientThreadCount())
+            .mapToObj(index -> new NodeLoop("client-" + index, stopRequest))
+            .toList();
+    clientLoops.forEach(resources::push);
     var runtime =
         new NodeRuntime(
             config,
@@ -123,7 +131,7 @@ public final class NodeServer implements AutoCloseable {
             instrumentation,
             coreLoop,
             backgroundGroup.next());
-    var driver = new NodeDriver(runtime, store, clientGroup);
+    var driver = new NodeDriver(runtime, store, clientLoops);
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
     ListenAddress httpAddress = config.httpAddress();
@@ -142,13 +150,6 @@ public final class NodeServer implements AutoCloseable {
         config.peerAddress().advertised(),
         replicaCount);
     return new NodeServer(coreLoop, driver, resources);
-  }
-
-  private static EventLoopGroup createGroup(
-      String name, int threadCount, Deque<AutoCloseable> resources) {
-    EventLoopGroup group = EventLoops.createGroup(name, threadCount);
-    resources.push(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
-    return group;
   }
 
   private static void closeResources(Deque<AutoCloseable> resources) {

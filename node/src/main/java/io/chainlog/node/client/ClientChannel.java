@@ -87,7 +87,6 @@ final class ClientChannel implements ClientConnection {
   /** Sends a response that the core did not produce. */
   void sendLocalResponse(Response response) {
     ResponseCodec.encodeResponse(response, reserveBuffer(MIN_BUFFER_BYTES));
-    loop.requestFlush();
   }
 
   void refuseRequest(int correlationId, ErrorCode code, String message) {

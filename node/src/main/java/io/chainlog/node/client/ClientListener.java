@@ -1,6 +1,7 @@
 package io.chainlog.node.client;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.replication.NodeCore;
@@ -9,12 +10,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The client port. It refuses clients before they take the descriptors of peers and storage. */
@@ -27,25 +32,27 @@ public final class ClientListener {
   private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
 
   private final NodeRuntime runtime;
-  private final EventLoopGroup group;
   private final Map<EventLoop, ClientLoop> loops = new LinkedHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final long connectionLimit = computeConnectionLimit();
 
-  public ClientListener(NodeRuntime runtime, EventLoopGroup group, NodeCore core) {
+  public ClientListener(NodeRuntime runtime, List<NodeLoop> nodeLoops, NodeCore core) {
     this.runtime = runtime;
-    this.group = group;
     var dispatcher = new RequestDispatcher(runtime, core);
-    group.forEach(
-        loop -> loops.put((EventLoop) loop, new ClientLoop(runtime, (EventLoop) loop, dispatcher)));
+    nodeLoops.forEach(
+        loop -> loops.put(loop.getEventLoop(), new ClientLoop(runtime, loop, dispatcher)));
   }
 
   public void startListening() throws IOException {
+    loops.values().forEach(ClientLoop::startLoop);
     EventLoop acceptLoop = runtime.backgroundLoop();
     runtime
         .sockets()
         .listenForClients(
-            runtime.config().clientAddress(), acceptLoop, group, this::initializeChannel)
+            runtime.config().clientAddress(),
+            acceptLoop,
+            createGroup(List.copyOf(loops.keySet())),
+            this::initializeChannel)
         .pipeline()
         .addFirst(new ConnectionLimiter());
   }
@@ -68,6 +75,17 @@ public final class ClientListener {
           .eventLoop()
           .execute(() -> client.refuseConnection(ErrorCode.TOO_MANY_CONNECTIONS, message));
     }
+  }
+
+  /** Returns a group that assigns new connections to {@code eventLoops} in turn. */
+  private static EventLoopGroup createGroup(List<EventLoop> eventLoops) {
+    Iterator<EventLoop> iterator = eventLoops.iterator();
+    return new MultithreadEventLoopGroup(eventLoops.size(), (Executor) null) {
+      @Override
+      protected EventLoop newChild(Executor executor, Object... arguments) {
+        return iterator.next();
+      }
+    };
   }
 
   private static long computeConnectionLimit() {

@@ -1,21 +1,22 @@
 package io.chainlog.node.client;
 
-import io.chainlog.node.CoreLoop;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
+import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.replication.AppendView;
-import io.chainlog.transport.EventLoopScheduler;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,30 +34,35 @@ final class ClientLoop {
       new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 128 << 10);
 
   private final NodeRuntime runtime;
-  private final CoreLoop coreLoop;
-  private final EventLoopScheduler scheduler;
+  private final NodeLoop coreLoop;
+  private final NodeLoop loop;
   private final RequestDispatcher dispatcher;
   private final BlockingDeque<RequestChunk> freeChunks = new LinkedBlockingDeque<>();
+  private final Queue<RequestChunk> submittedChunks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger submittedCount = new AtomicInteger();
   private final Set<RequestDecoder> decoders = new HashSet<>();
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final LargeFrameBudget largeFrameBudget = new LargeFrameBudget();
   private @Nullable RequestChunk requests;
-  private boolean flushRequested;
 
   // Confined to the core loop.
   private final AppendView appendView = new AppendView();
   private @Nullable ResponseChunk coreResponses;
 
-  ClientLoop(NodeRuntime runtime, EventLoop eventLoop, RequestDispatcher dispatcher) {
+  ClientLoop(NodeRuntime runtime, NodeLoop loop, RequestDispatcher dispatcher) {
     this.runtime = runtime;
     this.coreLoop = runtime.coreLoop();
-    this.scheduler = new EventLoopScheduler(eventLoop, coreLoop::failNode);
+    this.loop = loop;
     this.dispatcher = dispatcher;
     for (int index = 0; index < CHUNK_COUNT; index++) {
       freeChunks.add(new RequestChunk());
     }
-    scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+  }
+
+  void startLoop() {
+    loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+    loop.startLoop(this::flushIteration);
   }
 
   /** Returns the chunk that collects responses. Runs on the core loop. */
@@ -72,11 +78,7 @@ final class ClientLoop {
     ResponseChunk responses = coreResponses;
     if (responses != null) {
       coreResponses = null;
-      scheduler.execute(
-          () -> {
-            responses.encodeResponses();
-            flushChannels();
-          });
+      loop.execute(responses::encodeResponses);
     }
   }
 
@@ -105,21 +107,13 @@ final class ClientLoop {
     }
     if (requests == null) {
       requests = takeFreeChunk();
-      requestFlush();
     }
+    loop.recordEntries(1);
     return requests;
   }
 
   void addDirtyChannel(ClientChannel client) {
     dirtyChannels.add(client);
-  }
-
-  /** Netty runs tasks after it has handled all ready sockets, so they share one flush. */
-  void requestFlush() {
-    if (!flushRequested) {
-      flushRequested = true;
-      scheduler.execute(this::flushIteration);
-    }
   }
 
   ResponseBudget getResponseBudget() {
@@ -131,7 +125,6 @@ final class ClientLoop {
   }
 
   private void flushIteration() {
-    flushRequested = false;
     submitRequests();
     flushChannels();
   }
@@ -140,12 +133,21 @@ final class ClientLoop {
     RequestChunk chunk = requests;
     if (chunk != null) {
       requests = null;
-      coreLoop.execute(
-          () -> {
-            chunk.dispatchEvents(dispatcher, appendView);
-            // The most recently used chunk is the one most likely to be in a CPU cache.
-            freeChunks.addFirst(chunk);
-          });
+      submittedChunks.add(chunk);
+      if (submittedCount.getAndIncrement() == 0) {
+        coreLoop.execute(this::dispatchNextChunk);
+      }
+    }
+  }
+
+  /** The core's queue holds one chunk at a time, so a backlog delays no timer and no sync. */
+  private void dispatchNextChunk() {
+    RequestChunk chunk = submittedChunks.remove();
+    coreLoop.recordEntries(chunk.dispatchEvents(dispatcher, appendView));
+    // The most recently used chunk is the one most likely to be in a CPU cache.
+    freeChunks.addFirst(chunk);
+    if (submittedCount.decrementAndGet() > 0) {
+      coreLoop.execute(this::dispatchNextChunk);
     }
   }
 
@@ -174,6 +176,6 @@ final class ClientLoop {
   private void checkConnections() {
     long nowNanos = System.nanoTime();
     List.copyOf(decoders).forEach(decoder -> decoder.checkConnection(nowNanos));
-    scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+    loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
   }
 }

@@ -60,8 +60,10 @@ final class RequestChunk {
     usedBytes += frameBytes;
   }
 
-  /** Passes the events to {@code dispatcher} in order, and empties the chunk. */
-  void dispatchEvents(RequestDispatcher dispatcher, AppendView view) {
+  /**
+   * Passes the events to {@code dispatcher} in order, empties the chunk, and returns their count.
+   */
+  int dispatchEvents(RequestDispatcher dispatcher, AppendView view) {
     for (int index = 0; index < eventCount; index++) {
       int frameIndex = frameIndexes[index];
       Request request = requests[index];
@@ -81,7 +83,9 @@ final class RequestChunk {
     }
     Arrays.fill(channels, 0, eventCount, null);
     Arrays.fill(requests, 0, eventCount, null);
+    int dispatchedCount = eventCount;
     eventCount = 0;
     usedBytes = 0;
+    return dispatchedCount;
   }
 }

@@ -3,7 +3,7 @@ package io.chainlog.node.control;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.control.ControlMessage;
-import io.chainlog.node.CoreLoop;
+import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,7 +34,7 @@ public final class PollSender {
   }
 
   private ControllerLink createLink(String address) {
-    CoreLoop coreLoop = runtime.coreLoop();
+    NodeLoop coreLoop = runtime.coreLoop();
     return new ControllerLink(
         runtime,
         coreLoop.getEventLoop(),

@@ -4,8 +4,8 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
 import io.chainlog.cluster.peer.PeerHandshake;
-import io.chainlog.node.CoreLoop;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
+import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
@@ -33,7 +33,7 @@ public final class PeerAcceptor {
   private static final int MAX_READ_BYTES = 512 << 10;
 
   private final NodeRuntime runtime;
-  private final CoreLoop coreLoop;
+  private final NodeLoop coreLoop;
   private final BiConsumer<NodeIdentity, PeerMessage> messageHandler;
   private final Consumer<NodeIdentity> disconnectHandler;
 

@@ -10,11 +10,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The thread that owns the replicas, the store's state, and the sockets to peers and controllers.
- * Each iteration handles all ready sockets, tasks and timers, and then flushes the output once.
- * After a failure nothing more runs, because a half-updated replica must not acknowledge.
+ * A thread of the node: the core loop, which owns the replicas and the sockets to peers and
+ * controllers, or a client loop. Each iteration handles all ready sockets, tasks and timers, and
+ * then flushes the output once. After a failure on any of them nothing more runs, because a
+ * half-updated replica must not acknowledge.
  */
-public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
+public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   /** Bounds how long queued tasks keep the loop from its sockets and its output. */
   private static final long TASK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -23,14 +24,24 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(null, EventLoops.createIoHandlerFactory());
 
-  /** Completes when the loop must stop: exceptionally after a failure. */
-  private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
+  private final String threadName;
+  private final LoopPacer pacer = new LoopPacer();
+
+  /** Shared by all loops. Completes when they must stop: exceptionally after a failure. */
+  private final CompletableFuture<Boolean> stopRequest;
 
   private volatile boolean started;
 
-  void startLoop(Runnable flushOutput) {
+  NodeLoop(String threadName, CompletableFuture<Boolean> stopRequest) {
+    this.threadName = threadName;
+    this.stopRequest = stopRequest;
+    // Unlike a bare wake-up, a task is not missed by a loop that is about to wait.
+    var _ = stopRequest.whenComplete((_, _) -> loop.execute(() -> {}));
+  }
+
+  public void startLoop(Runnable flushOutput) {
     started = true;
-    var thread = new FastThreadLocalThread(() -> runLoop(flushOutput), "core");
+    var thread = new FastThreadLocalThread(() -> runLoop(flushOutput), threadName);
     thread.setDaemon(true);
     loop.setOwningThread(thread);
     thread.start();
@@ -40,32 +51,35 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     return loop;
   }
 
-  CompletableFuture<Boolean> getStopRequest() {
-    return stopRequest;
+  /** Counts entries toward the load at which iterations are paced. The caller is on this loop. */
+  public void recordEntries(int entryCount) {
+    pacer.recordEntries(entryCount);
   }
 
   /** Stops the node. Any thread may call this. */
   public void failNode(Throwable cause) {
     stopRequest.completeExceptionally(cause);
-    loop.wakeup();
+  }
+
+  CompletableFuture<Boolean> getStopRequest() {
+    return stopRequest;
   }
 
   public boolean isStopped() {
     return stopRequest.isDone();
   }
 
-  /** Stops the loop, and waits until it has closed its sockets. */
+  /** Stops the node, and waits until this loop has closed its sockets. */
   @Override
   public void close() {
-    stopLoop();
+    stopNode();
     if (started) {
       loop.terminationFuture().awaitUninterruptibly();
     }
   }
 
-  void stopLoop() {
+  void stopNode() {
     stopRequest.complete(true);
-    loop.wakeup();
   }
 
   /** Runs {@code input} now. The caller is on this loop, and not inside a call from the core. */
@@ -107,6 +121,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     while (!stopRequest.isDone()) {
       runGuarded(handleInputs);
       runGuarded(flushOutput);
+      pacer.awaitNextIteration();
     }
     var _ = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     while (!loop.isTerminated()) {
