@@ -159,6 +159,28 @@ class ExtensionScenarioTest extends Scenario {
     assertRecovery();
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void copiesNoStaleEntryFromFormerMember() {
+    startChain(3);
+    dropRecordsFrom(nodeA);
+    sendAppend(nodeA, createRequestId());
+    waitUntilDurable(nodeA, 4);
+    nodeA.crashProcess();
+    appendPastCache();
+    dropMessagesTo(nodeA, PeerMessage.FollowReply.class);
+    network.dropMessages(
+        (from, _, message) ->
+            message instanceof PeerMessage.FetchReply && !from.equals(nodeA.getName()));
+    nodeA.startProcess();
+    nodeD = cluster.addNode();
+    waitUntil("D is a member", () -> isListedAs(nodeD, ChainMember.State.SYNCING));
+
+    runFor(15_000);
+
+    assertThat(getReplica(nodeD).getMissingRanges().getFirst().fromOffset()).isEqualTo(3);
+    assertRecovery();
+  }
+
   /** Replaces C with D, which joins and cannot copy. */
   private void joinCopyingMember() {
     startChain(3);
