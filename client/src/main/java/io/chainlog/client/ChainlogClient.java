@@ -55,7 +55,7 @@ public final class ChainlogClient implements AutoCloseable {
   }
 
   /**
-   * Appends with the request id after this client id's highest in the log. An application that
+   * Appends with one of the {@link AutomaticRequestIds}, which increase. An application that
    * repeats an append after its own restart must choose the request id instead.
    */
   public CompletableFuture<AppendResult> append(Destination destination, byte[] payload) {

@@ -10,6 +10,7 @@ import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.StandardOutput;
 import io.chainlog.client.AppendResult;
+import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
 import io.chainlog.launcher.LocalCluster;
@@ -17,6 +18,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.KeyHash;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -50,7 +52,7 @@ public final class AppendCommand implements Callable<Integer> {
       names = "--request-id",
       paramLabel = "R",
       converter = Converters.NonNegative.class,
-      description = "The first line's request id. Default: one above the client's highest.")
+      description = "The first line's request id. Default: above all that the client has used.")
   @Nullable Long firstRequestId;
 
   @Option(names = "--raw", description = "Keep carriage returns and a byte order mark.")
@@ -101,7 +103,12 @@ public final class AppendCommand implements Callable<Integer> {
     if (firstRequestId != null) {
       return firstRequestId;
     }
-    return clientId == null ? 0 : awaitResult(client.getHighestRequestId(log, clientId)) + 1;
+    return clientId == null
+        ? 0
+        : AutomaticRequestIds.chooseFirstId(
+            awaitResult(client.getHighestRequestId(log, clientId)),
+            System.currentTimeMillis(),
+            new SplittableRandom());
   }
 
   private static Consumer<AppendResult> createJsonPrinter(StandardOutput output, String clientId) {

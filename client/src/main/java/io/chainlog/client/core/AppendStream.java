@@ -35,7 +35,7 @@ final class AppendStream extends Activity {
   private final CoreContext context;
   private final Producer producer;
   private final LogState log;
-  private final RequestIdTracker requestIds = new RequestIdTracker(this);
+  private final RequestIdTracker requestIds;
 
   private @Nullable PendingAppend oldest;
   private @Nullable PendingAppend newest;
@@ -67,6 +67,7 @@ final class AppendStream extends Activity {
     this.context = producer.getPool().getContext();
     this.producer = producer;
     this.log = log;
+    this.requestIds = new RequestIdTracker(context, this);
   }
 
   void submitAppend(

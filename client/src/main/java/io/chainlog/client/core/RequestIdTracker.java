@@ -1,5 +1,6 @@
 package io.chainlog.client.core;
 
+import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.core.PendingAppend.PriorPresence;
 import io.chainlog.protocol.EntryFormat;
@@ -28,10 +29,12 @@ final class RequestIdTracker {
   /** With a shorter backlog, acknowledgements remove the need for proof as fast as lookups do. */
   private static final int MIN_BACKLOG_FOR_LOOKUPS = 8;
 
+  private final CoreContext context;
   private final AppendStream stream;
   private long highestSubmittedId = Request.NO_REQUEST_ID;
   private long highestCommittedId = NOT_QUERIED;
   private boolean isQueryingHighest;
+  private boolean hasAssignedId;
 
   /** A query for proof failed for good, so the stream relies on acknowledgements alone. */
   private boolean isProofUnavailable;
@@ -44,7 +47,8 @@ final class RequestIdTracker {
   /** How many unfinished appends up to the cursor have each request id. */
   private @Nullable Map<Long, Integer> lookedUpIdCounts;
 
-  RequestIdTracker(AppendStream stream) {
+  RequestIdTracker(CoreContext context, AppendStream stream) {
+    this.context = context;
     this.stream = stream;
   }
 
@@ -78,15 +82,23 @@ final class RequestIdTracker {
       queryHighestId();
       return false;
     }
-    if (Math.max(highestSubmittedId, highestCommittedId) == Long.MAX_VALUE) {
-      failAutomaticAppendsLater(
-          new ChainlogException(
-              ErrorCode.INVALID_ARGUMENT, "no request id follows requestId=" + Long.MAX_VALUE));
+    try {
+      EntryFormat.setRequestId(append.entry, 0, chooseAutomaticId());
+    } catch (ChainlogException e) {
+      failAutomaticAppendsLater(e);
       return false;
     }
-    EntryFormat.setRequestId(append.entry, 0, Math.max(highestSubmittedId, highestCommittedId) + 1);
+    hasAssignedId = true;
     registerAppend(append);
     return true;
+  }
+
+  private long chooseAutomaticId() {
+    long highestId = Math.max(highestSubmittedId, highestCommittedId);
+    return hasAssignedId
+        ? AutomaticRequestIds.computeNextId(highestId)
+        : AutomaticRequestIds.chooseFirstId(
+            highestId, context.scheduler.getWallClockMillis(), context.random);
   }
 
   /** Returns whether a successor may name {@code append}. If not, it starts to look for proof. */

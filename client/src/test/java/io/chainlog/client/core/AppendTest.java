@@ -127,13 +127,41 @@ class AppendTest {
   }
 
   @Test
-  void continuesAutomaticIdsFromTheHighestInTheLog() {
+  void assignsConsecutiveAutomaticIdsAboveTheHighestInTheLog() {
     network.awaitResult(appendText(network.createClient(createOptions()), 41, "old"));
 
     network.awaitAll(List.of(appendText(client, -1, "a"), appendText(client, -1, "b")));
     network.awaitAll(List.of(appendText(client, 100, "c"), appendText(client, -1, "d")));
 
-    assertThat(network.getLog().getRequestIds()).containsExactly(41L, 42L, 43L, 100L, 101L);
+    long firstId = network.getLog().getRequestIds().get(1);
+    assertThat(firstId).isGreaterThan(100);
+    assertThat(network.getLog().getRequestIds())
+        .containsExactly(41L, firstId, firstId + 1, 100L, firstId + 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {41, Long.MAX_VALUE / 2}) // Below and above the clock in microseconds.
+  void doesNotMergeAnAutomaticAppendWithOneThatADeadProcessLeftInFlight(long highestRequestId) {
+    network.awaitAll(appendRequests(highestRequestId));
+    var delayedAppends = new ArrayList<Request.Append>();
+    cluster.script =
+        request -> {
+          if (request instanceof Request.Append append) {
+            delayedAppends.add(append);
+            return refuseRequest(request, ErrorCode.PERMISSION_DENIED);
+          }
+          return null;
+        };
+    network.awaitResult(appendText(network.createClient(createOptions()), -1, "scan"));
+    cluster.script = request -> null;
+    network.scheduler.advanceMillis(10);
+
+    ClientCore restarted = network.createGroup(createOptions(), 2).createClient("truck", "");
+    AppendResult result = network.awaitResult(appendText(restarted, -1, "scan"));
+
+    assertThat(result.requestId())
+        .isGreaterThan(highestRequestId)
+        .isNotEqualTo(EntryFormat.getRequestId(delayedAppends.get(0).entry(), 0));
   }
 
   @Test

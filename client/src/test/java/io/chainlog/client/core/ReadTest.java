@@ -38,11 +38,14 @@ class ReadTest {
       network.createClient(createOptions().setSubscriptionCreditBytes(1000));
   private final List<Long> offsets = new ArrayList<>();
   private final CompletableFuture<ChainlogException> error = new CompletableFuture<>();
+  private long nextRequestId;
   private Runnable afterEntry = () -> {};
 
   private void appendEntries(int entryCount) {
     network.awaitAll(
-        IntStream.range(0, entryCount).mapToObj(index -> appendText(writer, -1, "p")).toList());
+        IntStream.range(0, entryCount)
+            .mapToObj(index -> appendText(writer, nextRequestId++, "p"))
+            .toList());
   }
 
   private Subscription subscribeAt(StartPosition start) {
