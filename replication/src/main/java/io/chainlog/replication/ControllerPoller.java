@@ -44,6 +44,10 @@ final class ControllerPoller {
     this.confirmedNanos = scheduler.getMonotonicNanos() - 2 * MAJORITY_TIMEOUT_NANOS;
   }
 
+  long getLastSequence() {
+    return sendTimes.getLastSequence();
+  }
+
   String getLeaderAddress() {
     return leaderAddress;
   }

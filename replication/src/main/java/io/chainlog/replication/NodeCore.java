@@ -37,6 +37,7 @@ public final class NodeCore {
   private final ControllerPoller poller;
   private final NodeContext context;
   private final FlushQueue flushQueue;
+  private final TableBarrier tableBarrier;
   private final RequestRouter router;
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private boolean syncInFlight;
@@ -59,7 +60,8 @@ public final class NodeCore {
         new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
     this.context = new NodeContext(descriptor.identity(), store, scheduler, environment, poller);
     this.flushQueue = new FlushQueue(scheduler);
-    this.router = new RequestRouter(context, replicas::get);
+    this.tableBarrier = new TableBarrier(scheduler, poller);
+    this.router = new RequestRouter(context, tableBarrier, replicas::get);
   }
 
   /** Starts to poll. The stored replicas belong to no chain until the controller says so. */
@@ -202,6 +204,7 @@ public final class NodeCore {
     context.getBulkPacer().handleTick();
     replicas.values().forEach(Replica::handleTick);
     poller.handleTick();
+    tableBarrier.handleTick();
     finishShutdownIfSafe();
     boolean idle = !stopping && replicas.values().stream().noneMatch(Replica::hasRole);
     scheduler.schedule(idle ? IDLE_TICK_NANOS : NodeContext.TICK_NANOS, this::handleTick);
@@ -228,11 +231,17 @@ public final class NodeCore {
     }
     poller.handleConfirmation(controllerAddress, reply.confirmedSequence());
     TableUpdate update = reply.update();
-    if (update == null) {
-      return;
+    if (update != null) {
+      applyTableUpdate(reply.clusterId(), update);
     }
+    if (update == null || update.version() <= getTable().getVersion()) {
+      tableBarrier.handleConfirmation(reply.confirmedSequence());
+    }
+  }
+
+  private void applyTableUpdate(long clusterId, TableUpdate update) {
     if (store.getClusterId() == 0) {
-      store.setClusterId(reply.clusterId());
+      store.setClusterId(clusterId);
     }
     if (getTable().applyUpdate(update)) {
       poller.setControllerAddresses(update.controllerAddresses());

@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class RequestRouter {
   private final NodeContext node;
   private final ChainTable table;
+  private final TableBarrier tableBarrier;
   private final IntFunction<@Nullable Replica> replicaFinder;
 
   /** The replicas to tell when a connection closes. */
   private final Map<ClientConnection, Set<Integer>> subscribedLogIds = new HashMap<>();
 
-  RequestRouter(NodeContext node, IntFunction<@Nullable Replica> replicaFinder) {
+  RequestRouter(
+      NodeContext node, TableBarrier tableBarrier, IntFunction<@Nullable Replica> replicaFinder) {
     this.node = node;
     this.table = node.getTable();
+    this.tableBarrier = tableBarrier;
     this.replicaFinder = replicaFinder;
   }
 
@@ -41,7 +44,13 @@ final class RequestRouter {
     int correlationId = request.correlationId();
     switch (request) {
       case Request.Ping _ -> connection.sendResponse(new Response.Pong(correlationId));
-      case Request.GetTopic query -> answerTopic(connection, query);
+      case Request.GetTopic query when table.findTopic(query.name()) != null ->
+          answerTopic(connection, query);
+      // The topic may be newer than this node's table, and UNKNOWN_TOPIC is final.
+      case Request.GetTopic query ->
+          tableBarrier.addWaiter(
+              () -> answerTopic(connection, query),
+              () -> refuseWithoutTable(connection, correlationId));
       case Request.GetRoute query when table.findChain(query.logId()) != null ->
           connection.sendResponse(
               new Response.Route(correlationId, table.createRoute(query.logId())));
@@ -125,14 +134,20 @@ final class RequestRouter {
   /** Only a node in contact with the controllers can tell that something does not exist. */
   private void refuseUnknown(
       ClientConnection connection, int correlationId, ErrorCode code, String subject) {
-    boolean tableCurrent = table.getVersion() > 0 && node.hasMajorityContact();
+    if (table.getVersion() > 0 && node.hasMajorityContact()) {
+      connection.sendResponse(
+          new Response.Refused(correlationId, code, subject + " does not exist", null));
+    } else {
+      refuseWithoutTable(connection, correlationId);
+    }
+  }
+
+  private void refuseWithoutTable(ClientConnection connection, int correlationId) {
     connection.sendResponse(
-        tableCurrent
-            ? new Response.Refused(correlationId, code, subject + " does not exist", null)
-            : new Response.Refused(
-                correlationId,
-                ErrorCode.UNAVAILABLE,
-                "node " + node.getIdentity().nodeId() + " has no current chain table",
-                null));
+        new Response.Refused(
+            correlationId,
+            ErrorCode.UNAVAILABLE,
+            "node " + node.getIdentity().nodeId() + " has no current chain table",
+            null));
   }
 }

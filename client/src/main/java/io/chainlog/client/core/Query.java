@@ -22,9 +22,6 @@ final class Query<T extends Response> extends Activity {
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
 
-  /** A node learns of a new topic slightly after its creation is confirmed. */
-  private static final long UNKNOWN_TOPIC_GRACE_NANOS = 150_000_000;
-
   /**
    * The nodes that can answer.
    *
@@ -194,9 +191,7 @@ final class Query<T extends Response> extends Activity {
       }
       ChainlogException failure = session.createFailure(response);
       long nowNanos = context.getNowNanos();
-      if (LogState.isTransient(failure.getErrorCode())
-          || (failure.getErrorCode() == ErrorCode.UNKNOWN_TOPIC
-              && nowNanos - startNanos < UNKNOWN_TOPIC_GRACE_NANOS)) {
+      if (LogState.isTransient(failure.getErrorCode())) {
         if (target.log() != null) {
           target.log().learnRoute(response);
         }

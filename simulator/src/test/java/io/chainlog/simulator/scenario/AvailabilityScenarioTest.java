@@ -3,7 +3,11 @@ package io.chainlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Poll;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.SimulatedController;
+import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.Network;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -77,5 +81,26 @@ class AvailabilityScenarioTest extends Scenario {
     assertAppendsWait();
 
     assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void refusesTopicAsUnknownOnlyWithCurrentTable() {
+    startChain(3);
+    assertThat(queryTopic(nodeC, "later"))
+        .isInstanceOfSatisfying(
+            Response.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.UNKNOWN_TOPIC));
+
+    isolateFromControllers(nodeC);
+
+    // The node cannot know whether the topic has been created since.
+    assertThat(queryTopic(nodeC, "later"))
+        .isInstanceOfSatisfying(
+            Response.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  private Response queryTopic(SimulatedNode node, String topic) {
+    return waitForResponse(client.sendRequest(node, id -> new Request.GetTopic(id, topic)));
   }
 }

@@ -1,0 +1,54 @@
+package io.chainlog.replication;
+
+import io.chainlog.protocol.Scheduler;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Delays an answer until a controller majority has confirmed a poll that was sent after the request
+ * arrived. The chain table then holds every change that committed before the request. It sends no
+ * poll of its own, so clients put no load on the controllers.
+ */
+final class TableBarrier {
+  private static final int MAX_WAITER_COUNT = 1024;
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Waiter(
+      long requiredSequence, long arrivalNanos, Runnable successAction, Runnable failureAction) {}
+
+  private final Scheduler scheduler;
+  private final ControllerPoller poller;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  TableBarrier(Scheduler scheduler, ControllerPoller poller) {
+    this.scheduler = scheduler;
+    this.poller = poller;
+  }
+
+  void addWaiter(Runnable successAction, Runnable failureAction) {
+    if (waiters.size() >= MAX_WAITER_COUNT || !poller.hasMajorityContact()) {
+      failureAction.run();
+      return;
+    }
+    waiters.add(
+        new Waiter(
+            poller.getLastSequence() + 1,
+            scheduler.getMonotonicNanos(),
+            successAction,
+            failureAction));
+  }
+
+  /** The table must already have the version of the reply that confirmed {@code pollSequence}. */
+  void handleConfirmation(long pollSequence) {
+    while (!waiters.isEmpty() && waiters.element().requiredSequence() <= pollSequence) {
+      waiters.remove().successAction().run();
+    }
+  }
+
+  void handleTick() {
+    while (!waiters.isEmpty()
+        && scheduler.getMonotonicNanos() - waiters.element().arrivalNanos() > TIMEOUT_NANOS) {
+      waiters.remove().failureAction().run();
+    }
+  }
+}
