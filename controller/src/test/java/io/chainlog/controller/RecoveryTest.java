@@ -121,6 +121,34 @@ class RecoveryTest {
   }
 
   @Test
+  void previewsWhatIsLostWhenOnlyAnIncompleteReplicaSurvives() {
+    spare.copyBytesPerSecond = 0;
+    middle.killProcess();
+    cluster.waitUntilChain(2000, head, tail, spare);
+    cluster.endOffset = 2000;
+    cluster.runFor(200);
+    head.killProcess();
+    tail.killProcess();
+    assertWaiting("accept-data-loss");
+    // The fenced log recruits learners, and one node must remain without a replica.
+    for (int index = 0; index < 4; index++) {
+      cluster.addNode();
+    }
+    cluster.runFor(200);
+
+    var preview =
+        (AdminResponse.Result)
+            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, true));
+
+    assertThat(String.join("\n", preview.effects()))
+        .contains(
+            "The log becomes empty",
+            "At least 2000 committed entries",
+            "Node " + spare.id + " holds offsets 0 to 1999 except 0 to 0",
+            "Node " + head.id + " is not up");
+  }
+
+  @Test
   void resumesEmptyLogWhenEveryDiskIsLost() {
     killChain();
     cluster.runFor(2000);

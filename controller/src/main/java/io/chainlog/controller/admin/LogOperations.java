@@ -55,14 +55,7 @@ final class LogOperations {
     LogPosition position = survivor == null ? LogPosition.ZERO : recovery.getPosition(survivor);
     NodeIdentity identity =
         survivor == null ? findEmptyNode(view, placement) : survivor.getIdentity();
-    String effect =
-        "Log %s resumes from %s at offset %d. At least %d committed entries are lost, and offsets from %d on are assigned again."
-            .formatted(
-                name,
-                identity.nodeId(),
-                position.offset(),
-                Math.max(0, view.recordedCommitOffset() - position.offset()),
-                position.offset());
+    List<String> effects = DataLossEffects.listEffects(view, identity.nodeId(), position);
     var reference = new ChainMember(identity, ChainMember.State.SYNCING);
     return AdminOutcome.createResult(
         request.preview(),
@@ -72,10 +65,10 @@ final class LogOperations {
                 new Change.Cause(
                     Reconfiguration.Kind.FENCE,
                     List.of(),
-                    "an operator accepted data loss: " + effect)),
+                    "an operator accepted data loss: " + effects.getFirst())),
             new Change.ResetCommitOffset(
                 view.getChain().logId(), Math.min(position.offset(), view.recordedCommitOffset()))),
-        List.of(effect));
+        effects);
   }
 
   private static NodeIdentity findEmptyNode(ChainView view, Placement placement) {
@@ -86,7 +79,8 @@ final class LogOperations {
         .orElseThrow(
             () ->
                 AdminException.rejectState(
-                    "no node is up on which log %s can resume".formatted(view.log().formatName())));
+                    "log %s can resume only on a node that is up and has no replica of it; add a node"
+                        .formatted(view.log().formatName())));
   }
 
   static AdminOutcome deleteReplica(AdminRequest.DeleteReplica request, ChainView view) {
