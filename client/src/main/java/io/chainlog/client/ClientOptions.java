@@ -1,6 +1,6 @@
 package io.chainlog.client;
 
-import io.chainlog.client.netty.Addresses;
+import io.chainlog.protocol.Addresses;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

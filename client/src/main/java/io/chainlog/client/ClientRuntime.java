@@ -74,10 +74,6 @@ public final class ClientRuntime implements AutoCloseable {
     return new ChainlogClient(handle, clientId, closeAction);
   }
 
-  public int getEventLoopCount() {
-    return groups.size();
-  }
-
   public EventLoop getEventLoop(int loopIndex) {
     return transport.getEventLoops().get(loopIndex);
   }

@@ -31,6 +31,11 @@ public final class Fields {
     return bytes;
   }
 
+  /** Consumes one batch, and verifies its checksum. */
+  public static RecordBatch readBatch(ByteBuf input) {
+    return RecordBatch.parseBatch(readBytes(input, input.getInt(input.readerIndex())));
+  }
+
   public static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> readElement) {
     int elementCount = checkLength(input, input.readInt());
     var elements = new ArrayList<T>();

@@ -116,7 +116,7 @@ public final class ResponseCodec {
       case OUTCOME_UNKNOWN -> new Response.OutcomeUnknown(id, readRoute(frame));
       case ENTRIES -> {
         long latestOffset = frame.readLong();
-        yield new Response.Entries(id, readList(frame, ResponseCodec::readBatch), latestOffset);
+        yield new Response.Entries(id, readList(frame, Fields::readBatch), latestOffset);
       }
       case OFFSET_RANGE -> new Response.OffsetRange(id, frame.readLong(), frame.readLong());
       case QUERY_RESULT -> new Response.QueryResult(id, frame.readLong());
@@ -143,10 +143,6 @@ public final class ResponseCodec {
 
   private static @Nullable LogRoute readOptionalRoute(ByteBuf frame) {
     return frame.readBoolean() ? readRoute(frame) : null;
-  }
-
-  private static RecordBatch readBatch(ByteBuf frame) {
-    return RecordBatch.parseBatch(Fields.readBytes(frame, frame.getInt(frame.readerIndex())));
   }
 
   private static ErrorCode readErrorCode(ByteBuf frame) {

@@ -1,15 +1,13 @@
 package io.chainlog.transport;
 
+import io.chainlog.protocol.Addresses;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** A {@code host:port} address. An IPv6 host is written in brackets. */
 public record HostPort(String host, int port) {
-  private static final Pattern SYNTAX =
-      Pattern.compile("(?:\\[([0-9a-fA-F:.]+)]|([\\w.-]+)):([0-9]{1,5})");
 
   public HostPort {
     if (port < 1 || port > 65_535) {
@@ -18,12 +16,8 @@ public record HostPort(String host, int port) {
   }
 
   public static HostPort parseAddress(String address) {
-    Matcher matcher = SYNTAX.matcher(address);
-    if (!matcher.matches()) {
-      throw new IllegalArgumentException("address must be HOST:PORT, got '" + address + "'");
-    }
-    String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
-    return new HostPort(host, Integer.parseInt(matcher.group(3)));
+    InetSocketAddress parsed = Addresses.parseAddress(address);
+    return new HostPort(parsed.getHostString(), parsed.getPort());
   }
 
   /** Blocks while a host name is resolved. */

@@ -3,6 +3,7 @@ package io.chainlog.client.netty;
 import io.chainlog.client.core.Connection;
 import io.chainlog.client.core.ConnectionListener;
 import io.chainlog.client.core.Connector;
+import io.chainlog.protocol.Addresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;

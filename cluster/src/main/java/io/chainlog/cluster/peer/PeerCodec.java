@@ -139,7 +139,7 @@ public final class PeerCodec {
     int logId = frame.readInt();
     long epoch = frame.readLong();
     return switch (type) {
-      case REPLICATE -> new Replicate(logId, epoch, frame.readLong(), readBatch(frame));
+      case REPLICATE -> new Replicate(logId, epoch, frame.readLong(), Fields.readBatch(frame));
       case PROGRESS ->
           new Progress(logId, epoch, readPosition(frame), frame.readLong(), frame.readLong());
       case COMMIT -> new Commit(logId, epoch, frame.readLong());
@@ -165,7 +165,7 @@ public final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readBoolean(),
-              readList(frame, PeerCodec::readBatch));
+              readList(frame, Fields::readBatch));
       case FETCH_TRIM_STATE -> new FetchTrimState(logId, epoch, frame.readLong(), frame.readInt());
       case TRIM_STATE_PAGE ->
           new TrimStatePage(
@@ -199,9 +199,5 @@ public final class PeerCodec {
 
   private static EpochHistory readHistory(ByteBuf frame) {
     return new EpochHistory(readList(frame, PeerCodec::readPosition));
-  }
-
-  private static RecordBatch readBatch(ByteBuf frame) {
-    return RecordBatch.parseBatch(readBytes(frame, frame.getInt(frame.readerIndex())));
   }
 }

@@ -1,4 +1,4 @@
-package io.chainlog.client.netty;
+package io.chainlog.protocol;
 
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /** Addresses of the form {@code HOST:PORT} or {@code [IPV6]:PORT}. */
 public final class Addresses {
   private static final Pattern ADDRESS =
-      Pattern.compile("(?:\\[([^\\]\\s]+)]|([^:/\\s]+)):([1-9][0-9]{0,4})");
+      Pattern.compile("(?:\\[([0-9a-fA-F:.]+(?:%[\\w.-]+)?)]|([\\w.-]+)):([1-9][0-9]{0,4})");
 
   private Addresses() {}
 
