@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -212,5 +213,9 @@ public final class ClusterAuthority {
     Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
     Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    // A rename survives a power loss only once its directory is synced.
+    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+      directory.force(true);
+    }
   }
 }
