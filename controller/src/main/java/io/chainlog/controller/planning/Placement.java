@@ -3,7 +3,7 @@ package io.chainlog.controller.planning;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -49,21 +49,36 @@ public final class Placement {
     NodeLoads counts = getLoads();
     var candidates = new ArrayList<>(getNodes().stream().filter(NodeView::isAvailable).toList());
     var members = new ArrayList<NodeView>();
-    Comparator<NodeView> order =
-        Comparator.<NodeView>comparingInt(node -> countSharedDomains(node, members))
-            .thenComparingInt(node -> members.isEmpty() ? counts.countHeads(node.getId()) : 0)
-            .thenComparingInt(node -> counts.countReplicas(node.getId()))
-            // A node that is owed a head will get that replica too.
-            .thenComparingInt(node -> -counts.countHeads(node.getId()))
-            .thenComparingInt(node -> hashPair(logId, node));
     while (members.size() < chainLength) {
-      NodeView member = Collections.min(candidates, order);
-      candidates.removeIf(node -> node.getId().equals(member.getId()));
+      NodeView member = candidates.remove(findBestIndex(logId, candidates, members));
       members.add(member);
       counts.addReplicas(member.getId(), 1);
     }
     counts.addHeads(members.getFirst().getId(), 1);
     return members.stream().map(NodeView::getIdentity).toList();
+  }
+
+  /** Ranks each candidate once, because a new topic repeats this for every replica and node. */
+  private int findBestIndex(int logId, List<NodeView> candidates, List<NodeView> members) {
+    int bestIndex = -1;
+    int[] bestRank = {Integer.MAX_VALUE};
+    for (int index = 0; index < candidates.size(); index++) {
+      NodeView node = candidates.get(index);
+      int headCount = getLoads().countHeads(node.getId());
+      int[] rank = {
+        countSharedDomains(node, members),
+        members.isEmpty() ? headCount : 0,
+        getLoads().countReplicas(node.getId()),
+        // A node that is owed a head will get that replica too.
+        -headCount,
+        hashPair(logId, node)
+      };
+      if (Arrays.compare(rank, bestRank) < 0) {
+        bestIndex = index;
+        bestRank = rank;
+      }
+    }
+    return bestIndex;
   }
 
   /** Returns every live node's part in the log, which is empty unless it is a holder. */
