@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -11,25 +13,45 @@ import java.util.stream.IntStream;
 public final class Ports {
   static final String HOST = "127.0.0.1";
 
-  // Below Linux's ephemeral range, so that no outgoing connection takes a stopped process's port.
-  private static final int RANGE_START = 22000;
-  private static final int RANGE_END = 32768;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int DEFAULT_RANGE_END = 32768;
+  private static final int RANGE_LENGTH = 10768;
+  private static final int FIRST_UNPRIVILEGED_PORT = 1024;
   private static final int MAX_ATTEMPTS = 100;
 
   private Ports() {}
 
   /** Returns the first of {@code portCount} consecutive free ports. */
   public static int findFreeRange(int portCount) {
+    int rangeEnd = findRangeEnd(portCount);
+    int rangeStart = Math.max(FIRST_UNPRIVILEGED_PORT, rangeEnd - RANGE_LENGTH);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       // Random, so that launchers that start together rarely choose overlapping ranges.
-      int basePort = ThreadLocalRandom.current().nextInt(RANGE_START, RANGE_END - portCount);
+      int basePort = ThreadLocalRandom.current().nextInt(rangeStart, rangeEnd - portCount);
       if (IntStream.range(basePort, basePort + portCount).allMatch(Ports::isFree)) {
         return basePort;
       }
     }
     throw new LauncherException(
         "no %d consecutive ports are free between %d and %d"
-            .formatted(portCount, RANGE_START, RANGE_END));
+            .formatted(portCount, rangeStart, rangeEnd));
+  }
+
+  /**
+   * Returns the first ephemeral port, because an outgoing connection could take a higher one from a
+   * stopped process. Returns Linux's default if the range is unknown or leaves no room below it.
+   */
+  private static int findRangeEnd(int portCount) {
+    try {
+      String line = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst();
+      int firstPort = Integer.parseInt(line.split("\\s", 2)[0]);
+      return firstPort - portCount > FIRST_UNPRIVILEGED_PORT
+          ? Math.min(firstPort, DEFAULT_RANGE_END)
+          : DEFAULT_RANGE_END;
+    } catch (IOException e) {
+      return DEFAULT_RANGE_END;
+    }
   }
 
   static boolean isFree(int port) {

@@ -1,0 +1,62 @@
+# Startup time of commands and local clusters
+
+All figures are from a 32-core virtual machine that was shared with other builds (load average 20 to
+60 unless stated), so wall times are noisy.
+
+## Problem
+
+`chainlog latest` took 2.0 to 2.4 s, and every node and controller spent 3 to 4 s of CPU on starting.
+Scripts call the command in loops, the system tests start about 100 JVMs, and a local cluster of 300
+nodes must be ready within 60 s.
+
+## What was tried
+
+**Wrong guess: class loading.** An ahead-of-time (AOT) cache changed `latest` only from 2.3 s to
+2.0 s. The timestamps of `-Xlog:class+load` then showed two gaps of about 0.5 s in which nothing was
+loaded and no CPU was used.
+
+**The cause was in the client.** A new session took its creation time as the end of its reconnection
+backoff. The caller had read the clock just before, so the first attempt was always skipped, and the
+query moved to the next address after its 100 to 200 ms hedge delay, where the same happened. Tests
+with a scripted clock cannot see this, because that clock stands still within a call. The fix, made
+together with turning off Netty's flight-recorder events, took `latest` from 2.0 s to 0.58 s.
+
+**The AOT cache, measured again.** `TrainingRun` runs three controllers, three nodes and the common
+commands in one JVM. Recording takes 9 s and the cache has 75 MB.
+
+| | Without | With |
+| --- | --- | --- |
+| `latest`, 3 alternating runs | 0.56 to 0.60 s | 0.42 to 0.44 s |
+| `cluster status --json`, 3 alternating runs | 0.75 to 1.12 s | 0.53 to 0.99 s |
+| `cluster start`, 4 nodes, 1 run | 3.1 s | 1.9 s |
+| `cluster start`, 34 nodes, 1 run | 7.6 s | 3.6 s |
+| CPU of a node / a controller until then | 3.2 / 6.6 s | 1.2 / 2.2 s |
+| Proportional set size of an idle node | 91 MB | 70 MB |
+
+A cache is valid for one JDK build and one set of jars, so the tarball cannot ship it. A checkout
+creates it after each build, and an installation with `bin/create-aot-cache`. picocli's Java 5 class
+files cannot be cached. Per-command dynamic archives were not tried: they are written when a command
+exits, and concurrent first runs would race for the file.
+
+With the cache, 300 nodes, 5 controllers and 64 logs were ready in 29.5 s (1 run, load average 60 at
+the start), and the largest node had 145 MiB resident.
+
+## Large inputs
+
+One run each, including JVM start, on 4 local nodes with every append synced on 3 of them.
+
+| Command | 2,000,000 lines of 7 bytes | 300,000 lines of 1 KB |
+| --- | --- | --- |
+| `append` | 6.4 s | 2.2 s |
+| `append --json` | 9.2 s | |
+| `read` | 1.1 s | 1.4 s |
+| `read --json` | 2.8 s | 2.4 s |
+| `log compare` | | 4.5 s |
+
+## Open
+
+- Repeating an `append` of 200,000 short lines that are all in the log took 7.2 s, a tenth of the
+  rate of new lines, because each is looked up on the head's disk.
+- Five seconds after their start, the 305 idle processes used 16 cores (load average 150), against a
+  target of 2. In an idle cluster of 40 nodes, a node's core thread used 30 ms of CPU a second, in
+  about 130 wake-ups, and its compiler threads 3 ms. This was not measured on a quiet machine.
