@@ -55,6 +55,8 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${system.test.forks}</forkCount>
+          <!-- BenchmarkIT takes longest, so it must start among the first. -->
+          <runOrder>alphabetical</runOrder>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <chainlog.installation>${installation}</chainlog.installation>
