@@ -55,6 +55,23 @@ used half that threshold. Pacing's effect on p99 is unknown, because generator s
 
 The young size and huge pages were not measured apart. At 400,000/s offered, two runs acknowledged 320,000 and 332,000/s.
 
+## Confirmation
+
+Commit `67e293b` (pacing, the chosen flags, and one client chunk at a time in the core's queue) against its parent, in
+alternating runs with the full check: 10 s at 50,000/s, 5 s at 150,000/s, and then 6 s and 3 s measured. No completed run
+had a violation or a removal in those phases. The parent's first run was still reconfiguring when it was stopped at 72 s.
+
+| | Parent | `67e293b` |
+| --- | --- | --- |
+| 150,000/s: p50 ms | 15.4, 12.6 | 11.5, 9.3, 8.2 |
+| 150,000/s: p99 ms | 71, 45 | 34, 23, 18 |
+| 150,000/s: CPU µs per append | 88, 91 | 87, 91, 91 |
+| 250,000/s: p99 ms | 125, 212 | 138, 100, 49 |
+| 250,000/s: CPU µs per append | 52, 53 | 54, 56, 56 |
+
+The latency gain at 150,000/s holds. **No CPU gain is confirmed**, and pacing alone has no confirmed benefit. These runs
+had more generator threads than the sweeps, and are slower and costlier than the sweeps' figures.
+
 ## What failed
 
 | Attempt | Result |
