@@ -67,14 +67,16 @@ final class AppendAdmission {
     if (previousId != Request.NO_REQUEST_ID
         && previousId != highestRequestId
         && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND) {
-      if (previousId > highestRequestId || predecessorLookup instanceof LookupResult.Absent) {
+      // An expired id may never have been in the log, so it proves nothing about earlier appends.
+      if (previousId > highestRequestId
+          || predecessorLookup instanceof LookupResult.Absent
+          || predecessorLookup instanceof LookupResult.Expired) {
         return refuseAppend(
             connection,
             append,
             ErrorCode.PREDECESSOR_MISSING,
             "previousRequestId=" + previousId + " is not in the log");
       }
-      // An expired predecessor can never be appended later, so it cannot be reordered.
       if (predecessorLookup == null || predecessorLookup instanceof LookupResult.Undetermined) {
         return Outcome.NEEDS_PREDECESSOR_LOOKUP;
       }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -110,6 +112,26 @@ class DeduplicationScenarioTest extends Scenario {
 
     assertThat(((Response.Refused) waitForResponse(responses)).code())
         .isEqualTo(ErrorCode.REQUEST_ID_REUSED);
+  }
+
+  /** The expired request may follow a dropped append, which its successor must not pass (P7). */
+  @RepeatedTest(SEED_COUNT)
+  void refusesAppendWhosePredecessorHasExpired() {
+    startChain(3);
+    long expiredId = createRequestId();
+    appendEntries(3);
+    runFor(500); // The controller refuses a trim past the commit offset of the last poll.
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, 4, false));
+    waitUntil("the head has trimmed", () -> getReplica(nodeA).getStartOffset() == 4);
+    byte[] entry = Payloads.encodeEntry(new RequestKey(CLIENT_ID, createRequestId()), 0);
+
+    List<Response> responses =
+        client.sendRequest(nodeA, id -> new Request.Append(id, LOG_ID, expiredId, entry));
+
+    assertThat(waitForResponse(responses))
+        .isInstanceOfSatisfying(
+            Response.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.PREDECESSOR_MISSING));
   }
 
   @RepeatedTest(SEED_COUNT)
