@@ -1,0 +1,65 @@
+# Audit
+
+A model that wrote none of the audited code did this audit; no human reviewed it. The recorder and checker are in
+[`audit/`](../audit/README.md). Its native client was written from `docs/wire-protocol.md`, except for the admin JSON.
+
+## Promises and checks
+
+| Promise | Check of the recorded history |
+| --- | --- |
+| P1: an acknowledged append keeps one offset | Every acknowledgement, late retries included, matches the entry at its offset. Nothing is trimmed unasked. |
+| P2: a request occupies at most one offset | No pair is stored twice. Every `REQUEST_ID_REUSED` and `REQUEST_EXPIRED` is true. |
+| P3: no gaps, and all readers agree | All reads, subscriptions, HTTP pages and `read --follow` agree, and skip or repeat nothing. Both checksums hold. |
+| P4: reads are current and committed | Latest offsets, empty reads, out-of-range refusals, lookups and highest ids, sent to all nodes, cover whatever was acknowledged before they started. Everything read is in the final log. |
+| P5: no false acknowledgement | No new append is acknowledged with one node left, or from 3.2 s after the controller majority is lost. A request that was only refused is not stored. |
+| P6: one head | In each epoch one node is named as head and admits appends. Epochs never decrease along a log. |
+| P7: a client's order is kept | Pipelined native writers, HTTP batches and `chainlog append` get ascending offsets, with no predecessor missing. |
+| P8: an old or empty disk catches up first | P1 to P4 hold on damaged nodes, and three members return the whole log at the end. |
+| Recovery needs no operator | Within 45 s of each scenario all chains are whole and acknowledge appends. No process exits by itself. |
+
+## Runs
+
+Real processes on loopback with syncs on, 4 nodes and 4 logs, on a shared 32-core VM with a load average of 11 to 60.
+There are 21 scenarios: SIGKILL, SIGTERM, SIGSTOP, wiped, rolled-back, partly deleted and corrupted directories of nodes
+and controllers, each also with all of them killed, a lost controller majority, and trimming.
+
+| Commit | Seed | Scenarios | Acknowledgements | Entries read | Epochs | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 55c1a43 | 1 | 8 (25 s trial) | 32,855 | 202,726 | 54 | 0 |
+| 55c1a43 | 1 | 35, all kinds | 132,083 | 982,752 | 267 | 0 |
+| 55c1a43 | 2 | 34, all kinds | 120,673 | 814,040 | 270 | 0 |
+| 55c1a43 | 3 | 35, all kinds, 5 controllers | 128,752 | 915,518 | 282 | 0 |
+| c6f93c3 | 4 | 17 (the machine was too busy for all kinds) | 63,552 | 591,433 | 156 | 0 |
+| c6f93c3 | 5 | 17, node disks and trimming | 57,416 | 537,048 | 140 | 0 |
+| c6f93c3 | 6 | 11, controller disks and overlapping faults | 49,704 | 563,316 | 123 | 0 |
+| c6f93c3 | 1 | `record` mode, all processes down for 10 s | 14,837 | 73,501 | 8 | 0 |
+
+The checker can fail: a build without the read barrier and without deduplication of one id in 97 gave 28 violations of P4,
+8 of P2 and 7 of P7 in 20 s of pauses. The slowest recovery took 38 s, 22 s of it a controller's start on the busy machine.
+
+## Findings
+
+1. **P7 was violated after trimming. Fixed.** The head admitted an append whose predecessor had expired, reasoning that
+   an expired id can never be appended later. But the append *before* the expired one can. With ids 10 to 12 trimmed, a
+   client pipelines 100, 5 and 101. Request 100 is dropped, 5 is refused as expired, 101 gets offset 4, and the retry of 100
+   gets offset 5. It needs ids out of order; the Java client is exposed only if the trim falls between its lookup and its
+   append. Reading `AppendAdmission` found it, and real processes reproduced it. Neither the simulator nor the runs above
+   had: the audit's ordered writers use increasing ids on the trimmed log. The head now answers `PREDECESSOR_MISSING`;
+   the test is `refusesAppendWhosePredecessorHasExpired`.
+2. `docs/wire-protocol.md` sufficed for a client that worked on its first run. It does not specify the JSON of `Admin`,
+   which was taken from `AdminRequest.java`.
+
+Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
+and the client's retry logic found nothing else.
+
+## Not checked
+
+- Power loss, partitions, and full or slow disks: a killed process keeps its page cache. `record` mode is for those.
+- Overlap of leases (P6) and a controller's votes (P8), which a client cannot observe.
+- Load above about 1,000 new appends/s, logs above 60,000 entries, and payloads above 9 KB.
+- TLS and credentials, retention by size or age, timestamp queries, HTTP `follow`, the client's disk queue, reader
+  checkpoints, and the operator's recovery commands.
+- The Raft startup code and most of the planner were exercised but not read.
+
+Corruption that no read has found yet stays on a disk during later scenarios. A run could therefore destroy all copies of a
+batch, which is outside the fault model. None did; the printed fault list would show it.
