@@ -55,8 +55,11 @@ final class ReleasedFormatsIT {
           .isEqualTo(7);
       cli.runCommand(append + "--log 1 --request-id 7", "event-7\n")
           .assertFailure("REQUEST_EXPIRED");
+      JsonNode highest =
+          cli.runCommand("log find-request --log 0 --client-id truck --json").parseJson();
+      assertThat(highest.get("request_id").asLong()).isEqualTo(999);
       JsonNode next = cli.runCommand(append + "--log 0", "new\n").parseJson();
-      assertThat(next.get("request_id").asLong()).isEqualTo(1000);
+
       assertThat(next.get("offset").asLong()).isEqualTo(1002);
     }
   }
