@@ -98,7 +98,7 @@ public final class ClusterCommand {
                 "Bootstrap:   " + started.bootstrap(),
                 "Directory:   " + started.dir(),
                 "HTTP API:    " + started.http(),
-                "Status page: " + scheme + cluster.getControllers().getFirst().getHttpAddress()));
+                "Status page: " + started.http() + "/"));
   }
 
   @Command(name = "stop", description = "Stop a local cluster and keep its data.")
