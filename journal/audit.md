@@ -33,6 +33,7 @@ and controllers, each also with all of them killed, a lost controller majority, 
 | c6f93c3 | 5 | 17, node disks and trimming | 57,416 | 537,048 | 140 | 0 |
 | c6f93c3 | 6 | 11, controller disks and overlapping faults | 49,704 | 563,316 | 123 | 0 |
 | c6f93c3 | 1 | `record` mode, all processes down for 10 s | 14,837 | 73,501 | 8 | 0 |
+| b510655 | 8 | 12, after the fix below | 48,197 | 303,053 | 116 | 0 |
 
 The checker can fail: a build without the read barrier and without deduplication of one id in 97 gave 28 violations of P4,
 8 of P2 and 7 of P7 in 20 s of pauses. The slowest recovery took 38 s, 22 s of it a controller's start on the busy machine.
