@@ -25,6 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.CRC32C;
+import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.charset.StandardCharsets;
+import io.netty.buffer.Unpooled;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +40,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class SimulatedNode {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+  private static final int MIN_UPDATE_FRAME_BYTES = 300;
+  private static final ByteBuf UPDATE_FIELD = Unpooled.copiedBuffer("update", StandardCharsets.UTF_8);
+  private static final Map<Long, PollReply> REPLIES_BY_CHECKSUM = new ConcurrentHashMap<>();
 
   /** What all nodes share. {@code deadIds} stands in for the nodes' connections to each other. */
   record Fleet(
@@ -169,6 +177,22 @@ final class SimulatedNode {
     }
   }
 
+  /**
+   * Decodes each table update once for all nodes, which would otherwise wait for each other's CPU
+   * time. The fields before the update differ between nodes, and are not used here.
+   */
+  private static PollReply decodeReply(ByteBuf body) {
+    Function<Object, PollReply> decoder =
+        _ -> ((ControlMessage.PollResponse) ControlCodec.decodeMessage(ByteBufUtil.getBytes(body))).reply();
+    if (body.readableBytes() < MIN_UPDATE_FRAME_BYTES) {
+      return decoder.apply(body);
+    }
+    int updateIndex = ByteBufUtil.indexOf(UPDATE_FIELD, body);
+    var checksum = new CRC32C();
+    checksum.update(body.nioBuffer(updateIndex, body.writerIndex() - updateIndex));
+    return REPLIES_BY_CHECKSUM.computeIfAbsent(checksum.getValue(), decoder);
+  }
+
   /** A connection to one controller, with the intended send times of its unanswered polls. */
   private final class Link {
     final Channel channel;
@@ -210,9 +234,7 @@ final class SimulatedNode {
 
     private void handleFrame(ByteBuf input, int frameBytes) {
       long arrivalNanos = System.nanoTime();
-      byte[] body = ByteBufUtil.getBytes(input.readSlice(frameBytes).skipBytes(Integer.BYTES));
-      var response = (ControlMessage.PollResponse) ControlCodec.decodeMessage(body);
-      if (!(response.reply() instanceof PollReply.Accepted accepted)) {
+      if (!(decodeReply(input.readSlice(frameBytes).skipBytes(Integer.BYTES)) instanceof PollReply.Accepted accepted)) {
         unanswered.poll();
         forgetLeader();
         return;

@@ -13,6 +13,7 @@ import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.dataformat.smile.SmileMapper;
+import tools.jackson.dataformat.smile.SmileWriteFeature;
 
 /**
  * The format of {@link ControlMessage}. On a socket, each frame body follows its length as a 4-byte
@@ -29,10 +30,10 @@ public final class ControlCodec {
 
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper MAPPER =
-      SmileMapper.builder()
+      createBuilder()
+          .addModule(TableUpdateModule.createModule(createBuilder().build()))
           .addMixIn(ControlMessage.class, ControlMessageTypes.class)
           .addMixIn(PollReply.class, PollReplyTypes.class)
-          .changeDefaultNullHandling(nulls -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
           .withConfigOverride(
               TableUpdate.class,
               override -> override.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.SET)))
@@ -74,6 +75,12 @@ public final class ControlCodec {
       throw new MalformedDataException("malformed control message: null");
     }
     return message;
+  }
+
+  private static SmileMapper.Builder createBuilder() {
+    return SmileMapper.builder()
+        .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+        .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL));
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
