@@ -10,6 +10,7 @@ import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import io.chainlog.controllerserver.warmup.CoreWarmUp;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -42,6 +43,7 @@ public final class ControllerServer implements AutoCloseable {
 
   public static ControllerServer startServer(
       ControllerConfig config, ControllerInstrumentation instrumentation) throws IOException {
+    CoreWarmUp.startThread();
     var server = new ControllerServer();
     try {
       server.startComponents(config, instrumentation);

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import io.chainlog.controllerserver.warmup.SyntheticNode;
 import java.util.zip.CRC32C;
 import java.util.function.Function;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,8 +36,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A node without logs that speaks the control protocol. It polls as a real node does, every 90 ms
- * or, while it knows no leader, every controller every 45 ms. It obeys each configuration at once.
+ * A {@link SyntheticNode} on real sockets. It polls as a real node does, every 90 ms
+ * or, while it knows no leader, every controller every 45 ms.
  */
 final class SimulatedNode {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
@@ -55,13 +56,9 @@ final class SimulatedNode {
 
   private final Fleet fleet;
   private final EventLoop loop;
-  private final NodeDescriptor descriptor;
+  private final SyntheticNode node;
   private final Map<String, Link> links = new HashMap<>();
-  private final Map<Integer, ChainConfiguration> chains = new TreeMap<>();
   private Link leader;
-  private long clusterId;
-  private long tableVersion;
-  private long sequence;
   private long tickCount;
   private long nextTickNanos;
   private boolean stopped;
@@ -69,10 +66,7 @@ final class SimulatedNode {
   SimulatedNode(int index, Fleet fleet, EventLoop loop) {
     this.fleet = fleet;
     this.loop = loop;
-    String id = "node-" + index;
-    var identity = new NodeIdentity(id, index + 1, ThreadLocalRandom.current().nextLong());
-    // Labels only: nothing connects to a simulated node.
-    descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", id, "rack-" + index % 50);
+    node = new SyntheticNode(index, fleet.deadIds());
     tickCount = index;
     nextTickNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(TICK_NANOS);
   }
@@ -84,7 +78,7 @@ final class SimulatedNode {
 
   /** Crashes the node. */
   void stopPolling() {
-    fleet.deadIds().add(descriptor.identity().nodeId());
+    fleet.deadIds().add(node.getId());
     loop.execute(
         () -> {
           stopped = true;
@@ -106,9 +100,8 @@ final class SimulatedNode {
   }
 
   private void sendPoll(long intendedNanos) {
-    List<ReplicaReport> reports = chains.values().stream().map(this::createReport).toList();
-    var poll =
-        new Poll(clusterId, descriptor, ++sequence, tableVersion, false, false, 1L << 42, reports);
+    // Every log grows as under 1,000 appends a second.
+    Poll poll = node.createPoll(System.currentTimeMillis());
     byte[] body = ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll));
     if (leader != null) {
       leader.sendFrame(body, intendedNanos);
@@ -120,60 +113,6 @@ final class SimulatedNode {
       } else {
         links.get(address).sendFrame(body, intendedNanos);
       }
-    }
-  }
-
-  private ReplicaReport createReport(ChainConfiguration chain) {
-    NodeIdentity self = descriptor.identity();
-    boolean member = chain.findMemberIndex(self) >= 0;
-    ReplicaReport.Status status =
-        member && chain.mode() == ChainConfiguration.Mode.RUNNING
-            ? ReplicaReport.Status.ACTIVE
-            : chain.learners().contains(self)
-                ? ReplicaReport.Status.READY_TO_JOIN
-                : ReplicaReport.Status.IDLE;
-    List<Suspicion> suspicions =
-        chain.members().stream()
-            .map(other -> other.identity().nodeId())
-            .filter(id -> member && fleet.deadIds().contains(id))
-            .map(id -> new Suspicion(id, Suspicion.Reason.DISCONNECTED))
-            .toList();
-    // The same on every node, and growing as under 1,000 appends a second.
-    long offset = System.currentTimeMillis();
-    return new ReplicaReport(
-        chain.logId(),
-        chain.epoch(),
-        status,
-        new LogPosition(chain.epoch(), offset),
-        0,
-        offset,
-        List.of(),
-        true,
-        false,
-        1L << 30,
-        0,
-        1_000_000,
-        1000,
-        CopyProgress.NONE,
-        suspicions);
-  }
-
-  private void applyUpdate(TableUpdate update) {
-    if (update.baseVersion() > tableVersion || update.version() <= tableVersion) {
-      return;
-    }
-    tableVersion = update.version();
-    boolean changed = false;
-    for (ChainConfiguration chain : update.chains()) {
-      if (chains.containsKey(chain.logId())
-          || chain.findMemberIndex(descriptor.identity()) >= 0
-          || chain.learners().contains(descriptor.identity())) {
-        chains.put(chain.logId(), chain);
-        changed = true;
-      }
-    }
-    if (changed) {
-      sendPoll(System.nanoTime());
     }
   }
 
@@ -244,14 +183,13 @@ final class SimulatedNode {
         leader = this;
         unanswered.clear();
       }
-      clusterId = accepted.clusterId();
       if (accepted.update() == null) {
         recordAnswer(arrivalNanos);
-      } else {
-        if (!unanswered.isEmpty()) {
-          updateNanos = arrivalNanos;
-        }
-        applyUpdate(accepted.update());
+      } else if (!unanswered.isEmpty()) {
+        updateNanos = arrivalNanos;
+      }
+      if (node.applyReply(accepted)) {
+        sendPoll(System.nanoTime());
       }
     }
 

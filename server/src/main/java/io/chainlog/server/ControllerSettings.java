@@ -22,7 +22,7 @@ public final class ControllerSettings {
       new Setting("bind-host", "HOST", "Host to bind. Default: this controller's host in peers");
   private static final Setting HTTP_ADDRESS =
       new Setting(
-          "http-address", "HOST:PORT", "Bind address of the status page and metrics. Default: off");
+          "http-address", "HOST:PORT", "Bind address of health checks and metrics. Default: off");
 
   private ControllerSettings() {}
 

@@ -1,5 +1,8 @@
 package io.chainlog.server;
 
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
+import io.chainlog.controllerserver.warmup.CoreWarmUp;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -34,6 +37,15 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     appender.setContext(context);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
+    appender.addFilter(
+        new Filter<>() {
+          @Override
+          public FilterReply decide(ILoggingEvent event) {
+            return event.getThreadName().equals(CoreWarmUp.THREAD_NAME)
+                ? FilterReply.DENY
+                : FilterReply.NEUTRAL;
+          }
+        });
     appender.start();
 
     Level defaultLevel = Level.toLevel(System.getProperty(DEFAULT_LEVEL_PROPERTY), Level.INFO);

@@ -110,7 +110,8 @@ public final class RaftFiles {
 
   /** Replaces the files that have no checksum, and drops a log that the snapshot supersedes. */
   void prepareStart() throws IOException {
-    Files.createDirectories(root);
+    Files.createDirectories(logDirectory);
+    Files.createDirectories(snapshotDirectory);
     Path membersFile = logDirectory.resolve("raft-meta.conf");
     Files.deleteIfExists(membersFile);
     Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));

@@ -87,6 +87,18 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void startsFromBackupWithoutEmptyDirectories() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(3);
+      group.stopAll();
+      Files.delete(findFile(root, "sm"));
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
   void refusesDirectoryThatIsInUseOrForeign() throws IOException {
     try (var _ = ControllerDirectory.openDirectory(root.resolve("a"), "c0", true)) {
       assertThatThrownBy(() -> ControllerDirectory.openDirectory(root.resolve("a"), "c0", true))

@@ -1,0 +1,88 @@
+package io.chainlog.controllerserver.warmup;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.TableUpdate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The polls of a node that stores nothing and carries out every configuration at once. */
+public final class SyntheticNode {
+  private final NodeDescriptor descriptor;
+  private final Set<String> deadIds;
+  private final Map<Integer, ChainConfiguration> chains = new TreeMap<>();
+  private long clusterId;
+  private long tableVersion;
+  private long sequence;
+
+  /** The node suspects each fellow member that is in {@code deadIds}. */
+  public SyntheticNode(int index, Set<String> deadIds) {
+    String id = "synthetic-" + index;
+    var identity = new NodeIdentity(id, index + 1, index + 1);
+    // The addresses are labels: nothing connects to them.
+    descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", id, "rack-" + index % 50);
+    this.deadIds = deadIds;
+  }
+
+  public String getId() {
+    return descriptor.identity().nodeId();
+  }
+
+  /** Returns the next poll, in which every replica ends at {@code endOffset}. */
+  public Poll createPoll(long endOffset) {
+    List<ReplicaReport> reports =
+        chains.values().stream().map(chain -> createReport(chain, endOffset)).toList();
+    return new Poll(clusterId, descriptor, ++sequence, tableVersion, false, false, 1L << 42, reports);
+  }
+
+  /** Returns whether one of the node's chains changed, after which a node polls at once. */
+  public boolean applyReply(PollReply.Accepted reply) {
+    clusterId = reply.clusterId();
+    TableUpdate update = reply.update();
+    if (update == null || update.baseVersion() > tableVersion || update.version() <= tableVersion) {
+      return false;
+    }
+    tableVersion = update.version();
+    boolean changed = false;
+    for (ChainConfiguration chain : update.chains()) {
+      if (chains.containsKey(chain.logId()) || getStatus(chain) != ReplicaReport.Status.IDLE) {
+        chains.put(chain.logId(), chain);
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
+  private ReplicaReport.Status getStatus(ChainConfiguration chain) {
+    if (chain.mode() == ChainConfiguration.Mode.RUNNING
+        && chain.findMemberIndex(descriptor.identity()) >= 0) {
+      return ReplicaReport.Status.ACTIVE;
+    }
+    return chain.learners().contains(descriptor.identity())
+        ? ReplicaReport.Status.READY_TO_JOIN
+        : ReplicaReport.Status.IDLE;
+  }
+
+  private ReplicaReport createReport(ChainConfiguration chain, long endOffset) {
+    ReplicaReport.Status status = getStatus(chain);
+    List<Suspicion> suspicions =
+        chain.members().stream()
+            .map(member -> member.identity().nodeId())
+            .filter(id -> status == ReplicaReport.Status.ACTIVE && deadIds.contains(id))
+            .map(id -> new Suspicion(id, Suspicion.Reason.DISCONNECTED))
+            .toList();
+    var position = new LogPosition(chain.epoch(), endOffset);
+    return new ReplicaReport(
+        chain.logId(), chain.epoch(), status, position, 0, endOffset,
+        List.of(), true, false, 1L << 30, 0, 1_000_000, 1000, CopyProgress.NONE, suspicions);
+  }
+}
