@@ -1,6 +1,7 @@
 package io.chainlog.controllerserver;
 
 import io.chainlog.controllerserver.raft.RaftReplica;
+import io.chainlog.controllerserver.warmup.CoreWarmUp;
 import io.chainlog.http.monitoring.MonitoringEndpoints;
 import io.chainlog.http.server.HttpListener;
 import io.chainlog.transport.EventLoopScheduler;
@@ -8,9 +9,11 @@ import io.chainlog.transport.EventLoops;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import java.io.IOException;
-import io.chainlog.controllerserver.warmup.CoreWarmUp;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -25,7 +28,6 @@ import org.slf4j.LoggerFactory;
 /** A controller process: a Raft replica, the core that it drives, and a listener for nodes. */
 public final class ControllerServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerServer.class);
-  private static final int SOCKET_THREAD_COUNT = 2;
 
   /** Closed from the first to the last. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -95,17 +97,19 @@ public final class ControllerServer implements AutoCloseable {
     driver.attachReplica(replica);
     startedReplica = replica;
 
-    EventLoopGroup socketGroup = EventLoops.createGroup("controller-socket", SOCKET_THREAD_COUNT);
-    resources.push(() -> shutDownGroup(socketGroup));
-    var _ =
+    ChannelGroup channels = new DefaultChannelGroup(coreGroup.next(), true);
+    resources.push(() -> channels.close().await());
+    Channel listener =
         new Sockets(security)
             .listenForMembers(
                 config.getPollListenAddress(),
-                socketGroup,
+                coreGroup,
                 channel -> {
+                  channels.add(channel);
                   NodeConnection.initializeChannel(channel, driver);
                   instrumentation.initializeChannel(channel);
                 });
+    channels.add(listener);
     Optional<ListenAddress> httpAddress = config.findHttpListenAddress();
     if (httpAddress.isPresent()) {
       var endpoints = new MonitoringEndpoints(new ControllerProbe(driver, replica, scheduler));

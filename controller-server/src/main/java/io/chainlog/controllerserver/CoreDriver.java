@@ -41,8 +41,9 @@ final class CoreDriver implements ReplicatedState {
     attachedReplica = replica;
   }
 
+  /** The caller is on the core's thread. Every other method may be called from any thread. */
   void handlePoll(PollConnection connection, Poll poll) {
-    scheduler.execute(() -> core.handlePoll(connection, poll));
+    scheduler.runGuarded(() -> core.handlePoll(connection, poll));
   }
 
   void handleConnectionClose(PollConnection connection) {

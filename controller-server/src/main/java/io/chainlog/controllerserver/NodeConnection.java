@@ -8,23 +8,19 @@ import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.controller.PollConnection;
 import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.transport.FrameDecoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.io.IOException;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.ForkJoinPool;
 
-/** A connection from a node. Its messages are decoded and encoded off the core's thread. */
-final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implements PollConnection {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeConnection.class);
-
+/** A connection from a node. It runs on the core's thread, so a poll needs no thread switch. */
+final class NodeConnection extends ChannelInboundHandlerAdapter implements PollConnection {
   private final Channel channel;
   private final CoreDriver driver;
+  private long answeredSequence;
 
   private NodeConnection(Channel channel, CoreDriver driver) {
     this.channel = channel;
@@ -32,35 +28,18 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
   }
 
   static void initializeChannel(Channel channel, CoreDriver driver) {
+    var connection = new NodeConnection(channel, driver);
     channel
         .pipeline()
         .addLast(
-            new LengthFieldBasedFrameDecoder(
-                ControlCodec.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-            new NodeConnection(channel, driver));
+            new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, connection::handleFrame), connection);
   }
 
+  /** A node that does not read gets the current table in answer to a later poll instead. */
   @Override
   public void sendReply(PollReply reply) {
-    channel
-        .eventLoop()
-        .execute(
-            () -> {
-              // A node that does not read gets the current table in answer to a later poll.
-              if (channel.isWritable()) {
-                writeMessage(new ControlMessage.PollResponse(reply));
-              }
-            });
-  }
-
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    switch (ControlCodec.decodeMessage(ByteBufUtil.getBytes(frame))) {
-      case ControlMessage.PollRequest(var poll) -> driver.handlePoll(this, poll);
-      case ControlMessage.AdminRequest(long correlationId, String json) ->
-          handleAdmin(correlationId, json);
-      case ControlMessage other ->
-          throw new MalformedDataException("unexpected " + other.getClass().getSimpleName());
+    if (channel.isWritable()) {
+      writeMessage(new ControlMessage.PollResponse(answeredSequence, reply));
     }
   }
 
@@ -75,12 +54,18 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     driver.handleConnectionClose(this);
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
-      LOGGER.warn("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+  private void handleFrame(ByteBuf input, int frameBytes) {
+    byte[] body = ByteBufUtil.getBytes(input.readSlice(frameBytes).skipBytes(Integer.BYTES));
+    switch (ControlCodec.decodeMessage(body)) {
+      case ControlMessage.PollRequest(var poll) -> {
+        answeredSequence = poll.sequence();
+        driver.handlePoll(this, poll);
+      }
+      case ControlMessage.AdminRequest(long correlationId, String json) ->
+          handleAdmin(correlationId, json);
+      case ControlMessage other ->
+          throw new MalformedDataException("unexpected " + other.getClass().getSimpleName());
     }
-    var _ = channel.close();
   }
 
   private void handleAdmin(long correlationId, String json) {
@@ -96,16 +81,17 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     driver.handleAdmin(
         request,
         response -> sendResponse(correlationId, response),
-        leader -> sendMessage(() -> new ControlMessage.AdminRedirect(correlationId, leader)));
+        leader -> writeMessage(new ControlMessage.AdminRedirect(correlationId, leader)));
   }
 
+  /** Encodes on another thread, because the status of a large cluster is a megabyte of JSON. */
   private void sendResponse(long correlationId, AdminResponse response) {
-    sendMessage(
-        () -> new ControlMessage.AdminResponse(correlationId, AdminJson.encodeJson(response)));
-  }
-
-  private void sendMessage(Supplier<ControlMessage> messageFactory) {
-    channel.eventLoop().execute(() -> writeMessage(messageFactory.get()));
+    ForkJoinPool.commonPool()
+        .execute(
+            () ->
+                writeMessage(
+                    new ControlMessage.AdminResponse(
+                        correlationId, AdminJson.encodeJson(response))));
   }
 
   private void writeMessage(ControlMessage message) {

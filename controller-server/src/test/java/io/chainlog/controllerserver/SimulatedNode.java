@@ -1,48 +1,42 @@
 package io.chainlog.controllerserver;
 
-import io.chainlog.cluster.ChainConfiguration;
-import io.chainlog.cluster.CopyProgress;
-import io.chainlog.cluster.LogPosition;
-import io.chainlog.cluster.NodeDescriptor;
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
-import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.Suspicion;
-import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.controllerserver.warmup.SyntheticNode;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.chainlog.controllerserver.warmup.SyntheticNode;
-import java.util.zip.CRC32C;
-import java.util.function.Function;
 import java.util.concurrent.ConcurrentHashMap;
-import java.nio.charset.StandardCharsets;
-import io.netty.buffer.Unpooled;
-import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.dataformat.smile.SmileMapper;
 
 /**
- * A {@link SyntheticNode} on real sockets. It polls as a real node does, every 90 ms
- * or, while it knows no leader, every controller every 45 ms.
+ * A {@link SyntheticNode} on real sockets. It polls as a real node does, every 90 ms or, while it
+ * knows no leader, every controller every 45 ms.
  */
 final class SimulatedNode {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
   private static final int MIN_UPDATE_FRAME_BYTES = 300;
-  private static final ByteBuf UPDATE_FIELD = Unpooled.copiedBuffer("update", StandardCharsets.UTF_8);
+  private static final ByteBuf UPDATE_FIELD =
+      Unpooled.copiedBuffer("update", StandardCharsets.UTF_8);
   private static final Map<Long, PollReply> REPLIES_BY_CHECKSUM = new ConcurrentHashMap<>();
 
   /** What all nodes share. {@code deadIds} stands in for the nodes' connections to each other. */
@@ -53,6 +47,8 @@ final class SimulatedNode {
     /** Gets each poll that the leader accepted, timed from its intended send time. */
     void recordPoll(long latencyNanos);
   }
+
+  private record SentPoll(long sequence, long intendedNanos) {}
 
   private final Fleet fleet;
   private final EventLoop loop;
@@ -104,39 +100,47 @@ final class SimulatedNode {
     Poll poll = node.createPoll(System.currentTimeMillis());
     byte[] body = ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll));
     if (leader != null) {
-      leader.sendFrame(body, intendedNanos);
+      leader.unanswered.add(new SentPoll(poll.sequence(), intendedNanos));
+      leader.sendFrame(body);
       return;
     }
     for (String address : fleet.controllerAddresses()) {
       if (!links.containsKey(address)) {
         new Link(address);
       } else {
-        links.get(address).sendFrame(body, intendedNanos);
+        links.get(address).sendFrame(body);
       }
     }
   }
 
   /**
-   * Decodes each table update once for all nodes, which would otherwise wait for each other's CPU
-   * time. The fields before the update differ between nodes, and are not used here.
+   * Decodes each table update once for all nodes, which would otherwise queue for the CPU. Of the
+   * fields before the update, which differ between nodes, only the first is used here.
    */
-  private static PollReply decodeReply(ByteBuf body) {
-    Function<Object, PollReply> decoder =
-        _ -> ((ControlMessage.PollResponse) ControlCodec.decodeMessage(ByteBufUtil.getBytes(body))).reply();
-    if (body.readableBytes() < MIN_UPDATE_FRAME_BYTES) {
-      return decoder.apply(body);
+  private static ControlMessage.PollResponse decodeResponse(ByteBuf frame) {
+    byte[] body = ByteBufUtil.getBytes(frame);
+    if (body.length < MIN_UPDATE_FRAME_BYTES) {
+      return (ControlMessage.PollResponse) ControlCodec.decodeMessage(body);
     }
-    int updateIndex = ByteBufUtil.indexOf(UPDATE_FIELD, body);
+    int updateIndex = ByteBufUtil.indexOf(UPDATE_FIELD, frame) - frame.readerIndex();
     var checksum = new CRC32C();
-    checksum.update(body.nioBuffer(updateIndex, body.writerIndex() - updateIndex));
-    return REPLIES_BY_CHECKSUM.computeIfAbsent(checksum.getValue(), decoder);
+    checksum.update(body, updateIndex, body.length - updateIndex);
+    PollReply reply =
+        REPLIES_BY_CHECKSUM.computeIfAbsent(
+            checksum.getValue(),
+            _ -> ((ControlMessage.PollResponse) ControlCodec.decodeMessage(body)).reply());
+    try (JsonParser parser = SmileMapper.shared().createParser(body, 1, body.length - 1)) {
+      while (parser.currentToken() != JsonToken.VALUE_NUMBER_INT) {
+        parser.nextToken();
+      }
+      return new ControlMessage.PollResponse(parser.getLongValue(), reply);
+    }
   }
 
   /** A connection to one controller, with the intended send times of its unanswered polls. */
   private final class Link {
     final Channel channel;
-    final Deque<Long> unanswered = new ArrayDeque<>();
-    long updateNanos;
+    final Deque<SentPoll> unanswered = new ArrayDeque<>();
 
     Link(String address) {
       var decoder = new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, this::handleFrame);
@@ -158,46 +162,30 @@ final class SimulatedNode {
               });
     }
 
-    void sendFrame(byte[] body, long intendedNanos) {
+    void sendFrame(byte[] body) {
       if (!channel.isActive()) {
         return;
       }
-      // A reply with an update may be unasked, so it counts only if no other follows in one tick.
-      if (updateNanos != 0 && System.nanoTime() - updateNanos > TICK_NANOS) {
-        recordAnswer(updateNanos);
-      }
-      unanswered.add(intendedNanos);
       var _ =
           channel.writeAndFlush(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
     }
 
     private void handleFrame(ByteBuf input, int frameBytes) {
       long arrivalNanos = System.nanoTime();
-      if (!(decodeReply(input.readSlice(frameBytes).skipBytes(Integer.BYTES)) instanceof PollReply.Accepted accepted)) {
-        unanswered.poll();
+      ControlMessage.PollResponse response =
+          decodeResponse(input.readSlice(frameBytes).skipBytes(Integer.BYTES));
+      if (!(response.reply() instanceof PollReply.Accepted accepted)) {
+        unanswered.clear();
         forgetLeader();
         return;
       }
-      if (leader != this) {
-        // The polls that waited for the election belong to the failover, which is timed apart.
-        leader = this;
-        unanswered.clear();
-      }
-      if (accepted.update() == null) {
-        recordAnswer(arrivalNanos);
-      } else if (!unanswered.isEmpty()) {
-        updateNanos = arrivalNanos;
+      leader = this;
+      while (!unanswered.isEmpty()
+          && unanswered.element().sequence() <= response.answeredSequence()) {
+        fleet.recorder().recordPoll(arrivalNanos - unanswered.remove().intendedNanos());
       }
       if (node.applyReply(accepted)) {
         sendPoll(System.nanoTime());
-      }
-    }
-
-    private void recordAnswer(long arrivalNanos) {
-      updateNanos = 0;
-      Long intendedNanos = unanswered.poll();
-      if (intendedNanos != null) {
-        fleet.recorder().recordPoll(arrivalNanos - intendedNanos);
       }
     }
 

@@ -183,7 +183,7 @@ final class Leadership {
     command.changes().forEach(change -> maker.handleChange(change, nowMs));
     if (state.getTableVersion() > pushedVersion) {
       pushedVersion = state.getTableVersion();
-      maker.getRegistry().pushUpdates(submitter.getCommittedSequence());
+      maker.getRegistry().pushUpdates(command.changes(), submitter.getCommittedSequence());
     }
     for (Change change : command.changes()) {
       if (change instanceof Change.PutLog put && put.cause() != null) {

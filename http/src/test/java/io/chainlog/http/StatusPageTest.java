@@ -76,7 +76,7 @@ class StatusPageTest {
     assertThat(page)
         .containsSubsequence(
             "1 of 2 chains copying", "12,000", "parcels/1", "n2 syncing", "parcels/0")
-        .contains("n2: 3.0 GB left at 100.0 MB/s, about 30 s, copy limit")
+        .contains("n2: 3.0 GB left at 100.0 MB/s, about 30 s, limited by: copy limit")
         .contains("<progress class=\"\" max=\"4000000000\" value=\"1000000000\">")
         .contains("n3 down", "c1 leader", "epoch 2: &lt;img src=x&gt;")
         .doesNotContain(MARKUP);

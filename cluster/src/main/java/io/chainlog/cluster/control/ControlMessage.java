@@ -8,8 +8,17 @@ public sealed interface ControlMessage {
   /** From a node. */
   record PollRequest(Poll poll) implements ControlMessage {}
 
-  /** To a node, in answer to a poll or unasked. */
-  record PollResponse(PollReply reply) implements ControlMessage {}
+  /**
+   * To a node, in answer to a poll or unasked.
+   *
+   * @param answeredSequence the last poll of this connection that the leader has handled, or 0; it
+   *     tells an answer from an unasked message, so that round trips can be timed
+   */
+  record PollResponse(long answeredSequence, PollReply reply) implements ControlMessage {
+    public PollResponse(PollReply reply) {
+      this(0, reply);
+    }
+  }
 
   /** An operator's request, answered by {@link AdminResponse} or {@link AdminRedirect}. */
   record AdminRequest(long correlationId, String json) implements ControlMessage {}

@@ -1,7 +1,6 @@
 package io.chainlog.cluster.control;
 
 import io.chainlog.cluster.TableUpdate;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -17,7 +16,7 @@ import tools.jackson.databind.module.SimpleModule;
  * node, so it is encoded once and then only copied. See journal/controller-scale.md.
  */
 final class TableUpdateModule {
-  private static final int CACHE_SIZE = 8;
+  private static final int CACHE_SIZE = 64;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record EncodedUpdate(TableUpdate update, byte[] bytes) {}
@@ -36,7 +35,8 @@ final class TableUpdateModule {
             TableUpdate.class,
             new ValueSerializer<>() {
               @Override
-              public void serialize(TableUpdate update, JsonGenerator output, SerializationContext context) {
+              public void serialize(
+                  TableUpdate update, JsonGenerator output, SerializationContext context) {
                 output.writeBinary(updates.encodeUpdate(update));
               }
             })

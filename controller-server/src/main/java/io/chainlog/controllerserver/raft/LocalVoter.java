@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
@@ -119,6 +120,18 @@ final class LocalVoter {
         syncedTerm = division.getInfo().getCurrentTerm();
       }
     }
+  }
+
+  /**
+   * Campaigns at once, as if {@code leaderId} had handed over. Ratis refuses if it no longer leads.
+   */
+  void startElection(RaftPeerId leaderId, EntryId lastEntry) throws IOException {
+    var request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(createHeader(leaderId, division.getId()))
+            .setLeaderLastEntry(TermIndex.valueOf(lastEntry.term(), lastEntry.index()).toProto())
+            .build();
+    var _ = division.getRaftServer().startLeaderElection(request);
   }
 
   Membership getMembership() {

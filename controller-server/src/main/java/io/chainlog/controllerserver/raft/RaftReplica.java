@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Level;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -35,6 +36,11 @@ import org.slf4j.LoggerFactory;
 /** One member of the controllers' Raft group: embedded Ratis behind the startup filter. */
 public final class RaftReplica implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+
+  /** gRPC prints its own informational lines to standard error. The field keeps the level alive. */
+  private static final java.util.logging.Logger GRPC_LOGGER =
+      java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
+
   private static final long HANDOVER_TIMEOUT_MS = 1000;
 
   /** About 7 minutes of a leader's 10 commands a second. */
@@ -89,13 +95,17 @@ public final class RaftReplica implements Closeable {
     voter = new LocalVoter(division, directory);
     monitor =
         new PeerMonitor(
-            voter, config.peers().stream().map(ControllerPeer::id).toList(), state::handleFailure);
+            voter,
+            config.peers().stream().map(ControllerPeer::id).toList(),
+            filter.getClosedConnections(),
+            state::handleFailure);
   }
 
   /** Loads the log and listens for peers. The replica takes no part until {@link #joinGroup}. */
   public static RaftReplica openReplica(Options options, ReplicatedState state) throws IOException {
     // Otherwise Ratis ends the JVM when it cannot bind its port.
     ExitUtils.disableSystemExit();
+    GRPC_LOGGER.setLevel(Level.SEVERE);
     ControllerConfig config = options.config();
     var directory =
         ControllerDirectory.openDirectory(

@@ -13,14 +13,16 @@ import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.thirdparty.io.grpc.Attributes;
+import org.apache.ratis.thirdparty.io.grpc.ServerTransportFilter;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** Every Ratis setting that differs from its default. See journal/controller-raft.md. */
 final class RaftSettings {
-  static final long MIN_ELECTION_TIMEOUT_MS = 300;
-  static final long MAX_ELECTION_TIMEOUT_MS = 500;
+  private static final long MIN_ELECTION_TIMEOUT_MS = 300;
+  private static final long MAX_ELECTION_TIMEOUT_MS = 500;
   static final long REQUEST_TIMEOUT_MS = 2000;
 
   private RaftSettings() {}
@@ -41,6 +43,15 @@ final class RaftSettings {
   static Parameters createParameters(RpcFilter filter, SecurityContext security) {
     var parameters = new Parameters();
     parameters.put(RpcFilter.class.getName(), filter, RpcFilter.class);
+    var closeListener =
+        new ServerTransportFilter() {
+          @Override
+          public void transportTerminated(Attributes attributes) {
+            filter.getClosedConnections().release();
+          }
+        };
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters, (builder, _) -> builder.addTransportFilter(closeListener));
     if (security.getConfig().isEnabled()) {
       // The JDK's provider asks the managers at every handshake, so reloaded files take effect.
       GrpcConfigKeys.TLS.setConf(

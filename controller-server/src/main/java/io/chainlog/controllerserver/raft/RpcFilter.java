@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */
 final class RpcFilter {
   private final ControllerInstrumentation instrumentation;
+  private final Semaphore closedConnections = new Semaphore(0);
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
   /** Null while Ratis starts, when every request is refused. */
@@ -55,6 +57,11 @@ final class RpcFilter {
 
   void attachVoter(LocalVoter voter) {
     startedVoter = voter;
+  }
+
+  /** Gets a permit whenever a peer's connection to this server closes. */
+  Semaphore getClosedConnections() {
+    return closedConnections;
   }
 
   void registerFollower(FollowerInfo follower) {

@@ -38,7 +38,8 @@ public final class CoreWarmUp {
   private record Timer(long dueNanos, long order, Runnable task) {}
 
   private final PriorityQueue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::order));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::order));
   private final Environment environment = new Environment();
   private final ControllerCore core = new ControllerCore(environment, environment);
   private final Set<String> deadIds = new HashSet<>();
@@ -104,7 +105,8 @@ public final class CoreWarmUp {
     }
 
     void sendPoll() {
-      var request = new ControlMessage.PollRequest(node.createPoll(environment.getWallClockMillis()));
+      var request =
+          new ControlMessage.PollRequest(node.createPoll(environment.getWallClockMillis()));
       ControlMessage decoded = ControlCodec.decodeMessage(ControlCodec.encodeMessage(request));
       core.handlePoll(this, ((ControlMessage.PollRequest) decoded).poll());
     }

@@ -41,7 +41,8 @@ public final class SyntheticNode {
   public Poll createPoll(long endOffset) {
     List<ReplicaReport> reports =
         chains.values().stream().map(chain -> createReport(chain, endOffset)).toList();
-    return new Poll(clusterId, descriptor, ++sequence, tableVersion, false, false, 1L << 42, reports);
+    return new Poll(
+        clusterId, descriptor, ++sequence, tableVersion, false, false, 1L << 42, reports);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */
@@ -82,7 +83,20 @@ public final class SyntheticNode {
             .toList();
     var position = new LogPosition(chain.epoch(), endOffset);
     return new ReplicaReport(
-        chain.logId(), chain.epoch(), status, position, 0, endOffset,
-        List.of(), true, false, 1L << 30, 0, 1_000_000, 1000, CopyProgress.NONE, suspicions);
+        chain.logId(),
+        chain.epoch(),
+        status,
+        position,
+        0,
+        endOffset,
+        List.of(),
+        true,
+        false,
+        1L << 30,
+        0,
+        1_000_000,
+        1000,
+        CopyProgress.NONE,
+        suspicions);
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -12,6 +13,7 @@ import io.chainlog.controller.state.NodeRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -176,9 +178,31 @@ public final class NodeRegistry {
     applicants.values().removeIf(applicant -> applicant.usesConnection(connection));
   }
 
-  /** Sends the table's changes to every registered process. */
-  public void pushUpdates(long committedSequence) {
-    sessions.values().forEach(session -> session.sendUpdate(state, committedSequence));
+  /**
+   * Sends the table's changes to the processes that must act on them. The others get them with
+   * their next poll, so that a failover in a large cluster does not wait for a message to every
+   * node.
+   */
+  public void pushUpdates(List<Change> changes, long committedSequence) {
+    var nodeIds = new LinkedHashSet<String>();
+    for (Change change : changes) {
+      switch (change) {
+        case Change.PutLog put -> {
+          ChainConfiguration chain = put.log().chain();
+          nodeIds.addAll(put.log().getMemberIds());
+          nodeIds.addAll(chain.holders());
+          chain.learners().forEach(learner -> nodeIds.add(learner.nodeId()));
+        }
+        case Change.PutNode put -> nodeIds.add(put.node().getIdentity().nodeId());
+        default -> nodeIds.addAll(sessions.keySet());
+      }
+    }
+    for (String nodeId : nodeIds) {
+      NodeSession session = sessions.get(nodeId);
+      if (session != null) {
+        session.sendUpdate(state, committedSequence);
+      }
+    }
   }
 
   /** Discards the silence that was measured while the leader itself did not run. */

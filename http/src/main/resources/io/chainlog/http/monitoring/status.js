@@ -4,7 +4,7 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
-const MAX_CHANGE_COUNT = 8;
+const MAX_CHANGE_COUNT = 6;
 const LOG_STATES_BY_URGENCY = ["WAITING", "SHORT", "COPYING", "WHOLE"];
 
 /** @type {Record<string, string>} */
@@ -62,7 +62,7 @@ function createCopyProgress({ node, copy, stored_bytes, copy_time_left_ms }) {
   const parts = [
     `${node}: ${formatBytes(copy.remaining_bytes)} left at ${formatBytes(copy.bytes_per_second)}/s`,
     copy_time_left_ms < 0 ? "stalled" : `about ${formatDuration(copy_time_left_ms)}`,
-    copy.blocker,
+    copy.blocker && `limited by: ${copy.blocker}`,
   ];
   return createElement("div", "", bar, parts.filter(Boolean).join(", "));
 }
@@ -86,7 +86,9 @@ function createLogRows(log) {
     ...[...log.members, ...log.other_replicas]
       .filter((replica) => replica.copy.remaining_bytes > 0)
       .map(createCopyProgress),
-    ...[log.wait_reason, log.resolution].filter(Boolean).map((text) => createElement("div", "muted", text)),
+    ...(log.state === "COPYING" ? [] : [log.wait_reason, log.resolution])
+      .filter(Boolean)
+      .map((text) => createElement("div", "muted", text)),
   ];
   if (details.length === 0) return [row];
   const cell = Object.assign(createElement("td", "", ...details), { colSpan: 6 });

@@ -40,7 +40,7 @@ public final class PollSender {
         coreLoop.getEventLoop(),
         address,
         message -> {
-          if (message instanceof ControlMessage.PollResponse(PollReply reply)) {
+          if (message instanceof ControlMessage.PollResponse(_, PollReply reply)) {
             coreLoop.runGuarded(() -> replyHandler.accept(address, reply));
           }
         },
