@@ -14,6 +14,11 @@ public record Membership(List<List<String>> voterSets) {
     return voters.size() / 2 + 1;
   }
 
+  /** Returns the ids of all voter sets, each once. */
+  public List<String> listIds() {
+    return voterSets.stream().flatMap(List::stream).distinct().toList();
+  }
+
   /** Returns whether {@code ids} contains a majority of every voter set. */
   public boolean hasMajority(Collection<String> ids) {
     return voterSets.stream()

@@ -191,10 +191,8 @@ public final class StartupFilter {
     }
 
     List<String> findMissingIds() {
-      return membership.voterSets().stream()
-          .flatMap(List::stream)
+      return membership.listIds().stream()
           .filter(id -> statuses.stream().noneMatch(status -> status.id().equals(id)))
-          .distinct()
           .toList();
     }
 

@@ -10,6 +10,7 @@ import io.chainlog.controllerserver.storage.RaftFiles;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -122,10 +123,10 @@ final class LocalVoter {
     }
   }
 
-  /**
-   * Campaigns at once, as if {@code leaderId} had handed over. Ratis refuses if it no longer leads.
-   */
-  void startElection(RaftPeerId leaderId, EntryId lastEntry) throws IOException {
+  /** Campaigns at once, as if the leader of the term of {@code lastEntry} had handed over. */
+  void startElection(EntryId lastEntry) throws IOException {
+    RaftPeerId leaderId =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
     var request =
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(createHeader(leaderId, division.getId()))

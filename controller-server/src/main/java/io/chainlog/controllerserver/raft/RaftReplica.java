@@ -97,7 +97,7 @@ public final class RaftReplica implements Closeable {
         new PeerMonitor(
             voter,
             config.peers().stream().map(ControllerPeer::id).toList(),
-            filter.getClosedConnections(),
+            filter.getLeaderWatch(),
             state::handleFailure);
   }
 

@@ -21,8 +21,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Every Ratis setting that differs from its default. See journal/controller-raft.md. */
 final class RaftSettings {
-  private static final long MIN_ELECTION_TIMEOUT_MS = 300;
-  private static final long MAX_ELECTION_TIMEOUT_MS = 500;
   static final long REQUEST_TIMEOUT_MS = 2000;
 
   private RaftSettings() {}
@@ -47,7 +45,7 @@ final class RaftSettings {
         new ServerTransportFilter() {
           @Override
           public void transportTerminated(Attributes attributes) {
-            filter.getClosedConnections().release();
+            filter.getLeaderWatch().recordClosedConnection();
           }
         };
     GrpcConfigKeys.Server.setServicesCustomizer(
@@ -68,13 +66,14 @@ final class RaftSettings {
   }
 
   private static void configureElections(RaftProperties properties) {
-    Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MS));
-    Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MS));
+    // An election's syncs must fit in this timeout. LeaderWatch notices a lost leader sooner.
+    Rpc.setTimeoutMin(properties, toDuration(1000));
+    Rpc.setTimeoutMax(properties, toDuration(1500));
+    Rpc.setFirstElectionTimeoutMin(properties, toDuration(300));
+    Rpc.setFirstElectionTimeoutMax(properties, toDuration(600));
     Rpc.setRequestTimeout(properties, toDuration(REQUEST_TIMEOUT_MS));
-    // A follower that overslept by this much was paused itself, and waits another timeout.
-    RaftServerConfigKeys.setSleepDeviationThreshold(properties, toDuration(100));
     // By default a leader that lost its majority does not campaign for 10 s.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(500));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1000));
     // By default a pause of 60 s closes the server.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     RaftServerConfigKeys.setStagingTimeout(properties, toDuration(10_000));

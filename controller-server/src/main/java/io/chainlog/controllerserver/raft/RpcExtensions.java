@@ -19,8 +19,13 @@ final class RpcExtensions {
   private static final int STATUS_FIELD = 1001;
   private static final JsonMapper MAPPER = new JsonMapper();
 
-  /** A receiver that follows no leader first advances its term to {@code fenceTerm}. */
-  record StatusQuery(PeerStatus sender, long fenceTerm) {}
+  /**
+   * A request for the receiver's {@link PeerStatus}.
+   *
+   * @param catchingUp whether the sender may have lost entries that it acknowledged
+   * @param fenceTerm a receiver that follows no leader first advances its term to this one
+   */
+  record StatusQuery(PeerStatus sender, boolean catchingUp, long fenceTerm) {}
 
   private RpcExtensions() {}
 

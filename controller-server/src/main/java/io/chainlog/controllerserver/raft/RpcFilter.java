@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */
 final class RpcFilter {
   private final ControllerInstrumentation instrumentation;
-  private final Semaphore closedConnections = new Semaphore(0);
+  private final LeaderWatch leaderWatch = new LeaderWatch();
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
   /** Null while Ratis starts, when every request is refused. */
@@ -59,9 +58,8 @@ final class RpcFilter {
     startedVoter = voter;
   }
 
-  /** Gets a permit whenever a peer's connection to this server closes. */
-  Semaphore getClosedConnections() {
-    return closedConnections;
+  LeaderWatch getLeaderWatch() {
+    return leaderWatch;
   }
 
   void registerFollower(FollowerInfo follower) {
@@ -97,8 +95,9 @@ final class RpcFilter {
     if (request.getPreVote()) {
       return callPeer(rpc, request);
     }
-    voter.syncTerm();
     RequestVoteReplyProto reply = callPeer(rpc, request);
+    // Its own vote must be durable before it can win.
+    voter.syncTerm();
     if (reply.getServerReply().getSuccess() && awaitConfirmationRound(voter, request)) {
       return callPeer(rpc, request);
     }
@@ -166,12 +165,13 @@ final class RpcFilter {
           "the startup filter refuses term=%d from group=%d"
               .formatted(term, RpcExtensions.getGroupId(header)));
     }
+    leaderWatch.recordLeaderContact();
     return voter;
   }
 
   private PeerStatus answerQuery(LocalVoter voter, StatusQuery query) throws IOException {
     PeerStatus sender = query.sender();
-    if (voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
+    if (query.catchingUp() && voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
       DivisionInfo info = voter.getDivision().getInfo();
       if (info.isLeader()) {
         rewindFollower(voter, sender);

@@ -140,10 +140,10 @@ final class TestGroup implements AutoCloseable {
         });
   }
 
-  /** Checks that several election timeouts pass without a leader. */
+  /** Checks that the first elections produce no leader. */
   void assertNoLeader() {
     createWait()
-        .during(Duration.ofSeconds(2))
+        .during(Duration.ofSeconds(4))
         .failFast(() -> findLeader().isPresent())
         .until(() -> true);
   }

@@ -1,0 +1,86 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.controllerserver.filter.PeerStatus;
+import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the first election after the loss of a leader, well before Ratis would. The election
+ * timeout of Ratis also bounds an election's syncs, so it has to be long enough for a slow disk.
+ *
+ * <p>A follower queries its peers when a connection closes or the leader is silent. It campaigns if
+ * a majority answers, no leader does, and its log is the longest. A follower that alone is cut off
+ * from the leader falls behind the others, and so never does. Safety does not depend on this class.
+ */
+final class LeaderWatch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatch.class);
+  private static final long CHECK_INTERVAL_MS = 50;
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long QUERY_TIMEOUT_MS = 250;
+
+  /** A query at this interval keeps the connections and the code of an election ready. */
+  private static final long IDLE_QUERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Semaphore closedConnections = new Semaphore(0);
+  private volatile long contactNanos;
+  private volatile boolean hasSeenLeader;
+  private long queryNanos = System.nanoTime();
+
+  /** Any thread may call this. */
+  void recordLeaderContact() {
+    contactNanos = System.nanoTime();
+    hasSeenLeader = true;
+  }
+
+  /** Any thread may call this. */
+  void recordClosedConnection() {
+    closedConnections.release();
+  }
+
+  /** Waits for at most one check interval, and then checks. One thread calls this in a loop. */
+  void runCheck(LocalVoter voter, StatusClient client) throws IOException, InterruptedException {
+    boolean connectionClosed =
+        closedConnections.tryAcquire(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    closedConnections.drainPermits();
+    if (voter.getDivision().getInfo().isLeader()) {
+      recordLeaderContact();
+    }
+    long startNanos = System.nanoTime();
+    boolean suspected = connectionClosed || startNanos - contactNanos > SILENCE_NANOS;
+    if (!hasSeenLeader
+        || !voter.getDivision().getInfo().isFollower()
+        || (!suspected && startNanos - queryNanos < IDLE_QUERY_NANOS)) {
+      return;
+    }
+    queryNanos = startNanos;
+    PeerStatus self = voter.createStatus();
+    List<PeerStatus> replies =
+        client.queryPeers(
+            new StatusQuery(self, false, 0), self.membership().listIds(), QUERY_TIMEOUT_MS);
+    if (replies.stream().anyMatch(PeerStatus::leader)) {
+      recordLeaderContact();
+    } else if (suspected && contactNanos - startNanos < 0 && isBestCandidate(self, replies)) {
+      LOGGER.info("The leader of term {} does not answer; starting an election", self.term());
+      voter.startElection(self.lastEntry());
+    }
+  }
+
+  /** Every follower applies this rule to the same statuses, so they do not split the vote. */
+  private static boolean isBestCandidate(PeerStatus self, List<PeerStatus> replies) {
+    Comparator<PeerStatus> order =
+        Comparator.comparing(PeerStatus::lastEntry).thenComparing(PeerStatus::id);
+    List<String> reachableIds =
+        Stream.concat(Stream.of(self), replies.stream()).map(PeerStatus::id).toList();
+    return self.term() == self.lastEntry().term()
+        && self.membership().hasMajority(reachableIds)
+        && replies.stream()
+            .allMatch(reply -> reply.term() == self.term() && order.compare(reply, self) < 0);
+  }
+}

@@ -1,0 +1,39 @@
+# Embedding Ratis
+
+## Problem
+
+A chain's failover waits for one Raft commit, so the controllers' commit must be fast, their own failover short, and
+their elections rare. Ratis 3.3.1 is built for large storage systems, and several defaults work against that. The settings
+are in `RaftSettings`; each finding below comes from its source, and the tests in `controller-server` exercise the result.
+
+| Finding | Response |
+| --- | --- |
+| Its linearizable read can return stale data on a deposed leader. | No Ratis read is used. The core commits no-op commands. |
+| A leader never lowers a match index, so a wiped follower stays behind. | The follower's status query makes the leader reset it. A leadership transfer also works, but makes every node search for the leader. |
+| It syncs `raft-meta` but not its directory, and does not sync a received snapshot. | `RpcFilter` syncs both before the reply. |
+| A follower appends outside the server lock, so it can acknowledge in an old term after a newer vote. | The reply becomes `NOT_LEADER` if the term has changed meanwhile. |
+| `raft-meta.conf` has no checksum. | The snapshot holds the member list, and the file is rebuilt at every start. |
+| It ignores the vote of an empty log. | The startup filter is stricter, so that rule is turned off. One empty and one dead controller of 3 can then still elect. |
+| Each commit is followed by a metadata entry with its own sync, and an appender waits 1 ms between requests. | Both are off. |
+| gRPC backs off for up to 2 minutes after a refused connection, and only a leader resets that. | A follower replaces the channel after `UNAVAILABLE`. |
+| With a separate heartbeat stream, an error on one stream leaves the other open. | One stream. |
+| Event loop groups of its own wait 2 s when they close. | gRPC's shared groups. This took `RaftReplicaTest` from 109 s to 35 s. |
+| A leader that lost its majority waits 10 s to campaign; a dead follower is retried every 1 to 5 s; a 60 s pause closes the server; a failed bind ends the JVM. | 1 s; 100 ms; never; an exception that names the address. |
+| A promoted listener cannot vote until the leader changes. | A replacement is added as a voter. |
+
+## Election timeout
+
+A Ratis follower sleeps for a whole random timeout before it looks, so it notices a lost leader after one to two timeouts.
+The same timeout bounds an election, syncs included. Times are from the kill of the leader of 5 to the first poll that
+the next one answers, under 1,000 polling nodes on a shared, saturated machine ([controller-scale.md](controller-scale.md)).
+
+| Design | Load average | Each run |
+| --- | --- | --- |
+| Timeout of 300 to 500 ms | 20 to 60 | 2,099, 1,206, 1,163, 1,053, 584 ms |
+| The same, and an election when the leader's port closes | 80 to 90 | 6,836, 4,145, 968, 883 ms |
+| Timeout of 1 to 1.5 s, and `LeaderWatch` | 36 to 47 | 924, 618, 1,080, 548 ms |
+
+The loads differ, so the rows do not rank the designs. The two worst runs took several terms each; the likely cause is that
+an election's syncs did not fit in the timeout on the busy disk, which was not confirmed. So the timeout is long, and
+`LeaderWatch` starts the first election: after a closed connection or 250 ms of silence, followers query each other, and the
+one with the longest log campaigns if no leader answers. The failover of a silent leader was tested but not timed.
