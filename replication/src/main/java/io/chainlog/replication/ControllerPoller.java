@@ -2,15 +2,25 @@ package io.chainlog.replication;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.Scheduler;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
-/** Polls the controller leader, finds a new one, and tracks contact with a majority (P5). */
+/**
+ * Polls the controller leader, finds a new one, and tracks contact with a majority (P5). An
+ * overloaded leader looks like a lost one, so a search must add little load: controllers that may
+ * lead get the usual polls, and all others are probed at a falling rate.
+ */
 final class ControllerPoller {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
-  private static final long SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+  private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+
+  /** Shorter than the silence after which a new leader gives a node no role. */
+  private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
   private static final long URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
   private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -23,6 +33,13 @@ final class ControllerPoller {
   private String leaderAddress;
   private boolean leaderConnected;
   private long lastPollNanos;
+
+  /** When each controller last accepted a poll or was named as the leader, during a search. */
+  private final Map<String, Long> candidateNanos = new LinkedHashMap<>();
+
+  private boolean searching;
+  private long searchStartNanos;
+  private long nextProbeNanos;
   private long confirmedSequence;
 
   /** The time at which the poll {@code confirmedSequence} was sent. */
@@ -63,8 +80,9 @@ final class ControllerPoller {
   }
 
   void handleTick() {
-    long intervalNanos = isLeaderKnown() ? POLL_INTERVAL_NANOS : SEARCH_INTERVAL_NANOS;
-    if (scheduler.getMonotonicNanos() - lastPollNanos >= intervalNanos) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    updateSearch(nowNanos);
+    if (nowNanos - lastPollNanos >= POLL_INTERVAL_NANOS || isProbeDue(nowNanos)) {
       sendPoll();
     }
   }
@@ -91,10 +109,12 @@ final class ControllerPoller {
       leaderAddress = address;
       leaderConnected = true;
     }
+    addCandidate(address);
   }
 
   /** The controller at {@code address} closed its connection or said that it does not lead. */
   void handleLeaderLoss(String address) {
+    candidateNanos.remove(address);
     if (leaderConnected && address.equals(leaderAddress)) {
       leaderConnected = false;
       requestUrgentPoll();
@@ -107,20 +127,56 @@ final class ControllerPoller {
     }
   }
 
-  /** Adds a leader that the configured list lacks, such as the replacement of a controller. */
+  /** The configured list may lack {@code address}, if it is the replacement of a controller. */
   void handleLeaderHint(String address) {
-    if (!address.isEmpty() && !controllerAddresses.contains(address)) {
-      var addresses = new ArrayList<>(controllerAddresses);
-      addresses.add(address);
-      controllerAddresses = addresses;
+    if (!address.isEmpty()) {
+      addCandidate(address);
     }
   }
 
-  private void sendPoll() {
-    lastPollNanos = scheduler.getMonotonicNanos();
-    Poll poll = pollFactory.apply(sendTimes.recordSend(lastPollNanos));
-    for (String address : isLeaderKnown() ? List.of(leaderAddress) : controllerAddresses) {
-      environment.sendPoll(address, poll);
+  private void addCandidate(String address) {
+    if (searching) {
+      candidateNanos.put(address, scheduler.getMonotonicNanos());
     }
+  }
+
+  private void updateSearch(long nowNanos) {
+    if (isLeaderKnown()) {
+      searching = false;
+      candidateNanos.clear();
+    } else if (!searching) {
+      searching = true;
+      searchStartNanos = nowNanos;
+      nextProbeNanos = nowNanos;
+    }
+    candidateNanos.values().removeIf(nanos -> nowNanos - nanos > LEADER_TIMEOUT_NANOS);
+  }
+
+  private boolean isProbeDue(long nowNanos) {
+    return searching && nowNanos - nextProbeNanos >= 0;
+  }
+
+  private void sendPoll() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    updateSearch(nowNanos);
+    var addresses = new LinkedHashSet<>(candidateNanos.keySet());
+    if (leaderConnected) {
+      addresses.add(leaderAddress);
+    }
+    if (isProbeDue(nowNanos)) {
+      addresses.addAll(controllerAddresses);
+      nextProbeNanos = nowNanos + computeProbeIntervalNanos(nowNanos);
+    }
+    if (!addresses.isEmpty()) {
+      lastPollNanos = nowNanos;
+      Poll poll = pollFactory.apply(sendTimes.recordSend(nowNanos));
+      addresses.forEach(address -> environment.sendPoll(address, poll));
+    }
+  }
+
+  /** A search therefore ends at most a quarter of its duration after a leader exists. */
+  private long computeProbeIntervalNanos(long nowNanos) {
+    long minimumNanos = leaderConnected ? POLL_INTERVAL_NANOS : MIN_PROBE_INTERVAL_NANOS;
+    return Math.clamp((nowNanos - searchStartNanos) / 4, minimumNanos, MAX_PROBE_INTERVAL_NANOS);
   }
 }

@@ -1,0 +1,115 @@
+package io.chainlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
+import io.chainlog.protocol.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ControllerPollerTest {
+  private static final class TestEnvironment implements Scheduler, NodeEnvironment {
+    final List<String> polledAddresses = new ArrayList<>();
+    long nowNanos;
+
+    @Override
+    public long getMonotonicNanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+
+    @Override
+    public void sendToPeer(NodeDescriptor target, PeerMessage message) {}
+
+    @Override
+    public boolean isPeerWritable(String nodeId) {
+      return true;
+    }
+
+    @Override
+    public void sendPoll(String controllerAddress, Poll poll) {
+      polledAddresses.add(controllerAddress);
+    }
+
+    @Override
+    public void stopWithError(String reason) {}
+  }
+
+  private final TestEnvironment environment = new TestEnvironment();
+  private final ControllerPoller poller =
+      new ControllerPoller(List.of("a", "b", "c"), environment, environment, _ -> null);
+
+  @Test
+  void pollsOnlyAConfirmedLeader() {
+    runTicks(1000, confirmAt("b"));
+
+    assertThat(runTicks(1000, confirmAt("b"))).containsOnly("b").hasSize(10);
+    assertThat(poller.hasMajorityContact()).isTrue();
+  }
+
+  @Test
+  void addsLittleLoadWhileAnOverloadedLeaderConfirmsNothing() {
+    runTicks(1000, confirmAt("b"));
+    runTicks(3000, _ -> {});
+
+    List<String> addresses = runTicks(10_000, _ -> {});
+
+    assertThat(Collections.frequency(addresses, "b")).isBetween(100, 130);
+    assertThat(Collections.frequency(addresses, "a")).isBetween(20, 30);
+    assertThat(poller.hasMajorityContact()).isFalse();
+  }
+
+  @Test
+  void findsANewLeaderAfterALongSearch() {
+    runTicks(1000, confirmAt("b"));
+    poller.handleLeaderLoss("b");
+    runTicks(60_000, _ -> {});
+
+    runTicks(400, confirmAt("c"));
+
+    assertThat(poller.isLeaderKnown()).isTrue();
+    assertThat(poller.getLeaderAddress()).isEqualTo("c");
+  }
+
+  @Test
+  void pollsAHintedLeaderThatIsNotConfigured() {
+    runTicks(200, confirmAt("d").andThen(_ -> poller.handleLeaderHint("d")));
+
+    assertThat(poller.getLeaderAddress()).isEqualTo("d");
+  }
+
+  private Consumer<String> confirmAt(String leaderAddress) {
+    return address -> {
+      if (address.equals(leaderAddress)) {
+        poller.handleConfirmation(address, poller.getLastSequence());
+      }
+    };
+  }
+
+  /** Returns the address of each poll that was sent. */
+  private List<String> runTicks(long durationMs, Consumer<String> pollHandler) {
+    var addresses = new ArrayList<String>();
+    long endNanos = environment.nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMs);
+    while (environment.nowNanos < endNanos) {
+      environment.nowNanos += NodeContext.TICK_NANOS;
+      poller.handleTick();
+      environment.polledAddresses.forEach(pollHandler);
+      addresses.addAll(environment.polledAddresses);
+      environment.polledAddresses.clear();
+    }
+    return addresses;
+  }
+}
