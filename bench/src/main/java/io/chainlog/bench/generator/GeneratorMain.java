@@ -5,6 +5,7 @@ import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.traffic.TrafficPlan;
 import io.chainlog.bench.workload.WorkloadParser;
+import io.chainlog.transport.DescriptorTable;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
@@ -34,6 +35,7 @@ public final class GeneratorMain {
     PrintStream replies = System.out;
     System.setOut(System.err);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> exitWithFailure(failure));
+    DescriptorTable.reserveCapacity();
     var commands = new LinkedBlockingQueue<String>();
     Thread.ofPlatform().daemon().start(() -> readCommands(commands));
     Generator generator =

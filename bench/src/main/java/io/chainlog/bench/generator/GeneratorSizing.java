@@ -1,9 +1,9 @@
 package io.chainlog.bench.generator;
 
 import com.sun.management.OperatingSystemMXBean;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.Workload;
+import io.chainlog.transport.DescriptorTable;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
@@ -93,9 +93,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
   }
 
   private static long findDescriptorLimit() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? Math.min(MAX_DESCRIPTORS, unix.getMaxFileDescriptorCount())
-        : MAX_DESCRIPTORS;
+    return Math.min(MAX_DESCRIPTORS, DescriptorTable.getLimit());
   }
 
   private static long findMemoryMib() {

@@ -1,10 +1,10 @@
 package io.chainlog.node.client;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.replication.NodeCore;
+import io.chainlog.transport.DescriptorTable;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -13,7 +13,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +43,7 @@ public final class ClientListener {
   }
 
   public void startListening() throws IOException {
+    DescriptorTable.reserveCapacity();
     loops.values().forEach(ClientLoop::startLoop);
     EventLoop acceptLoop = runtime.backgroundLoop();
     runtime
@@ -89,11 +89,8 @@ public final class ClientListener {
   }
 
   private static long computeConnectionLimit() {
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-      long descriptorLimit = system.getMaxFileDescriptorCount();
-      return descriptorLimit - Math.min(RESERVED_DESCRIPTORS, descriptorLimit / 2);
-    }
-    return Integer.MAX_VALUE;
+    long descriptorLimit = DescriptorTable.getLimit();
+    return descriptorLimit - Math.min(RESERVED_DESCRIPTORS, descriptorLimit / 2);
   }
 
   /** Counts on the accepting thread, which may run ahead of the client loops. */
