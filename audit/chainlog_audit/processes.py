@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-NODE_COUNT = 4
+LOCAL_CLUSTER_SIZE = 4
 
 
 class ServerProcess:
@@ -90,7 +90,7 @@ class LocalCluster:
     def __init__(
         self, executable: Path, directory: Path, base_port: int, controller_count: int
     ) -> None:
-        ports = [base_port + 3 * index for index in range(controller_count + NODE_COUNT)]
+        ports = [base_port + 3 * index for index in range(controller_count + LOCAL_CLUSTER_SIZE)]
         peers = ",".join(
             f"controller-{index}=127.0.0.1:{port}:{port + 1}"
             for index, port in enumerate(ports[:controller_count])
