@@ -25,6 +25,13 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
   private static final double BYTES_PER_APPEND_COST = 16_384;
 
   private static final double CLOSED_LOOP_APPENDS_PER_S = 400_000;
+
+  /**
+   * All clients of a log reconnect when its head fails. Real devices do so in parallel, and a
+   * thread spends 0.15 ms on each, which would count as the failover's wait.
+   */
+  private static final double RECONNECTS_PER_THREAD = 250;
+
   private static final int PRELOAD_BYTES_PER_THREAD = 100_000_000;
   private static final int MAX_PRELOAD_THREADS = 4;
 
@@ -46,9 +53,15 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
 
     double ratePerS = findPeakRate(workload) / shard.count();
     long preloadBytes = workload.preload().hottestBytes() + workload.preload().eachBytes();
+    double clientsPerLog = (double) workload.clients().count() / workload.cluster().logs();
+    double reconnectingCount = clientsPerLog * workload.clients().logsPerClient() / shard.count();
     long neededThreadCount =
         Math.max(
-            (long) Math.ceil(ratePerS / APPENDS_PER_THREAD_PER_S),
+            (long)
+                Math.ceil(
+                    Math.max(
+                        ratePerS / APPENDS_PER_THREAD_PER_S,
+                        reconnectingCount / RECONNECTS_PER_THREAD)),
             Math.min(MAX_PRELOAD_THREADS, preloadBytes / PRELOAD_BYTES_PER_THREAD));
     double sharedHeapBytes =
         ratePerS * HEAP_BYTES_PER_APPEND_PER_S

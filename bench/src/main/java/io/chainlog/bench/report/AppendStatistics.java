@@ -65,7 +65,8 @@ public final class AppendStatistics {
     for (FaultOutcome fault : faults) {
       if (fault.containsTime(intendedNanos)) {
         measurements.getFault(fault.faultIndex()).appends.recordNanos(latencyNanos);
-        if (fault.affectedLogs().isEmpty() || fault.affectedLogs().contains(log)) {
+        if ((fault.affectedLogs().isEmpty() || fault.affectedLogs().contains(log))
+            && !fault.isDelayedByNextFault(intendedNanos, resultNanos)) {
           measurements.getAffectedAppends(fault.faultIndex()).recordNanos(latencyNanos);
         }
       }

@@ -20,6 +20,13 @@ public record FaultOutcome(
     @Nullable Double fullyCopiedAfterMs,
     long copiedBytes) {
 
+  private static final long IN_FLIGHT_NANOS = 20_000_000;
+
+  /** Returns whether an append was normally in flight when the interval ended. */
+  boolean isDelayedByNextFault(long intendedNanos, long resultNanos) {
+    return resultNanos >= intervalEndNanos && intervalEndNanos - intendedNanos < IN_FLIGHT_NANOS;
+  }
+
   boolean containsTime(long timeNanos) {
     return timeNanos >= firedNanos && timeNanos < intervalEndNanos;
   }
