@@ -9,6 +9,7 @@
   <description>A chain-replicated commit log with managed membership.</description>
 
   <modules>
+    <module>platform</module>
     <module>protocol</module>
     <module>client</module>
     <module>cluster</module>

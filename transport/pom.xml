@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
       <artifactId>chainlog-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -22,10 +27,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

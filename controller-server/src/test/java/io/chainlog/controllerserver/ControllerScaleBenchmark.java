@@ -9,7 +9,7 @@ import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
-import io.chainlog.transport.EventLoops;
+import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityConfig;

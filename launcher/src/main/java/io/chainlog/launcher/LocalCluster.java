@@ -3,11 +3,10 @@ package io.chainlog.launcher;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.platform.DirectoryLock;
+import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,15 +63,8 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster startCluster(LocalClusterOptions options) {
     Path directory = options.directory();
     try {
-      Files.createDirectories(directory);
-      try (var lockFile =
-          FileChannel.open(
-              directory.resolve("launcher.lock"),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.WRITE)) {
-        if (lockFile.tryLock() == null) {
-          throw new LauncherException("another command is starting the cluster in " + directory);
-        }
+      DurableFiles.createDirectories(directory);
+      try (var _ = DirectoryLock.lockDirectory(directory)) {
         var cluster = new LocalCluster(options, ClusterLayout.resolveLayout(options));
         cluster.startProcesses();
         return cluster;
@@ -161,12 +153,6 @@ public final class LocalCluster implements AutoCloseable {
   /** Kills every process at once with SIGKILL, and keeps the data. */
   public void killCluster() {
     killProcesses(getProcesses());
-  }
-
-  /** Kills every process and deletes the cluster's directory. */
-  public void deleteCluster() {
-    close();
-    LocalProcess.deleteRecursively(getDirectory());
   }
 
   /** Kills every process, and keeps the data. */

@@ -5,7 +5,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -151,20 +150,7 @@ public final class LocalProcess {
     if (isRunning()) {
       throw new LauncherException("cannot delete the data of " + id + " while it runs");
     }
-    deleteRecursively(getDataDirectory());
-  }
-
-  static void deleteRecursively(Path root) {
-    if (!Files.exists(root)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    } catch (IOException e) {
-      throw new LauncherException("cannot delete " + root, e);
-    }
+    FileTrees.deleteTree(getDataDirectory());
   }
 
   IntStream getPorts() {

@@ -1,12 +1,14 @@
 package io.chainlog.launcher;
 
+import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.Writer;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 
 /** Reads and atomically replaces the launcher's files. */
@@ -26,13 +28,11 @@ final class PropertiesFiles {
   static void writeProperties(Path file, Map<String, String> values) {
     var properties = new Properties();
     properties.putAll(values);
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    var text = new StringWriter();
     try {
-      Files.createDirectories(file.getParent());
-      try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
-        properties.store(writer, "Written by the chainlog launcher");
-      }
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      properties.store(text, "Written by the chainlog launcher");
+      DurableFiles.createDirectories(Objects.requireNonNull(file.getParent()));
+      DurableFiles.writeFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new LauncherException("cannot write " + file, e);
     }

@@ -1,7 +1,7 @@
 package io.chainlog.node;
 
+import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.Scheduler;
-import io.chainlog.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;

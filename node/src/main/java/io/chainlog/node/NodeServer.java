@@ -2,12 +2,12 @@ package io.chainlog.node;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
+import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.io.DiskDirectory;
 import io.chainlog.storage.io.ThreadedExecutor;
-import io.chainlog.transport.EventLoops;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;

@@ -1,5 +1,6 @@
 package io.chainlog.transport;
 
+import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -13,10 +14,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -74,7 +71,7 @@ public final class Sockets {
     }
     return bootstrap
         .group(loop)
-        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .channelFactory(EventLoops::createSocketChannel)
         .resolver(NonBlockingResolverGroup.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .handler(createInitializer(security::addMemberClientTls, initializer))
@@ -92,8 +89,7 @@ public final class Sockets {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(acceptGroup, workerGroup)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channelFactory(EventLoops::createServerSocketChannel)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(createInitializer(tlsInitializer, initializer))

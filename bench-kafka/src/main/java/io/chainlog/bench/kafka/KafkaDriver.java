@@ -2,7 +2,7 @@ package io.chainlog.bench.kafka;
 
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
-import io.chainlog.transport.EventLoops;
+import io.chainlog.platform.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;

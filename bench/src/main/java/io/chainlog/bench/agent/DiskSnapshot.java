@@ -1,6 +1,6 @@
 package io.chainlog.bench.agent;
 
-import io.chainlog.bench.system.Directories;
+import io.chainlog.launcher.FileTrees;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -40,7 +40,7 @@ public final class DiskSnapshot {
   /** Copies the directory of a process that keeps no journal, while it runs. */
   public void copyFiles() throws IOException {
     Files.createDirectories(directory);
-    for (Path path : Directories.listPaths(dataDirectory)) {
+    for (Path path : FileTrees.listPaths(dataDirectory)) {
       try {
         Files.copy(path, getFilesDirectory().resolve(dataDirectory.relativize(path)));
       } catch (NoSuchFileException exception) {
@@ -63,13 +63,13 @@ public final class DiskSnapshot {
         file.setLength(undo.fileBytes());
       }
     }
-    Directories.deleteTree(dataDirectory);
+    FileTrees.deleteTree(dataDirectory);
     Files.move(getFilesDirectory(), dataDirectory);
     return true;
   }
 
   public void deleteFiles() {
-    Directories.deleteTree(directory);
+    FileTrees.deleteTree(directory);
   }
 
   /** Takes the snapshot unless it exists. No write to the directory may be in progress. */
@@ -79,7 +79,7 @@ public final class DiskSnapshot {
     }
     deleteFiles();
     Files.createDirectories(getFilesDirectory());
-    for (Path file : Directories.listFiles(dataDirectory)) {
+    for (Path file : FileTrees.listFiles(dataDirectory)) {
       Files.createLink(getFilesDirectory().resolve(file.getFileName()), file);
     }
     Files.createFile(getJournal());

@@ -32,6 +32,7 @@ public record FaultSwitches(
         Stream.concat(snapshots.stream(), other.snapshots.stream()).collect(Collectors.toSet()));
   }
 
+  /** Does not sync, which on a busy disk would delay the fault. */
   public void writeSwitches(Path processDirectory) throws IOException {
     Path temporaryFile = processDirectory.resolve(FILE_NAME + ".tmp");
     ReportFiles.writeJson(temporaryFile, this);

@@ -2,7 +2,7 @@ package io.chainlog.bench.chainlog;
 
 import io.chainlog.bench.agent.InstrumentedControllerMain;
 import io.chainlog.bench.agent.InstrumentedNodeMain;
-import io.chainlog.bench.system.Directories;
+import io.chainlog.bench.system.DiskSpace;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.system.TargetCluster;
@@ -77,7 +77,7 @@ public final class ChainlogSystem implements TargetSystem {
   }
 
   private ChainlogCluster startLocalCluster(Workload workload, Path directory) throws IOException {
-    Directories.checkFreeSpace(directory, workload);
+    DiskSpace.checkFreeSpace(directory, workload);
     Workload.ClusterSize size = workload.cluster();
     LocalClusterOptions.Builder options =
         LocalClusterOptions.createBuilder(directory.resolve("cluster"))

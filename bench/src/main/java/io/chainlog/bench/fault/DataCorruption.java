@@ -1,6 +1,6 @@
 package io.chainlog.bench.fault;
 
-import io.chainlog.bench.system.Directories;
+import io.chainlog.launcher.FileTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,7 +25,7 @@ final class DataCorruption {
   /** Inverts a few bytes at a random position that has been written. */
   static void corruptData(Path dataDirectory, RandomGenerator random) throws IOException {
     List<Path> files =
-        Directories.listFiles(dataDirectory).stream()
+        FileTrees.listFiles(dataDirectory).stream()
             .filter(file -> DATA_FILE.matcher(file.getFileName().toString()).matches())
             .toList();
     for (int attempt = 0; attempt < MAX_ATTEMPTS && !files.isEmpty(); attempt++) {

@@ -2,10 +2,10 @@ package io.chainlog.bench.fault;
 
 import io.chainlog.bench.agent.DiskSnapshot;
 import io.chainlog.bench.agent.FaultSwitches;
-import io.chainlog.bench.system.Directories;
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.bench.workload.Workload;
+import io.chainlog.launcher.FileTrees;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ final class ProcessFaults {
       case RECONNECT_CLIENTS -> throw new IllegalArgumentException("it has no target: " + fault);
     }
     if (fault.action() == Fault.Action.WIPE) {
-      Directories.deleteTree(process.getDataDirectory());
+      FileTrees.deleteTree(process.getDataDirectory());
     } else if (fault.action() == Fault.Action.ROLLBACK) {
       // Without a snapshot the process has not run since, so its directory is already that old.
       new DiskSnapshot(process.getDataDirectory(), snapshotName).restoreFiles();

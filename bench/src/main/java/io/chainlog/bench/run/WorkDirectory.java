@@ -1,6 +1,6 @@
 package io.chainlog.bench.run;
 
-import io.chainlog.bench.system.Directories;
+import io.chainlog.launcher.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ final class WorkDirectory implements AutoCloseable {
 
   @Override
   public void close() {
-    Directories.deleteTree(path);
+    FileTrees.deleteTree(path);
     closed.countDown();
     try {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
@@ -52,6 +52,6 @@ final class WorkDirectory implements AutoCloseable {
       ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
       LockSupport.parkNanos(50_000_000);
     }
-    Directories.deleteTree(path);
+    FileTrees.deleteTree(path);
   }
 }

@@ -3,8 +3,8 @@ package io.chainlog.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.bench.system.Directories;
 import io.chainlog.bench.workload.Fault.Action;
+import io.chainlog.launcher.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ class WorkloadParserTest {
   @Test
   void acceptsEveryShippedWorkload() {
     List<Path> files =
-        Directories.listFiles(Path.of("../workloads")).stream()
+        FileTrees.listFiles(Path.of("../workloads")).stream()
             .filter(file -> file.toString().endsWith(".json"))
             .toList();
 

@@ -3,10 +3,10 @@ package io.chainlog.client.netty;
 import io.chainlog.client.core.Connection;
 import io.chainlog.client.core.ConnectionListener;
 import io.chainlog.client.core.Connector;
+import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.Addresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -63,7 +63,7 @@ public final class NettyConnector implements Connector {
     // The core's silence timeout covers the connection and TLS handshakes.
     return new Bootstrap()
         .group(loop)
-        .channelFactory((ChannelFactory<Channel>) transport::createChannel)
+        .channelFactory(EventLoops::createSocketChannel)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
         .handler(

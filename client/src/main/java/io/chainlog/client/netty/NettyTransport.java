@@ -1,17 +1,10 @@
 package io.chainlog.client.netty;
 
+import io.chainlog.platform.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** A runtime's event loops and TLS settings. It uses epoll if the native library is present. */
+/** A runtime's event loops and TLS settings. */
 public final class NettyTransport implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
@@ -29,11 +22,7 @@ public final class NettyTransport implements AutoCloseable {
 
   public NettyTransport(int threadCount, @Nullable Path trustedCertificates) {
     sslContext = trustedCertificates == null ? null : createSslContext(trustedCertificates);
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("chainlog-client", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = EventLoops.createGroup("chainlog-client", threadCount);
     group.forEach(executor -> eventLoops.add((EventLoop) executor));
   }
 
@@ -57,10 +46,6 @@ public final class NettyTransport implements AutoCloseable {
     if (!isEventLoopThread()) {
       termination.awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
-  }
-
-  SocketChannel createChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
   @Nullable SslContext getSslContext() {

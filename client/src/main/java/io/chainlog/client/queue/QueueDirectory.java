@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.chainlog.platform.DirectoryLock;
+import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -12,12 +14,9 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.NavigableSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
@@ -26,38 +25,27 @@ final class QueueDirectory implements Closeable {
   private static final String SEGMENT_SUFFIX = ".events";
   private static final int FORMAT_VERSION = 1;
 
-  /** Closing any descriptor of a file releases a POSIX lock, so a process opens each one once. */
-  private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
-
   private final Path path;
+  private final DirectoryLock lock;
 
-  /** Holds the lock, and the first unfinished position followed by its complement. */
+  /** Holds the first unfinished position followed by its complement. */
   private final FileChannel progressFile;
 
-  private QueueDirectory(Path path, FileChannel progressFile) {
+  private QueueDirectory(Path path, DirectoryLock lock, FileChannel progressFile) {
+    this.lock = lock;
     this.path = path;
     this.progressFile = progressFile;
   }
 
-  static QueueDirectory openDirectory(Path requestedPath, String clientId) throws IOException {
-    createDirectory(requestedPath.toAbsolutePath());
-    Path path = requestedPath.toRealPath();
-    if (!OPEN_DIRECTORIES.add(path)) {
-      throw new IOException("queue directory=" + path + " is in use by this process");
-    }
-    FileChannel progressFile = null;
+  static QueueDirectory openDirectory(Path path, String clientId) throws IOException {
+    DurableFiles.createDirectories(path);
+    DirectoryLock lock = DirectoryLock.lockDirectory(path);
     try {
-      progressFile = FileChannel.open(path.resolve("progress"), CREATE, READ, WRITE);
-      if (progressFile.tryLock() == null) {
-        throw new IOException("queue directory=" + path + " is in use by another process");
-      }
       checkIdentity(path.resolve("identity"), clientId);
-      return new QueueDirectory(path, progressFile);
+      return new QueueDirectory(
+          path, lock, FileChannel.open(path.resolve("progress"), CREATE, READ, WRITE));
     } catch (IOException e) {
-      if (progressFile != null) {
-        progressFile.close();
-      }
-      OPEN_DIRECTORIES.remove(path);
+      lock.close();
       throw e;
     }
   }
@@ -82,7 +70,7 @@ final class QueueDirectory implements Closeable {
     var segment = new FileOutputStream(getSegmentPath(base).toFile(), true);
     try {
       segment.getFD().sync();
-      syncDirectory(path);
+      DurableFiles.syncPath(path);
       return segment;
     } catch (IOException e) {
       segment.close();
@@ -106,16 +94,15 @@ final class QueueDirectory implements Closeable {
   /** Durably keeps bytes that cannot be delivered, and returns their file. */
   Path saveUndeliverable(String fileName, byte[] bytes) throws IOException {
     Path directory = path.resolve("undeliverable");
-    createDirectory(directory);
-    writeAtomically(directory.resolve(fileName), bytes);
+    DurableFiles.createDirectories(directory);
+    DurableFiles.writeFile(directory.resolve(fileName), bytes);
     return directory.resolve(fileName);
   }
 
   @Override
   public void close() throws IOException {
-    if (progressFile.isOpen()) {
+    try (lock) {
       progressFile.close();
-      OPEN_DIRECTORIES.remove(path);
     }
   }
 
@@ -129,38 +116,13 @@ final class QueueDirectory implements Closeable {
     String expected = "format=" + FORMAT_VERSION + " clientId=" + clientId;
     byte[] expectedBytes = expected.getBytes(StandardCharsets.UTF_8);
     if (!Files.exists(file)) {
-      writeAtomically(file, expectedBytes);
+      DurableFiles.writeFile(file, expectedBytes);
     }
     byte[] actualBytes = Files.readAllBytes(file);
     if (!Arrays.equals(actualBytes, expectedBytes)) {
       throw new IOException(
           "%s holds \"%s\", expected \"%s\""
               .formatted(file, new String(actualBytes, StandardCharsets.UTF_8), expected));
-    }
-  }
-
-  private static void writeAtomically(Path file, byte[] bytes) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (var output = new FileOutputStream(temporaryFile.toFile())) {
-      output.write(bytes);
-      output.getFD().sync();
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(file.resolveSibling(""));
-  }
-
-  private static void createDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
     }
   }
 }

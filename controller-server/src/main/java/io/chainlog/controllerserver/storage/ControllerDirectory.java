@@ -1,14 +1,13 @@
 package io.chainlog.controllerserver.storage;
 
 import io.chainlog.controllerserver.filter.EntryId;
+import io.chainlog.platform.DirectoryLock;
+import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,13 +29,13 @@ public final class ControllerDirectory implements Closeable {
   private static final String RAFT_DIRECTORY = "raft";
 
   private final Path root;
-  private final FileChannel lockChannel;
+  private final DirectoryLock lock;
   private final RaftFiles raftFiles;
   private volatile DirectoryIdentity identity;
 
-  private ControllerDirectory(Path root, FileChannel lockChannel, DirectoryIdentity identity) {
+  private ControllerDirectory(Path root, DirectoryLock lock, DirectoryIdentity identity) {
     this.root = root;
-    this.lockChannel = lockChannel;
+    this.lock = lock;
     this.identity = identity;
     raftFiles = new RaftFiles(root.resolve(RAFT_DIRECTORY));
   }
@@ -48,8 +47,8 @@ public final class ControllerDirectory implements Closeable {
    */
   public static ControllerDirectory openDirectory(Path root, String controllerId, boolean hasPeers)
       throws IOException {
-    Files.createDirectories(root);
-    FileChannel lockChannel = lockDirectory(root);
+    DurableFiles.createDirectories(root);
+    DirectoryLock lock = lockDirectory(root);
     try {
       Optional<DirectoryIdentity> stored =
           DirectoryIdentity.readIdentity(root.resolve(IDENTITY_FILE));
@@ -59,14 +58,14 @@ public final class ControllerDirectory implements Closeable {
             "data directory %s belongs to controller '%s', not '%s'"
                 .formatted(root, identity.controllerId(), controllerId));
       }
-      var directory = new ControllerDirectory(root, lockChannel, identity);
+      var directory = new ControllerDirectory(root, lock, identity);
       directory.recoverLog(stored.isPresent(), hasPeers);
       if (stored.isEmpty()) {
         directory.writeIdentity(identity);
       }
       return directory;
     } catch (IOException | RuntimeException exception) {
-      lockChannel.close();
+      lock.close();
       throw exception;
     }
   }
@@ -99,7 +98,7 @@ public final class ControllerDirectory implements Closeable {
 
   @Override
   public void close() throws IOException {
-    lockChannel.close();
+    lock.close();
   }
 
   private void recoverLog(boolean hasIdentity, boolean hasPeers) throws IOException {
@@ -129,26 +128,11 @@ public final class ControllerDirectory implements Closeable {
     raftFiles.prepareStart();
   }
 
-  private static FileChannel lockDirectory(Path root) throws IOException {
+  private static DirectoryLock lockDirectory(Path root) throws IOException {
     if (!Files.exists(root.resolve(IDENTITY_FILE))) {
       checkNoForeignFiles(root);
     }
-    var channel =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    boolean locked = false;
-    try {
-      locked = channel.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      // This process holds the lock.
-    } finally {
-      if (!locked) {
-        channel.close();
-      }
-    }
-    if (!locked) {
-      throw new IOException("data directory " + root + " is in use by another process");
-    }
-    return channel;
+    return DirectoryLock.lockDirectory(root);
   }
 
   /** Catches a path that names a node's data directory, or any other directory in use. */

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.storage;
 
+import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

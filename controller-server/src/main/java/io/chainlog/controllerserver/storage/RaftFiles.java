@@ -1,6 +1,7 @@
 package io.chainlog.controllerserver.storage;
 
 import io.chainlog.controllerserver.filter.EntryId;
+import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

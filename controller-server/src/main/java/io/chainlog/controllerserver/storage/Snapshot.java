@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.storage;
 
+import io.chainlog.platform.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

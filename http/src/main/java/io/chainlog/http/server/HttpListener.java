@@ -1,6 +1,6 @@
 package io.chainlog.http.server;
 
-import io.chainlog.transport.EventLoops;
+import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;

@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.chainlog.platform.DirectoryLock;
+import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,8 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,13 +28,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskDirectory implements StorageDirectory, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskDirectory.class);
-  private static final String LOCK_FILE = "lock";
+  private static final String PROBE_FILE = "direct-io-probe";
   private static final int MAX_IDLE_FILES = 64;
   private static final OpenOption DIRECT = findDirectOption();
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
-
-  /** Closing any descriptor of a file drops the process's lock on it, so none is opened twice. */
-  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   private interface FileOperation<T> {
     T applyTo(OpenFile file) throws IOException;
@@ -43,17 +40,17 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   private final Path path;
   private final FileStore fileStore;
   private final boolean direct;
-  private final FileChannel lockChannel;
+  private final DirectoryLock lock;
   private final FileChannel directoryChannel;
 
   /** In order of last use. */
   private final LinkedHashMap<String, OpenFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
 
-  private DiskDirectory(Path path) throws IOException {
+  private DiskDirectory(Path path, DirectoryLock lock) throws IOException {
     this.path = path;
     this.fileStore = Files.getFileStore(path);
-    this.direct = supportsDirectIo(path.resolve(LOCK_FILE), fileStore);
-    this.lockChannel = lockDirectory(path);
+    this.direct = supportsDirectIo(path.resolve(PROBE_FILE), fileStore);
+    this.lock = lock;
     this.directoryChannel = FileChannel.open(path, READ);
     if (IS_LINUX) {
       // Linking the native calls takes about 100 ms, which the first append must not wait for.
@@ -67,15 +64,12 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
    * @throws IOException if another process or store has locked it
    */
   public static DiskDirectory openDirectory(Path path) throws IOException {
-    createDirectory(path.toAbsolutePath());
-    Path realPath = path.toRealPath();
-    if (!LOCKED_PATHS.add(realPath)) {
-      throw createInUseError(realPath);
-    }
+    DurableFiles.createDirectories(path);
+    DirectoryLock lock = DirectoryLock.lockDirectory(path);
     try {
-      return new DiskDirectory(realPath);
+      return new DiskDirectory(path.toRealPath(), lock);
     } catch (IOException e) {
-      LOCKED_PATHS.remove(realPath);
+      lock.close();
       throw e;
     }
   }
@@ -160,13 +154,12 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    if (lockChannel.isOpen()) {
+    if (directoryChannel.isOpen()) {
       for (OpenFile file : openFiles.values()) {
         file.channel.close();
       }
       directoryChannel.close();
-      lockChannel.close();
-      LOCKED_PATHS.remove(path);
+      lock.close();
     }
   }
 
@@ -243,17 +236,6 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
         : error;
   }
 
-  private static void createDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      try (FileChannel channel = FileChannel.open(parent, READ)) {
-        channel.force(true);
-      }
-    }
-  }
-
   /** Uses reflection, because javac's warning about module jdk.unsupported cannot be suppressed. */
   private static OpenOption findDirectOption() {
     try {
@@ -273,18 +255,5 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
       LOGGER.info("file={} does not support direct I/O, using the page cache", probeFile);
       return false;
     }
-  }
-
-  private static FileChannel lockDirectory(Path path) throws IOException {
-    FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), WRITE);
-    if (channel.tryLock() == null) {
-      channel.close();
-      throw createInUseError(path);
-    }
-    return channel;
-  }
-
-  private static IOException createInUseError(Path path) {
-    return new IOException("data directory " + path + " is in use by another node");
   }
 }

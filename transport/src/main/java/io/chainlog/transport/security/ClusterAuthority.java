@@ -1,14 +1,14 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.platform.DurableFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -62,7 +62,7 @@ public final class ClusterAuthority {
     if (Files.exists(directory.resolve(SecurityFiles.CA_CERTIFICATE))) {
       return openAuthority(directory);
     }
-    Files.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
     byte[] credentialKey = new byte[SecurityFiles.CREDENTIAL_KEY_BYTES];
     RANDOM.nextBytes(credentialKey);
     writeFile(
@@ -128,7 +128,7 @@ public final class ClusterAuthority {
                   false,
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(authority.getPublicKey()));
-      Files.createDirectories(memberDirectory);
+      DurableFiles.createDirectories(memberDirectory);
       for (String file : List.of(SecurityFiles.CA_CERTIFICATE, SecurityFiles.CREDENTIAL_KEYS)) {
         writeFile(memberDirectory.resolve(file), Files.readString(directory.resolve(file)));
       }
@@ -208,14 +208,11 @@ public final class ClusterAuthority {
     writeFile(file, text.toString());
   }
 
-  /** Replaces {@code file} atomically. A temporary file is readable by its owner only. */
+  /** Writes a file that only its owner can read. */
   private static void writeFile(Path file, String text) throws IOException {
-    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
-    Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    // A rename survives a power loss only once its directory is synced.
-    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
-      directory.force(true);
-    }
+    DurableFiles.writeFile(
+        file,
+        text.getBytes(StandardCharsets.UTF_8),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
-import io.chainlog.transport.EventLoops;
+import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.netty.channel.Channel;

@@ -1,8 +1,6 @@
-package io.chainlog.bench.system;
+package io.chainlog.launcher;
 
-import io.chainlog.bench.workload.Workload;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,23 +8,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Operations on directory trees that a running process may change meanwhile. */
-public final class Directories {
-  private Directories() {}
+public final class FileTrees {
+  private FileTrees() {}
 
   /** Returns the regular files below {@code root} in order of their paths. */
   public static List<Path> listFiles(Path root) {
     return listPaths(root).stream().filter(Files::isRegularFile).toList();
-  }
-
-  /** Refuses a workload whose copies would fill the file system of {@code directory}. */
-  public static void checkFreeSpace(Path directory, Workload workload) throws IOException {
-    double neededBytes = workload.estimatePayloadBytes() * workload.cluster().chainLength();
-    long freeBytes = Files.getFileStore(directory).getUsableSpace();
-    if (neededBytes > freeBytes) {
-      throw new IllegalArgumentException(
-          "the workload stores %.1f GB and %s has %.1f GB free; choose another --dir"
-              .formatted(neededBytes / 1e9, directory.getParent(), freeBytes / 1e9));
-    }
   }
 
   public static void deleteTree(Path root) {
@@ -34,8 +21,8 @@ public final class Directories {
       for (Path path : listPaths(root).reversed()) {
         Files.deleteIfExists(path);
       }
-    } catch (IOException exception) {
-      throw new UncheckedIOException("cannot delete " + root + ": " + exception, exception);
+    } catch (IOException e) {
+      throw new LauncherException("cannot delete " + root, e);
     }
   }
 

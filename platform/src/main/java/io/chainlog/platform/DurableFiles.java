@@ -1,0 +1,48 @@
+package io.chainlog.platform;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+
+/**
+ * File operations that survive a power loss. A sync of a file does not cover its name, so each new
+ * name also needs a sync of its directory; see fsync(2).
+ */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Creates or replaces {@code file} atomically, through a sibling with the suffix ".tmp". */
+  public static void writeFile(Path file, byte[] content, FileAttribute<?>... attributes)
+      throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.deleteIfExists(temporaryFile);
+    try (var output = new FileOutputStream(Files.createFile(temporaryFile, attributes).toFile())) {
+      output.write(content);
+      output.getFD().sync();
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(file.resolveSibling("."));
+  }
+
+  /** Creates {@code directory} and its missing ancestors. */
+  public static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+  }
+
+  /** Syncs a file or a directory. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

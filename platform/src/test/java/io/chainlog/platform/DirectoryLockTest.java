@@ -1,0 +1,52 @@
+package io.chainlog.platform;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryLockTest {
+  @TempDir Path root;
+
+  /** The other process of the test. */
+  public static void main(String[] arguments) throws IOException {
+    DirectoryLock.lockDirectory(Path.of(arguments[0])).close();
+    System.out.print("locked");
+  }
+
+  @Test
+  void keepsLockAfterRefusingSecondAttemptOfSameProcess() throws IOException {
+    Path directory = Files.createDirectory(root.resolve("data"));
+    Path alias = Files.createSymbolicLink(root.resolve("alias"), directory);
+    DirectoryLock lock = DirectoryLock.lockDirectory(directory);
+
+    assertThatIOException()
+        .isThrownBy(() -> DirectoryLock.lockDirectory(alias))
+        .withMessageContaining("in use by this process");
+    assertThat(lockInOtherProcess(directory)).contains("in use by another process");
+
+    lock.close();
+    assertThat(lockInOtherProcess(directory)).endsWith("locked");
+    DirectoryLock.lockDirectory(directory).close();
+  }
+
+  private static String lockInOtherProcess(Path directory) throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                DirectoryLockTest.class.getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    process.onExit().join();
+    return output;
+  }
+}
