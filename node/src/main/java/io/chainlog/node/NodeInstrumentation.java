@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.io.StorageDirectory;
 import io.netty.channel.Channel;
 
@@ -16,6 +17,10 @@ public interface NodeInstrumentation {
 
   default StorageDirectory wrapDirectory(StorageDirectory directory) {
     return directory;
+  }
+
+  default StorageOptions getStorageOptions() {
+    return StorageOptions.DEFAULT;
   }
 
   /**

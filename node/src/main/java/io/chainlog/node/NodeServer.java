@@ -4,7 +4,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
-import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.io.DiskDirectory;
 import io.chainlog.storage.io.ThreadedExecutor;
@@ -112,7 +111,7 @@ public final class NodeServer implements AutoCloseable {
             instrumentation.wrapDirectory(directory),
             storageExecutor,
             coreLoop,
-            StorageOptions.DEFAULT,
+            instrumentation.getStorageOptions(),
             random);
 
     EventLoopGroup backgroundGroup = EventLoops.createGroup("background", 1);

@@ -1,7 +1,7 @@
 package io.chainlog.node;
 
-import static io.chainlog.node.ScriptedController.LOG_ID;
 import static io.chainlog.node.TestCluster.MAX_PAYLOAD_BYTES;
+import static io.chainlog.node.TestController.LOG_ID;
 import static io.chainlog.node.WireClient.assertRefused;
 import static io.chainlog.node.WireClient.createAppend;
 import static io.chainlog.node.WireClient.encodeFrame;

@@ -1,9 +1,9 @@
 package io.chainlog.node;
 
-import static io.chainlog.node.ScriptedController.CLUSTER_ID;
-import static io.chainlog.node.ScriptedController.LOG_ID;
+import static io.chainlog.node.TestController.LOG_ID;
 import static io.chainlog.node.WireClient.assertRefused;
 import static io.chainlog.node.WireClient.createAppend;
+import static io.chainlog.node.warmup.ScriptedController.CLUSTER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -59,7 +59,7 @@ class NodeServerTest {
   void reportsClosedPeerAndCommitsPendingAppendWithoutIt() throws Exception {
     cluster.servers.get("middle").close();
     cluster.servers.get("middle").awaitTermination();
-    assertThat(cluster.controller.polls.get("middle").stopping()).isTrue();
+    assertThat(cluster.controller.getPolls().get("middle").stopping()).isTrue();
     client.sendRequest(createAppend(LOG_ID, "truck", 1, 10));
     var suspicion = new Suspicion("middle", Suspicion.Reason.DISCONNECTED);
     await()
@@ -67,7 +67,7 @@ class NodeServerTest {
             () ->
                 cluster
                     .controller
-                    .polls
+                    .getPolls()
                     .get("head")
                     .replicas()
                     .getFirst()
@@ -80,7 +80,7 @@ class NodeServerTest {
 
   @Test
   void refusesPeerOfAnotherClusterOrForAnotherProcess() throws IOException {
-    NodeIdentity head = cluster.controller.polls.get("head").node().identity();
+    NodeIdentity head = cluster.controller.getPolls().get("head").node().identity();
     var sender = new NodeIdentity("sender", 1, 1);
     var formerHead = new NodeIdentity("head", head.storageId(), head.incarnation() + 1);
     assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, false, sender, head))).isEmpty();
@@ -93,7 +93,7 @@ class NodeServerTest {
   @Test
   void followsRedirectOfAdminRequest() throws IOException {
     String json = AdminJson.encodeJson(new AdminRequest.ListTopics());
-    try (var leader = new ScriptedController(cluster.security)) {
+    try (var leader = new TestController(cluster.security)) {
       cluster.controller.adminHandler =
           request -> new ControlMessage.AdminRedirect(request.correlationId(), leader.getAddress());
       assertThat(client.exchangeRequest(new Request.Admin(3, json)))
@@ -106,7 +106,7 @@ class NodeServerTest {
 
   @Test
   void stopsAndClosesSocketsWhenControllerRejectsIt() throws IOException {
-    cluster.controller.rejection = "node id is in use";
+    cluster.controller.rejectNodes("node id is in use");
     assertThatIOException()
         .isThrownBy(cluster.servers.get("head")::awaitTermination)
         .withMessageContaining("node id is in use");

@@ -1,26 +1,23 @@
 package io.chainlog.node;
 
+import static io.chainlog.node.warmup.ScriptedController.findFreeAddress;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Nodes in this process, on real sockets and files, under a {@link ScriptedController}. */
+/** Nodes in this process, on real sockets and files, under a {@link TestController}. */
 final class TestCluster implements AutoCloseable {
   static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
-  final ScriptedController controller;
+  final TestController controller;
   final SecurityContext security;
   final Map<String, NodeServer> servers = new LinkedHashMap<>();
   final Map<String, NodeConfig> configs = new LinkedHashMap<>();
@@ -28,7 +25,7 @@ final class TestCluster implements AutoCloseable {
   /** Returns when a chain of {@code nodeIds}, head first, is active. */
   TestCluster(Path directory, SecurityConfig securityConfig, String... nodeIds) throws IOException {
     security = SecurityContext.loadContext(securityConfig);
-    controller = new ScriptedController(security);
+    controller = new TestController(security);
     for (String nodeId : nodeIds) {
       var config =
           new NodeConfig(
@@ -46,19 +43,13 @@ final class TestCluster implements AutoCloseable {
       configs.put(nodeId, config);
       servers.put(nodeId, NodeServer.startServer(config));
     }
-    await().atMost(Duration.ofMinutes(1)).until(() -> controller.polls.size() == nodeIds.length);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> controller.getPolls().size() == nodeIds.length);
     controller.publishChain(List.of(nodeIds));
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> List.of(nodeIds).stream().allMatch(this::isActive));
-  }
-
-  static ListenAddress findFreeAddress() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return ListenAddress.createLoopback(socket.getLocalPort());
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 
   /** Returns a connection that has not sent {@code Hello}. */
@@ -75,14 +66,14 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     // Without a controller, a node would wait for a handover until its timeout.
-    controller.rejection = "the test has ended";
+    controller.rejectNodes("the test has ended");
     servers.values().forEach(NodeServer::close);
     controller.close();
     security.close();
   }
 
   private boolean isActive(String nodeId) {
-    List<ReplicaReport> reports = controller.polls.get(nodeId).replicas();
+    List<ReplicaReport> reports = controller.getPolls().get(nodeId).replicas();
     return reports.stream().filter(report -> report.status() == ReplicaReport.Status.ACTIVE).count()
         == 2;
   }

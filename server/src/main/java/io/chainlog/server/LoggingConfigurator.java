@@ -11,6 +11,7 @@ import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
 import io.chainlog.controllerserver.warmup.CoreWarmUp;
+import io.chainlog.node.warmup.NodeWarmUp;
 
 /**
  * Logs to standard error at the level in {@code CHAINLOG_LOG_LEVEL}. It is code because parsing an
@@ -42,6 +43,10 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
           @Override
           public FilterReply decide(ILoggingEvent event) {
             return event.getThreadName().equals(CoreWarmUp.THREAD_NAME)
+                    || Thread.currentThread()
+                        .getThreadGroup()
+                        .getName()
+                        .equals(NodeWarmUp.THREAD_GROUP_NAME)
                 ? FilterReply.DENY
                 : FilterReply.NEUTRAL;
           }

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
-/** A directory in memory with injectable faults, for simulation and tests. Not thread-safe. */
+/** A directory in memory with injectable faults, for simulation, tests and warm-up. */
 public final class MemoryDirectory implements StorageDirectory {
   private TreeMap<String, MemoryFile> files = new TreeMap<>();
   private TreeMap<String, MemoryFile> syncedFiles = new TreeMap<>();
@@ -17,7 +17,7 @@ public final class MemoryDirectory implements StorageDirectory {
   private boolean failingSyncs;
 
   /** Keeps a random subset of the unsynced sectors, creations and deletions. */
-  public void losePower(RandomGenerator random) {
+  public synchronized void losePower(RandomGenerator random) {
     var names = new TreeSet<>(files.keySet());
     names.addAll(syncedFiles.keySet());
     var survivors = new TreeMap<String, MemoryFile>();
@@ -33,7 +33,7 @@ public final class MemoryDirectory implements StorageDirectory {
   }
 
   /** Returns an independent copy of the synced state, which is what a rolled-back disk holds. */
-  public MemoryDirectory copySyncedState() {
+  public synchronized MemoryDirectory copySyncedState() {
     var copy = new MemoryDirectory();
     syncedFiles.forEach((name, file) -> copy.files.put(name, file.copySyncedState()));
     copy.capacityBytes = capacityBytes;
@@ -42,22 +42,22 @@ public final class MemoryDirectory implements StorageDirectory {
   }
 
   /** Inverts one random bit that was written to a file, if there is one. */
-  public void corruptFile(String name, RandomGenerator random) throws IOException {
+  public synchronized void corruptFile(String name, RandomGenerator random) throws IOException {
     MemoryFile file = getFile(name);
     if (file.getWrittenBytes() > 0) {
       file.invertBit(random.nextInt(file.getWrittenBytes()), random.nextInt(Byte.SIZE));
     }
   }
 
-  public void setCapacityBytes(long capacityBytes) {
+  public synchronized void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
-  public void setFailingSyncs(boolean failingSyncs) {
+  public synchronized void setFailingSyncs(boolean failingSyncs) {
     this.failingSyncs = failingSyncs;
   }
 
-  public long getUsedBytes() {
+  public synchronized long getUsedBytes() {
     long usedBytes = 0;
     for (MemoryFile file : files.values()) {
       usedBytes += file.getSize();
@@ -66,17 +66,17 @@ public final class MemoryDirectory implements StorageDirectory {
   }
 
   @Override
-  public List<String> listFiles() {
+  public synchronized List<String> listFiles() {
     return List.copyOf(files.keySet());
   }
 
   @Override
-  public void createFile(String name) {
+  public synchronized void createFile(String name) {
     files.put(name, new MemoryFile());
   }
 
   @Override
-  public void resizeFile(String name, long size) throws IOException {
+  public synchronized void resizeFile(String name, long size) throws IOException {
     MemoryFile file = getFile(name);
     if (size - file.getSize() > getFreeBytes()) {
       throw new DiskFullException(name);
@@ -85,22 +85,23 @@ public final class MemoryDirectory implements StorageDirectory {
   }
 
   @Override
-  public void deleteFile(String name) {
+  public synchronized void deleteFile(String name) {
     files.remove(name);
   }
 
   @Override
-  public long getFileSize(String name) throws IOException {
+  public synchronized long getFileSize(String name) throws IOException {
     return getFile(name).getSize();
   }
 
   @Override
-  public int readFile(String name, long position, byte[] buffer) throws IOException {
+  public synchronized int readFile(String name, long position, byte[] buffer) throws IOException {
     return getFile(name).readBytes(position, buffer);
   }
 
   @Override
-  public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
+  public synchronized void writeFile(String name, long position, List<byte[]> parts)
+      throws IOException {
     MemoryFile file = getFile(name);
     long growthBytes = position - file.getSize();
     for (byte[] part : parts) {
@@ -113,7 +114,7 @@ public final class MemoryDirectory implements StorageDirectory {
   }
 
   @Override
-  public void syncFile(String name) throws IOException {
+  public synchronized void syncFile(String name) throws IOException {
     if (failingSyncs) {
       throw new IOException("injected sync failure for file=" + name);
     }
@@ -121,12 +122,12 @@ public final class MemoryDirectory implements StorageDirectory {
   }
 
   @Override
-  public void syncDirectory() {
+  public synchronized void syncDirectory() {
     syncedFiles = new TreeMap<>(files);
   }
 
   @Override
-  public long getFreeBytes() {
+  public synchronized long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
   }
 

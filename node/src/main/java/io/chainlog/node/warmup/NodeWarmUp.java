@@ -1,0 +1,178 @@
+package io.chainlog.node.warmup;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.ClientRuntime;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a private cluster through head changes and rejoins under load. Otherwise a spare, or a tail
+ * that becomes head, would load and interpret that code while appends wait for it. See {@code
+ * journal/failover.md}.
+ */
+public final class NodeWarmUp implements SubscriptionListener {
+  /** The server's logging drops the lines of this thread group, which are about no real node. */
+  public static final String THREAD_GROUP_NAME = "warm-up";
+
+  static final int CYCLE_COUNT = 8;
+  static final int CLIENT_COUNT = 48;
+  static final int APPENDS_PER_CLIENT = 8;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
+  private static final int LOG_COUNT = 8;
+  private static final int PAYLOAD_BYTES = 200;
+  private static final long TIMEOUT_SECONDS = 60;
+  private static final TopicDescriptor TOPIC =
+      new TopicDescriptor("warm-up", IntStream.range(0, LOG_COUNT).boxed().toList(), 3, 2, 0, 0);
+
+  private final List<String> nodeIds = new ArrayList<>(List.of("a", "b", "c"));
+  private final List<ChainlogClient> clients = new ArrayList<>();
+  private final AtomicLong deliveredCount = new AtomicLong();
+  private final WarmUpCluster cluster;
+  private long appendedCount;
+
+  private NodeWarmUp(WarmUpCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Runs in the background for a few seconds. A failure costs only the warm-up's benefit. */
+  public static void startThread(boolean secure) {
+    var task = new FutureTask<>(() -> runWarmUp(secure));
+    Runnable supervisor =
+        () -> {
+          Thread.ofPlatform().group(new ThreadGroup(THREAD_GROUP_NAME)).daemon().start(task);
+          try {
+            LOGGER.info("Warmed up with entryCount={}", task.get());
+          } catch (ExecutionException | InterruptedException exception) {
+            LOGGER.warn(
+                "The warm-up failed, so a first failover is slower: {}", exception.toString());
+          }
+        };
+    Thread.ofPlatform().name("warm-up-result").daemon().start(supervisor);
+  }
+
+  /** Returns the number of entries that the subscriptions delivered. */
+  static long runWarmUp(boolean secure)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    Path directory = Files.createTempDirectory("chainlog-warm-up");
+    try (var cluster = new WarmUpCluster(directory, secure, TOPIC)) {
+      return new NodeWarmUp(cluster).runCycles();
+    } finally {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void handleEntry(LogEntry entry) {
+    deliveredCount.incrementAndGet();
+  }
+
+  @Override
+  public void handleError(ChainlogException error) {}
+
+  private long runCycles()
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    ScriptedController controller = cluster.getController();
+    for (String nodeId : nodeIds) {
+      cluster.startNode(nodeId);
+    }
+    waitUntil("the nodes poll", () -> controller.getPolls().size() == nodeIds.size());
+    controller.publishChain(nodeIds, List.of());
+    try (ClientRuntime runtime = ClientRuntime.start(cluster.createClientOptions())) {
+      for (int index = 0; index < CLIENT_COUNT; index++) {
+        clients.add(runtime.createClient("client-" + index));
+      }
+      ChainlogClient reader = runtime.createClient("reader");
+      for (int index = 0; index < LOG_COUNT; index++) {
+        var _ = reader.subscribe(getLogName(index), StartPosition.atOffset(0), this);
+      }
+      for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
+        replaceHead(controller);
+      }
+      waitUntil("all entries are delivered", () -> deliveredCount.get() == appendedCount);
+    }
+    return deliveredCount.get();
+  }
+
+  /** Removes the head, and adds it again as the tail. Three rounds of appends run meanwhile. */
+  private void replaceHead(ScriptedController controller)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    Collections.rotate(nodeIds, -1);
+    String removedId = nodeIds.getLast();
+    List<String> remainingIds = List.copyOf(nodeIds.subList(0, nodeIds.size() - 1));
+    appendEntries(() -> controller.publishChain(remainingIds, List.of()));
+    appendEntries(() -> controller.publishChain(remainingIds, List.of(removedId)));
+    waitUntil(
+        "nodeId=" + removedId + " has caught up",
+        () -> isReadyToJoin(Objects.requireNonNull(controller.getPolls().get(removedId))));
+    appendEntries(() -> controller.publishChain(nodeIds, List.of()));
+  }
+
+  private void appendEntries(Runnable reconfiguration)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    var results = new ArrayList<CompletableFuture<?>>();
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      ChainlogClient client = clients.get(index);
+      LogName log = getLogName(index);
+      client.dropConnections();
+      CompletableFuture<?> result = CompletableFuture.completedFuture(true);
+      for (int count = 0; count < APPENDS_PER_CLIENT; count++) {
+        long requestId = appendedCount++;
+        result = result.thenCompose(_ -> client.append(log, requestId, new byte[PAYLOAD_BYTES]));
+      }
+      results.add(result.thenCompose(_ -> client.getLatestOffset(log)));
+    }
+    reconfiguration.run();
+    CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static boolean isReadyToJoin(Poll poll) {
+    return poll.replicas().stream()
+        .allMatch(
+            report -> report.status() == ReplicaReport.Status.READY_TO_JOIN && report.complete());
+  }
+
+  private static LogName getLogName(int index) {
+    return new LogName(TOPIC.name(), index % LOG_COUNT);
+  }
+
+  private static void waitUntil(String description, BooleanSupplier condition)
+      throws InterruptedException, TimeoutException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new TimeoutException("timed out waiting until " + description);
+      }
+      Thread.sleep(10);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.chainlog.node.warmup;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.control.ControlCodec;
+import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.platform.EventLoops;
+import io.chainlog.protocol.Fields;
+import io.chainlog.transport.FrameDecoder;
+import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.Sockets;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Speaks the control protocol on loopback, and publishes the chains that its caller dictates. */
+public class ScriptedController implements AutoCloseable {
+  public static final long CLUSTER_ID = 42;
+
+  private final Map<String, Poll> polls = new ConcurrentHashMap<>();
+  private final Map<Channel, Poll> pollsByChannel = new ConcurrentHashMap<>();
+  private final EventLoopGroup group = EventLoops.createGroup("controller", 1);
+  private final ListenAddress address = findFreeAddress();
+  private final List<TopicDescriptor> topics;
+  private volatile @Nullable TableUpdate table;
+  private volatile String rejection = "";
+
+  public ScriptedController(SecurityContext security, List<TopicDescriptor> topics)
+      throws IOException {
+    this.topics = topics;
+    new Sockets(security).listenForMembers(address, group, this::initializeChannel);
+  }
+
+  public static ListenAddress findFreeAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return ListenAddress.createLoopback(socket.getLocalPort());
+    }
+  }
+
+  public String getAddress() {
+    return address.advertised().toString();
+  }
+
+  /** Returns the latest poll by node id. */
+  public Map<String, Poll> getPolls() {
+    return polls;
+  }
+
+  /** Starts a new epoch of every log, on the processes that last polled with these node ids. */
+  public void publishChain(List<String> memberIds, List<String> learnerIds) {
+    long version = table == null ? 1 : table.version() + 1;
+    List<ChainMember> members =
+        listIdentities(memberIds).stream()
+            .map(identity -> new ChainMember(identity, ChainMember.State.SERVING))
+            .toList();
+    List<ChainConfiguration> chains =
+        topics.stream()
+            .flatMap(topic -> topic.logIds().stream())
+            .map(
+                logId ->
+                    new ChainConfiguration(
+                        logId,
+                        version,
+                        ChainConfiguration.Mode.RUNNING,
+                        members,
+                        listIdentities(learnerIds),
+                        memberIds,
+                        /* requiresLeaseWait= */ false,
+                        /* trimOffset= */ 0,
+                        List.of()))
+            .toList();
+    List<NodeDescriptor> nodes = polls.values().stream().map(Poll::node).toList();
+    table = new TableUpdate(0, version, nodes, topics, chains, List.of(getAddress()), 0);
+    pushReplies();
+  }
+
+  /** Makes every node stop at once, without a handover. */
+  public void rejectNodes(String reason) {
+    rejection = reason;
+    pushReplies();
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  protected void handleMessage(Channel channel, ControlMessage message) {
+    if (message instanceof ControlMessage.PollRequest(Poll poll)) {
+      polls.put(poll.node().identity().nodeId(), poll);
+      pollsByChannel.put(channel, poll);
+      answerPoll(channel, poll);
+    }
+  }
+
+  protected static void sendMessage(Channel channel, ControlMessage message) {
+    byte[] body = ControlCodec.encodeMessage(message);
+    var _ = channel.writeAndFlush(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
+  }
+
+  private void initializeChannel(Channel channel) {
+    FrameDecoder.FrameHandler handler =
+        (input, frameBytes) ->
+            handleMessage(
+                channel,
+                ControlCodec.decodeMessage(
+                    Fields.readFrame(
+                        input,
+                        frameBytes,
+                        frame -> Fields.readBytes(frame, frame.readableBytes()))));
+    channel.pipeline().addLast(new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, handler));
+  }
+
+  private void pushReplies() {
+    group.execute(() -> pollsByChannel.forEach(this::answerPoll));
+  }
+
+  private void answerPoll(Channel channel, Poll poll) {
+    long incarnation = poll.node().identity().incarnation();
+    PollReply reply =
+        rejection.isEmpty()
+            ? new PollReply.Accepted(CLUSTER_ID, incarnation, poll.sequence(), table)
+            : new PollReply.Rejected(incarnation, rejection);
+    sendMessage(channel, new ControlMessage.PollResponse(reply));
+  }
+
+  private List<NodeIdentity> listIdentities(List<String> nodeIds) {
+    return nodeIds.stream()
+        .map(nodeId -> Objects.requireNonNull(polls.get(nodeId)).node().identity())
+        .toList();
+  }
+}

@@ -1,0 +1,110 @@
+package io.chainlog.node.warmup;
+
+import io.chainlog.client.ClientOptions;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.node.NodeConfig;
+import io.chainlog.node.NodeInstrumentation;
+import io.chainlog.node.NodeServer;
+import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.security.ClusterAuthority;
+import io.chainlog.transport.security.Permissions;
+import io.chainlog.transport.security.SecurityConfig;
+import io.chainlog.transport.security.SecurityContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes in this process that keep their data in memory and listen on loopback. They share no
+ * identity, key or state with the real node.
+ */
+final class WarmUpCluster implements AutoCloseable {
+  private static final Duration CERTIFICATE_VALIDITY = Duration.ofHours(1);
+
+  /** The small cache makes a returning node copy what it missed. */
+  private static final NodeInstrumentation IN_MEMORY =
+      new NodeInstrumentation() {
+        @Override
+        public StorageDirectory wrapDirectory(StorageDirectory unused) {
+          var directory = new MemoryDirectory();
+          directory.setCapacityBytes(32 << 20);
+          return directory;
+        }
+
+        @Override
+        public StorageOptions getStorageOptions() {
+          return new StorageOptions(1 << 20, 500, 16 << 10, 1024, 4 << 20, 512 << 10);
+        }
+      };
+
+  private final Path directory;
+  private final @Nullable ClusterAuthority authority;
+  private final SecurityConfig securityConfig;
+  private final SecurityContext security;
+  private final ScriptedController controller;
+  private final List<NodeServer> servers = new ArrayList<>();
+  private final List<String> clientAddresses = new ArrayList<>();
+
+  WarmUpCluster(Path directory, boolean secure, TopicDescriptor topic) throws IOException {
+    this.directory = directory;
+    if (secure) {
+      Path memberDirectory = directory.resolve("member");
+      authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+      authority.writeMemberDirectory(memberDirectory, List.of("127.0.0.1"), CERTIFICATE_VALIDITY);
+      securityConfig = new SecurityConfig(memberDirectory, false);
+    } else {
+      authority = null;
+      securityConfig = SecurityConfig.LOOPBACK_ONLY;
+    }
+    security = SecurityContext.loadContext(securityConfig);
+    controller = new ScriptedController(security, List.of(topic));
+  }
+
+  ScriptedController getController() {
+    return controller;
+  }
+
+  void startNode(String nodeId) throws IOException {
+    ListenAddress clientAddress = ScriptedController.findFreeAddress();
+    var config =
+        new NodeConfig(
+            nodeId,
+            directory.resolve(nodeId),
+            List.of(controller.getAddress()),
+            clientAddress,
+            ScriptedController.findFreeAddress(),
+            /* httpAddress= */ null,
+            /* host= */ "",
+            /* rack= */ "",
+            securityConfig,
+            NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
+            /* clientThreadCount= */ 1);
+    servers.add(NodeServer.startServer(config, IN_MEMORY));
+    clientAddresses.add(clientAddress.advertised().toString());
+  }
+
+  ClientOptions createClientOptions() throws IOException {
+    var options = ClientOptions.builder(String.join(",", clientAddresses)).setThreadCount(1);
+    if (authority != null) {
+      options
+          .setTrustedCertificates(authority.getCaCertificateFile())
+          .setCredential(
+              authority.issueCredential(Permissions.UNRESTRICTED, CERTIFICATE_VALIDITY).token());
+    }
+    return options.build();
+  }
+
+  @Override
+  public void close() {
+    controller.rejectNodes("the warm-up has ended");
+    servers.forEach(NodeServer::close);
+    controller.close();
+    security.close();
+  }
+}

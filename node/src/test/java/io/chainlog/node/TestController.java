@@ -1,0 +1,44 @@
+package io.chainlog.node;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.node.warmup.ScriptedController;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+
+/** A controller of two topics that also answers admin requests. */
+final class TestController extends ScriptedController {
+  /** The only log of the topic {@code parcels}. */
+  static final int LOG_ID = 1;
+
+  /** The only log of the topic {@code billing}. */
+  static final int OTHER_LOG_ID = 2;
+
+  /** By default, echoes the request. */
+  volatile Function<ControlMessage.AdminRequest, ControlMessage> adminHandler =
+      request -> new ControlMessage.AdminResponse(request.correlationId(), request.json());
+
+  TestController(SecurityContext security) throws IOException {
+    super(
+        security,
+        List.of(
+            new TopicDescriptor("parcels", List.of(LOG_ID), 3, 1, 0, 0),
+            new TopicDescriptor("billing", List.of(OTHER_LOG_ID), 3, 1, 0, 0)));
+  }
+
+  void publishChain(List<String> nodeIds) {
+    publishChain(nodeIds, List.of());
+  }
+
+  @Override
+  protected void handleMessage(Channel channel, ControlMessage message) {
+    if (message instanceof ControlMessage.AdminRequest request) {
+      sendMessage(channel, adminHandler.apply(request));
+    } else {
+      super.handleMessage(channel, message);
+    }
+  }
+}
