@@ -15,6 +15,9 @@ public final class NodeContext {
   /** The period of heartbeats, retries and timeouts. */
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  /** The period of an idle replica's heartbeats. */
+  public static final long IDLE_ROUND_NANOS = 8 * TICK_NANOS;
+
   private final NodeIdentity identity;
   private final NodeStore store;
   private final Scheduler scheduler;

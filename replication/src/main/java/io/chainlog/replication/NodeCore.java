@@ -206,7 +206,7 @@ public final class NodeCore {
     poller.handleTick();
     tableBarrier.handleTick();
     finishShutdownIfSafe();
-    boolean idle = !stopping && replicas.values().stream().noneMatch(Replica::hasRole);
+    boolean idle = !stopping && replicas.values().stream().allMatch(Replica::isIdle);
     scheduler.schedule(idle ? IDLE_TICK_NANOS : NodeContext.TICK_NANOS, this::handleTick);
   }
 

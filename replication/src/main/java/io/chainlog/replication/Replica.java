@@ -40,6 +40,7 @@ final class Replica {
   private final NodeContext node;
   private final LogStore log;
   private final LeaseGrants leaseGrants = new LeaseGrants();
+  private final IdleTracker idleTracker = new IdleTracker();
   private final ReadService reads;
   private final RangeCopier copier;
   private final CopySource copySource;
@@ -63,8 +64,8 @@ final class Replica {
     this.retention = new RetentionTracker(context);
   }
 
-  boolean hasRole() {
-    return role != null;
+  boolean isIdle() {
+    return role == null || idleTracker.isIdle();
   }
 
   boolean isMember() {
@@ -78,6 +79,7 @@ final class Replica {
   void applyConfiguration(ChainConfiguration next) {
     boolean newEpoch = next.epoch() != getEpoch();
     configuration = next;
+    idleTracker.recordActivity();
     int memberIndex = diverged ? -1 : next.findMemberIndex(node.getIdentity());
     boolean learner =
         !diverged && !next.members().isEmpty() && next.learners().contains(node.getIdentity());
@@ -128,11 +130,13 @@ final class Replica {
           "node " + node.getIdentity().nodeId() + " is not the head of logId=" + log.getLogId());
       return;
     }
+    idleTracker.recordActivity();
     appends.handleAppend(connection, append);
     context.requestFlush();
   }
 
   void handleReadRequest(ClientConnection connection, Request.LogRequest request) {
+    idleTracker.recordActivity();
     reads.handleRequest(connection, request);
     context.requestFlush();
   }
@@ -142,6 +146,9 @@ final class Replica {
   }
 
   void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
+    if (message instanceof PeerMessage.Replicate || message instanceof PeerMessage.CopyMessage) {
+      idleTracker.recordActivity();
+    }
     switch (message) {
       case PeerMessage.Fetch fetch when !diverged -> copySource.handleFetch(sender, fetch);
       case PeerMessage.FetchTrimState fetch when !diverged ->
@@ -163,6 +170,15 @@ final class Replica {
   void handleTick() {
     if (role == null || configuration == null) {
       return;
+    }
+    if (hasPendingWork(configuration)) {
+      idleTracker.recordActivity();
+    }
+    if (!idleTracker.admitTick(node.getNowNanos())) {
+      return;
+    }
+    if (role instanceof MemberRole member) {
+      member.getHeartbeats().setIdle(idleTracker.isIdle());
     }
     // Subscription heartbeats come first, so that they share the round that the role starts.
     reads.handleTick();
@@ -228,6 +244,15 @@ final class Replica {
         context.computeAppendsPerSecond(),
         copier.createProgress(),
         role instanceof MemberRole member ? member.getHeartbeats().collectSuspicions() : List.of());
+  }
+
+  private boolean hasPendingWork(ChainConfiguration chain) {
+    return !(role instanceof MemberRole member && member.isActive())
+        || !member.getHeartbeats().isEveryMemberHealthy()
+        || !chain.learners().isEmpty()
+        || reads.hasSubscriptions()
+        || log.getCommitOffset() < log.getEndOffset()
+        || !log.getMissingRanges().isEmpty();
   }
 
   private long getEpoch() {

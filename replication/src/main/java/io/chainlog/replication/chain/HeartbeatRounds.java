@@ -43,6 +43,7 @@ public final class HeartbeatRounds {
   private final Peer[] peers;
   private final SendTimes sendTimes = new SendTimes(TRACKED_ROUND_COUNT);
   private final int[] requestedLeaseMs = new int[TRACKED_ROUND_COUNT];
+  private boolean idle;
 
   HeartbeatRounds(NodeContext node, ChainConfiguration configuration, LeaseGrants grants) {
     this.node = node;
@@ -79,6 +80,21 @@ public final class HeartbeatRounds {
       sequence = Math.min(sequence, peer.confirmedSequence);
     }
     return sequence;
+  }
+
+  /** An idle replica starts fewer rounds, so its head asks for a longer lease. */
+  public void setIdle(boolean idle) {
+    this.idle = idle;
+  }
+
+  /** Returns whether every member has answered the last round, and none is suspected. */
+  public boolean isEveryMemberHealthy() {
+    for (Peer peer : peers) {
+      if (peer.confirmedSequence < getLastSequence() || peer.monitor.findSuspicion() != null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean isAnyDiskFull() {
@@ -160,7 +176,9 @@ public final class HeartbeatRounds {
   private int computeLeaseMs() {
     long leaseMs =
         TimeUnit.NANOSECONDS.toMillis(
-            node.getHealth().getSilenceTimeoutNanos() + NodeContext.TICK_NANOS);
+            node.getHealth().getSilenceTimeoutNanos()
+                + NodeContext.TICK_NANOS
+                + (idle ? NodeContext.IDLE_ROUND_NANOS : 0));
     return Math.clamp(leaseMs, LeaseGrants.MIN_LEASE_MS, LeaseGrants.MAX_LEASE_MS);
   }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StreamReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
-  private static final long SILENCE_NANOS = 4 * NodeContext.TICK_NANOS;
+  private static final int SILENCE_TICKS = 4;
 
   /** The head's window does not bound a learner's unsynced bytes, so a learner drops records. */
   private static final long MAX_LEARNER_UNSYNCED_BYTES = 32 << 20;
@@ -39,7 +39,7 @@ final class StreamReceiver {
   private long commitOffsetAtLastTick = PeerMessage.NO_OFFSET;
   private boolean caughtUp;
   private long lastRequestNanos;
-  private long lastProgressNanos;
+  private int silentTickCount;
 
   StreamReceiver(ReplicaContext replica, long epoch, NodeIdentity source, boolean learner) {
     this.replica = replica;
@@ -49,7 +49,6 @@ final class StreamReceiver {
     this.source = source;
     this.learner = learner;
     this.lastRequestNanos = node.getNowNanos() - NodeContext.TICK_NANOS;
-    this.lastProgressNanos = node.getNowNanos();
   }
 
   @Nullable EpochHistory getHeadHistory() {
@@ -79,8 +78,7 @@ final class StreamReceiver {
   }
 
   void handleTick() {
-    boolean streaming =
-        headHistory != null && node.getNowNanos() - lastProgressNanos < SILENCE_NANOS;
+    boolean streaming = ++silentTickCount <= SILENCE_TICKS && headHistory != null;
     if (!streaming) {
       requestStream();
     }
@@ -129,7 +127,7 @@ final class StreamReceiver {
       log.skipTo(history.truncateAfter(history.getEpochAt(joinOffset - 1)), joinOffset);
     }
     headHistory = history;
-    lastProgressNanos = node.getNowNanos();
+    silentTickCount = 0;
   }
 
   private void appendRecord(PeerMessage.Replicate replicate) {
@@ -142,7 +140,7 @@ final class StreamReceiver {
   }
 
   private void recordProgress(PeerMessage.Progress progress) {
-    lastProgressNanos = node.getNowNanos();
+    silentTickCount = 0;
     sourceDurableOffset = Math.max(sourceDurableOffset, progress.durableOffset());
     sourceCommitOffset = Math.max(sourceCommitOffset, progress.commitOffset());
     replica.raiseCommitOffset(Math.min(sourceCommitOffset, log.getEndOffset()));

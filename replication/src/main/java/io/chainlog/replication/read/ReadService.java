@@ -63,6 +63,10 @@ public final class ReadService {
         .forEach(this::removeSubscription);
   }
 
+  public boolean hasSubscriptions() {
+    return !subscriptions.isEmpty();
+  }
+
   public void handleTick() {
     barrier.handleTick();
     subscriptions.values().removeIf(Subscription::isClosed);

@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
@@ -9,6 +10,8 @@ import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.Network;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Faults after which the right member, or none, must be removed. */
@@ -29,6 +32,41 @@ class AvailabilityScenarioTest extends Scenario {
 
     assertRecovery();
     assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheLeaseWithFewHeartbeatsWhileIdle() {
+    startChain(3);
+    runFor(WARM_UP_MS);
+    appendEntries(1);
+    var heartbeats = Collections.newSetFromMap(new IdentityHashMap<>());
+    network.dropMessages(
+        (from, _, message) -> {
+          if (from.equals(nodeA.getName()) && message instanceof PeerMessage.Heartbeat) {
+            heartbeats.add(message);
+          }
+          return false;
+        });
+
+    for (int elapsedMs = 0; elapsedMs < 12_000; elapsedMs += 5) {
+      runFor(5);
+      assertThat(nodeA.getProcess().isActingHead(LOG_ID)).isTrue();
+    }
+
+    // The full rate would be 480 rounds to each of two members.
+    assertThat(heartbeats.size()).isBetween(100, 300);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void removesPausedMemberOfIdleChain() {
+    startChain(3);
+    runFor(WARM_UP_MS);
+
+    nodeB.pauseProcess();
+    runFor(600);
+
+    assertThat(getMembers()).containsExactly(nodeA, nodeC);
+    assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)
