@@ -196,9 +196,25 @@ final class DamageTest {
   }
 
   @Test
+  void staysCompleteWhileOneDamagedHintPageIsRepaired() throws IOException {
+    commitAndCheckpoint();
+    String name = fixture.listFiles(".hints").getLast();
+    fixture.disk.writeFile(name, 0, List.of(new byte[100]));
+
+    assertHoldsAllBatches();
+    fixture.runUntil(
+        () -> {
+          assertThat(getLog().isComplete()).isTrue();
+          return !fixture.disk.listFiles().contains(name);
+        });
+    assertHoldsAllBatches();
+  }
+
+  @Test
   void findsRequestAgainAfterLookupMeetsDamagedHints() throws IOException {
     commitAndCheckpoint();
-    fixture.disk.corruptFile(fixture.listFiles(".hints").getLast(), fixture.random);
+    // The damage includes the parity page.
+    fixture.disk.writeFile(fixture.listFiles(".hints").getLast(), 0, List.of(new byte[4200]));
 
     assertThat(fixture.findRequest(getLog(), "c", 6)).isEqualTo(new LookupResult.Undetermined());
     assertRepairedByPeer();

@@ -7,8 +7,10 @@ import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -24,11 +26,20 @@ final class HintMerger {
   private final SharedFileStore store;
   private final BitSet mergingLevels = new BitSet();
 
+  private final Set<HintRun> damagedRuns = new HashSet<>();
+
   HintMerger(SharedFileStore store) {
     this.store = store;
   }
 
+  /** Rewrites a run with the help of its parity pages, or abandons it if they do not suffice. */
+  void repairRun(HintRun run) {
+    damagedRuns.add(run);
+    startMerges();
+  }
+
   void startMerges() {
+    damagedRuns.retainAll(store.state.hints.getRuns());
     var runsByLevel = new TreeMap<Integer, List<HintRun>>();
     for (HintRun run : store.state.hints.getRuns()) {
       if (!mergingLevels.get(computeLevel(run))) {
@@ -36,9 +47,12 @@ final class HintMerger {
       }
     }
     for (List<HintRun> levelRuns : runsByLevel.values()) {
-      List<HintRun> runs = levelRuns.subList(0, Math.min(levelRuns.size(), MAX_FAN_IN));
+      List<HintRun> runs =
+          levelRuns.size() >= FAN_IN
+              ? levelRuns.subList(0, Math.min(levelRuns.size(), MAX_FAN_IN))
+              : levelRuns.stream().filter(damagedRuns::contains).toList();
       long outputBytes = HINT_BYTES * runs.stream().mapToLong(HintRun::rowCount).sum();
-      if (runs.size() >= FAN_IN && store.hasSpaceFor(outputBytes)) {
+      if (!runs.isEmpty() && store.hasSpaceFor(outputBytes)) {
         startMerge(runs);
       }
     }
@@ -82,13 +96,15 @@ final class HintMerger {
   private void finishMerge(HintMerge merge) {
     StoreState state = store.state;
     mergingLevels.clear(computeLevel(merge.getInputs().getFirst()));
+    boolean isRepair = merge.getInputs().stream().anyMatch(damagedRuns::contains);
     if (state.hints.getRuns().containsAll(merge.getInputs())) {
       state.hints.replaceRuns(merge.getInputs(), List.of(merge.getOutput()));
       merge.getInputs().forEach(run -> state.retiredFiles.add(run.file()));
     } else {
       state.retiredFiles.add(merge.getOutput().file());
     }
-    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.LATER);
+    store.checkpointer.requestCheckpoint(
+        isRepair ? Checkpointer.Urgency.SOON : Checkpointer.Urgency.LATER);
     startMerges();
   }
 }

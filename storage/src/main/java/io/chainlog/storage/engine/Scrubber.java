@@ -110,7 +110,7 @@ final class Scrubber {
               () ->
                   FileVerifier.createRowVerifier(
                       directory, run.file(), HintRun.COLUMN_COUNT, run.rowCount()),
-              () -> state.abandonHintRun(run)));
+              () -> store.hintMerger.repairRun(run)));
     }
     for (StoreFile file : store.checkpointer.listMirroredFiles()) {
       targets.add(

@@ -40,7 +40,7 @@ public final class SharedFileStore implements NodeStore {
   final Checkpointer checkpointer;
   final RequestFinder requestFinder;
   final Compactor compactor;
-  private final HintMerger hintMerger;
+  final HintMerger hintMerger;
   private final Scrubber scrubber;
   private final TreeMap<Integer, SharedFileLog> logs = new TreeMap<>();
   private @Nullable Listener listener;

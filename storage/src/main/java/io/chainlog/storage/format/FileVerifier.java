@@ -47,7 +47,7 @@ public final class FileVerifier {
           if (row >= rowCount) {
             return 0;
           }
-          long _ = rows.getValue(row, 0);
+          rows.verifyPage(pageNumber);
           return RowFileWriter.PAGE_BYTES;
         });
   }

@@ -9,14 +9,17 @@ import java.util.List;
 /**
  * Writes rows of 64-bit values in pages of 4 KiB. A page holds a salted CRC32C of its other bytes,
  * the format version, and as many whole rows as fit.
+ *
+ * <p>In a hint file each group of pages is followed by their XOR, which restores any one of them.
+ * An index needs none, because a scan of one data file rebuilds it; hints need a scan of all logs.
  */
 public final class RowFileWriter {
   static final int PAGE_BYTES = 4096;
   static final int HEADER_BYTES = 8;
   private static final int FORMAT_VERSION = 1;
 
-  /** Each write is synced, because a large writeback would delay the syncs of appends. */
-  private static final int PAGES_PER_WRITE = 128;
+  /** Each group is synced, because a large writeback would delay the syncs of appends. */
+  static final int PAGES_PER_GROUP = 128;
 
   private final StorageDirectory directory;
   private final StoreFile file;
@@ -39,10 +42,20 @@ public final class RowFileWriter {
     return (PAGE_BYTES - HEADER_BYTES) / (columnCount * Long.BYTES);
   }
 
+  static boolean hasParity(StoreFile file) {
+    return file.kind() == StoreFile.Kind.HINTS;
+  }
+
+  static void xorPage(byte[] target, byte[] page) {
+    for (int index = 0; index < PAGE_BYTES; index++) {
+      target[index] ^= page[index];
+    }
+  }
+
   /** Adds the value of the next column. */
   public void addValue(long value) throws IOException {
     if (index == pageEndIndex) {
-      if (pages.size() == PAGES_PER_WRITE) {
+      if (pages.size() == PAGES_PER_GROUP) {
         writePages();
       }
       pages.add(new byte[PAGE_BYTES]);
@@ -62,6 +75,12 @@ public final class RowFileWriter {
     for (byte[] page : pages) {
       BigEndian.putInt(page, 4, FORMAT_VERSION);
       BigEndian.putInt(page, 0, file.computeChecksum(pagePosition, page, 4, PAGE_BYTES - 4));
+      pagePosition += PAGE_BYTES;
+    }
+    if (hasParity(file) && !pages.isEmpty()) {
+      var parity = new byte[PAGE_BYTES];
+      pages.forEach(page -> xorPage(parity, page));
+      pages.add(parity);
       pagePosition += PAGE_BYTES;
     }
     directory.writeFile(file.name(), position, pages);
