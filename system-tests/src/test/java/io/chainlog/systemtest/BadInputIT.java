@@ -3,6 +3,7 @@ package io.chainlog.systemtest;
 import static io.chainlog.launcher.ClientFutures.awaitResult;
 import static io.chainlog.systemtest.support.Clusters.createOptions;
 import static io.chainlog.systemtest.support.Clusters.fetchWholeChain;
+import static io.chainlog.systemtest.support.WireConnection.encodeFrame;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,22 +12,13 @@ import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.Request;
-import io.chainlog.protocol.RequestCodec;
 import io.chainlog.protocol.Response;
-import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.VerifiedLoad;
-import io.chainlog.transport.HostPort;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.io.DataInputStream;
+import io.chainlog.systemtest.support.WireConnection;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -120,15 +112,15 @@ final class BadInputIT {
   void refusesNodeOfAnotherCluster() {
     var options = createOptions(directory.resolve("other"), 1, 1).setControllerCount(1).build();
     try (var other = LocalCluster.startCluster(options)) {
-      LocalProcess stranger = other.getNodes().getFirst();
-      stranger.stopProcess();
-      String address = stranger.getAddress();
+      LocalProcess foreignNode = other.getNodes().getFirst();
+      foreignNode.stopProcess();
+      String address = foreignNode.getAddress();
 
       Cli.createCli(directory)
           .runCommand(
               "node run --config %s --controllers %s"
                   .formatted(
-                      stranger.getConfigurationFile(),
+                      foreignNode.getConfigurationFile(),
                       cluster.getControllers().getFirst().getAddress()))
           .assertExit("cluster");
 
@@ -137,28 +129,13 @@ final class BadInputIT {
   }
 
   private static void assertRefusal(byte[] frame, ErrorCode expectedCode) throws IOException {
-    int port = HostPort.parseAddress(fetchWholeChain(cluster).getFirst().getAddress()).port();
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.setSoTimeout((int) Clusters.TIMEOUT.toMillis());
-      socket
-          .getOutputStream()
-          .write(encodeFrame(new Request.Hello(0, FrameFormat.PROTOCOL_VERSION, "")));
-      assertThat(readResponse(socket)).isInstanceOf(Response.Welcome.class);
-
-      socket.getOutputStream().write(frame);
-
-      assertThat(readResponse(socket))
+    try (var connection = new WireConnection(fetchWholeChain(cluster).getFirst())) {
+      assertThat(connection.exchangeHello()).isInstanceOf(Response.Welcome.class);
+      assertThat(connection.exchangeFrame(frame))
           .isInstanceOfSatisfying(
               Response.Refused.class,
               refusal -> assertThat(refusal.code()).isEqualTo(expectedCode));
     }
-  }
-
-  private static Response readResponse(Socket socket) throws IOException {
-    var input = new DataInputStream(socket.getInputStream());
-    int length = input.readInt();
-    ByteBuf frame = Unpooled.buffer().writeInt(length).writeBytes(input.readNBytes(length));
-    return ResponseCodec.decodeResponse(frame, frame.readableBytes());
   }
 
   private static byte[] encodeEntry(String clientId, byte[] payload) {
@@ -167,11 +144,5 @@ final class BadInputIT {
 
   private static byte[] encodeAppend(int targetLogId, byte[] entry) {
     return encodeFrame(new Request.Append(1, targetLogId, Request.NO_REQUEST_ID, entry));
-  }
-
-  private static byte[] encodeFrame(Request request) {
-    ByteBuf frame = Unpooled.buffer();
-    RequestCodec.encodeRequest(request, frame);
-    return ByteBufUtil.getBytes(frame);
   }
 }

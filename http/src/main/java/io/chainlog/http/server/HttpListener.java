@@ -1,6 +1,8 @@
 package io.chainlog.http.server;
 
 import io.chainlog.platform.EventLoops;
+import io.chainlog.transport.ConnectionLimits;
+import io.chainlog.transport.DescriptorTable;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
@@ -18,15 +20,14 @@ import java.util.concurrent.TimeUnit;
 
 /** An HTTP/1.1 server on a thread of its own, with TLS when security is on. */
 public final class HttpListener implements AutoCloseable {
-  /** Low enough that HTTP cannot take the file descriptors of replication and storage. */
-  private static final int MAX_CONNECTION_COUNT = 1024;
 
   private static final int MAX_TOTAL_BODY_BYTES = 2 * HttpConnection.MAX_BODY_BYTES;
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
   private final EventLoopGroup group = EventLoops.createGroup("http", 1);
-  private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTION_COUNT);
+  private final Semaphore connectionBudget =
+      new Semaphore(ConnectionLimits.computeLimits(DescriptorTable.getLimit(), true).httpLimit());
   private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
   private final Router router;
 

@@ -29,6 +29,12 @@ final class ClientChannel implements ClientConnection {
   /** Set by the handshake, before the core learns of the connection. */
   @Nullable Credential credential;
 
+  /**
+   * Set on a connection past the node's limit. The refusal waits for Hello, because closing a
+   * socket with unread input resets it, and under TLS nothing can be sent before the handshake.
+   */
+  @Nullable String limitMessage;
+
   private final Channel channel;
   private final ClientLoop loop;
 

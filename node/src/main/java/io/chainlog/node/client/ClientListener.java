@@ -2,8 +2,8 @@ package io.chainlog.node.client;
 
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.replication.NodeCore;
+import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.DescriptorTable;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,9 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The client port. It refuses clients before they take the descriptors of peers and storage. */
 public final class ClientListener {
-  private static final int RESERVED_DESCRIPTORS = 1024;
 
-  /** How many connections past the limit may be open while they are told the reason. */
+  /** How many connections past the limit may be open until their Hello is refused. */
   private static final int MAX_PENDING_REFUSALS = 32;
 
   private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
@@ -33,10 +32,14 @@ public final class ClientListener {
   private final NodeRuntime runtime;
   private final Map<EventLoop, ClientLoop> loops = new LinkedHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
-  private final long connectionLimit = computeConnectionLimit();
+  private final int connectionLimit;
 
   public ClientListener(NodeRuntime runtime, List<NodeLoop> nodeLoops, NodeCore core) {
     this.runtime = runtime;
+    this.connectionLimit =
+        ConnectionLimits.computeLimits(
+                DescriptorTable.getLimit(), runtime.config().httpAddress() != null)
+            .clientLimit();
     var dispatcher = new RequestDispatcher(runtime, core);
     nodeLoops.forEach(
         loop -> loops.put(loop.getEventLoop(), new ClientLoop(runtime, loop, dispatcher)));
@@ -70,10 +73,7 @@ public final class ClientListener {
     ClientChannel client =
         Objects.requireNonNull(loops.get(channel.eventLoop())).addClient(channel);
     if (channel.hasAttr(REFUSED)) {
-      String message = "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n";
-      channel
-          .eventLoop()
-          .execute(() -> client.refuseConnection(ErrorCode.TOO_MANY_CONNECTIONS, message));
+      client.limitMessage = "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n";
     }
   }
 
@@ -86,11 +86,6 @@ public final class ClientListener {
         return iterator.next();
       }
     };
-  }
-
-  private static long computeConnectionLimit() {
-    long descriptorLimit = DescriptorTable.getLimit();
-    return descriptorLimit - Math.min(RESERVED_DESCRIPTORS, descriptorLimit / 2);
   }
 
   /** Counts on the accepting thread, which may run ahead of the client loops. */

@@ -207,6 +207,10 @@ final class RequestDecoder extends ByteToMessageDecoder {
   }
 
   private void handleHello(Request.Hello hello) {
+    if (client.limitMessage != null) {
+      client.refuseConnection(ErrorCode.TOO_MANY_CONNECTIONS, client.limitMessage);
+      return;
+    }
     if (hello.protocolVersion() != FrameFormat.PROTOCOL_VERSION) {
       client.refuseConnection(
           ErrorCode.UNSUPPORTED_VERSION,
