@@ -101,6 +101,7 @@ final class OperationsIT {
         cli.runCommand("checkpoint set billing --log 1 --offset 2 --json").parseJson();
 
     assertThat(checkpoint.get("lag").asLong()).isEqualTo(1);
+    assertThat(cli.runCommand("checkpoint list --json").parseJson()).isEqualTo(checkpoint);
     assertThat(cli.runCommand("read --log 1 --checkpoint billing").getLines())
         .containsExactly("event-2");
     cli.runCommand("checkpoint set billing --log 1 --offset 4").assertFailure("offset 4", "3");

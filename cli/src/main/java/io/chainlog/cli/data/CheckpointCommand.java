@@ -24,11 +24,22 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code chainlog checkpoint}. */
-@Command(description = "Show and set readers' positions, which the topic 'checkpoints' stores.")
+@Command(
+    description = "List, show and set readers' positions, which the topic 'checkpoints' stores.")
 public final class CheckpointCommand {
   /** {@code offset} is the first one that the reader has not confirmed, or null if it has none. */
   record Checkpoint(
       String name, String topic, int log, @Nullable Long offset, long latestOffset, long lag) {}
+
+  @Command(name = "list", description = "List every saved checkpoint with its offset and lag.")
+  void listCheckpoints(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
+    var store = new CheckpointStore(connection.connectClient());
+    var queries =
+        awaitResult(store.listCheckpoints()).stream()
+            .map(id -> fetchCheckpoint(store, id.name(), id.log()))
+            .toList();
+    printCheckpoints(queries.stream().map(query -> awaitResult(query)).toList(), output);
+  }
 
   @Command(name = "show", description = "Show a reader's offset and lag in each log of a topic.")
   void showCheckpoints(
@@ -88,9 +99,10 @@ public final class CheckpointCommand {
   }
 
   private static void printCheckpoints(List<Checkpoint> checkpoints, OutputOptions output) {
-    var table = new TextTable("LOG", "OFFSET", "LATEST", "LAG");
+    var table = new TextTable("NAME", "LOG", "OFFSET", "LATEST", "LAG");
     for (Checkpoint checkpoint : checkpoints) {
       table.addRow(
+          checkpoint.name(),
           checkpoint.topic() + "/" + checkpoint.log(),
           Objects.toString(checkpoint.offset(), "none"),
           checkpoint.latestOffset(),

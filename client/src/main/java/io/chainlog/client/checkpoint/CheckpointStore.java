@@ -7,12 +7,16 @@ import io.chainlog.client.LogName;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHash;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointStore {
   public static final String DEFAULT_TOPIC = "checkpoints";
 
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+  private static final int ENTRIES_PER_READ = 100_000;
   private static final Pattern PAYLOAD = Pattern.compile("[0-9]{1,18}");
 
   private final ChainlogClient client;
@@ -57,7 +61,7 @@ public final class CheckpointStore {
    * Returns the saved offset, or empty if there never was one. A trimmed checkpoint is an error.
    */
   public CompletableFuture<OptionalLong> loadOffset(String name, LogName log) {
-    String clientId = createClientId(name, log);
+    String clientId = new CheckpointId(name, log).formatClientId();
     return findCheckpointLog(clientId)
         .thenCompose(
             checkpointLog ->
@@ -74,7 +78,7 @@ public final class CheckpointStore {
     if (!PAYLOAD.matcher(Long.toString(nextOffset)).matches()) {
       throw new IllegalArgumentException("nextOffset=" + nextOffset + " is not a valid offset");
     }
-    String clientId = createClientId(name, log);
+    String clientId = new CheckpointId(name, log).formatClientId();
     synchronized (saveQueues) {
       SaveQueue queue = saveQueues.putIfAbsent(clientId, new SaveQueue());
       if (queue != null) {
@@ -98,11 +102,50 @@ public final class CheckpointStore {
                 client.getOffsetRange(log).thenApply(range -> new CheckpointStatus(offset, range)));
   }
 
-  private static String createClientId(String name, LogName log) {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException("checkpoint name=" + name + " does not match " + NAME);
+  /** Returns every saved checkpoint, by name and log. It reads the whole checkpoint topic. */
+  public CompletableFuture<List<CheckpointId>> listCheckpoints() {
+    Set<String> clientIds = ConcurrentHashMap.newKeySet();
+    return client
+        .getRoutes(checkpointTopic)
+        .thenCompose(
+            routes ->
+                CompletableFuture.allOf(
+                    IntStream.range(0, routes.size())
+                        .mapToObj(
+                            index ->
+                                collectClientIds(new LogName(checkpointTopic, index), clientIds))
+                        .toArray(CompletableFuture[]::new)))
+        .thenApply(
+            unused ->
+                clientIds.stream()
+                    .flatMap(clientId -> CheckpointId.parseClientId(clientId).stream())
+                    .sorted(
+                        Comparator.comparing(CheckpointId::name)
+                            .thenComparing(id -> id.log().topic())
+                            .thenComparingInt(id -> id.log().index()))
+                    .toList());
+  }
+
+  private CompletableFuture<Void> collectClientIds(LogName log, Set<String> clientIds) {
+    return client
+        .getOffsetRange(log)
+        .thenCompose(
+            range -> collectClientIds(log, range.startOffset(), range.latestOffset(), clientIds));
+  }
+
+  private CompletableFuture<Void> collectClientIds(
+      LogName log, long fromOffset, long endOffset, Set<String> clientIds) {
+    if (fromOffset >= endOffset) {
+      return CompletableFuture.completedFuture(null);
     }
-    return name + ":" + log.topic() + ":" + log.index();
+    return client
+        .read(log, fromOffset, ENTRIES_PER_READ)
+        .thenCompose(
+            result -> {
+              result.entries().forEach(entry -> clientIds.add(entry.getClientId()));
+              return collectClientIds(
+                  log, fromOffset + result.entries().size(), endOffset, clientIds);
+            });
   }
 
   private CompletableFuture<LogName> findCheckpointLog(String clientId) {

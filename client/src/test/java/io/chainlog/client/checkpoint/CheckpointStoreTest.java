@@ -52,6 +52,25 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void listsEachCheckpointOnceAndIgnoresOtherEntries() throws Exception {
+    assertThat(store.listCheckpoints().get()).isEmpty();
+    var otherLog = new LogName(LOG.topic(), 1);
+    store.saveOffset("billing", otherLog, 1).get();
+    store.saveOffset("billing", LOG, 1).get();
+    store.saveOffset("billing", LOG, 2).get();
+    store.saveOffset("alerts", LOG, 1).get();
+    client
+        .appendAndWait(new LogName(CheckpointStore.DEFAULT_TOPIC, 0), new byte[1])
+        .getOffsetOrThrow();
+
+    assertThat(otherStore.listCheckpoints().get())
+        .containsExactly(
+            new CheckpointId("alerts", LOG),
+            new CheckpointId("billing", LOG),
+            new CheckpointId("billing", otherLog));
+  }
+
+  @Test
   void mergesRapidSavesAndKeepsTheLast() throws Exception {
     server.changeCluster(FakeCluster::stallChain);
     var saves =
