@@ -119,6 +119,18 @@ final class RequestRouter {
 
   private void refuseAbsentReplica(
       ClientConnection connection, int correlationId, int logId, ErrorCode code) {
+    if (table.findChain(logId) != null) {
+      refuseByTable(connection, correlationId, logId, code);
+    } else {
+      // The log may be newer than this node's table, and UNKNOWN_LOG is final.
+      tableBarrier.addWaiter(
+          () -> refuseByTable(connection, correlationId, logId, code),
+          () -> refuseWithoutTable(connection, correlationId));
+    }
+  }
+
+  private void refuseByTable(
+      ClientConnection connection, int correlationId, int logId, ErrorCode code) {
     if (table.findChain(logId) == null) {
       refuseUnknown(connection, correlationId, ErrorCode.UNKNOWN_LOG, "logId=" + logId);
     } else {
@@ -126,7 +138,7 @@ final class RequestRouter {
           new Response.Refused(
               correlationId,
               code,
-              "node " + node.getIdentity().nodeId() + " has no replica of logId=" + logId,
+              "node " + node.getIdentity().nodeId() + " had no replica of logId=" + logId,
               table.createRoute(logId)));
     }
   }

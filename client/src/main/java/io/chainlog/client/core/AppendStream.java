@@ -145,7 +145,7 @@ final class AppendStream extends Activity {
         response instanceof Response.OutcomeUnknown
             ? source.createFailure(ErrorCode.NOT_HEAD, "it is no longer the head of " + log)
             : source.createFailure(response);
-    if (LogState.isTransient(failure.getErrorCode())) {
+    if (failure.getErrorCode().isRetryable()) {
       startRetry(failure, nowNanos);
     } else {
       failAppend(append, failure);

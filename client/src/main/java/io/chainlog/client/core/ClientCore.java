@@ -42,7 +42,7 @@ public final class ClientCore {
   ClientCore(SessionPool pool, RouteCache routes, String clientId) {
     this.pool = pool;
     this.routes = routes;
-    ownProducer = new Producer(pool, routes, clientId, () -> {});
+    ownProducer = new Producer(pool, routes, clientId, null);
   }
 
   public static ChainlogException createClosedFailure() {

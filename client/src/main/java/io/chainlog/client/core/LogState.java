@@ -1,7 +1,6 @@
 package io.chainlog.client.core;
 
 import io.chainlog.client.LogName;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Response;
 import java.util.List;
@@ -24,11 +23,6 @@ final class LogState {
     this.route = route;
     lastRefreshNanos = context.getNowNanos() - LATE_NANOS;
     nextReaderIndex = context.random.nextInt(1 << 16);
-  }
-
-  /** A log id comes from the chain table, so a node that does not know it is only behind. */
-  static boolean isTransient(ErrorCode code) {
-    return code.isRetryable() || code == ErrorCode.UNKNOWN_LOG;
   }
 
   /** Within one epoch, members only become serving. */

@@ -266,7 +266,7 @@ public final class LogSubscription extends Activity implements Subscription {
         return;
       }
       ChainlogException failure = session.createFailure(response);
-      if (log != null && LogState.isTransient(failure.getErrorCode())) {
+      if (log != null && failure.getErrorCode().isRetryable()) {
         log.learnRoute(response);
         scheduleRetry();
       } else {

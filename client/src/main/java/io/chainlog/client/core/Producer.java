@@ -10,11 +10,14 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one client id's appends to their streams, in order even before a topic is resolved. */
 final class Producer {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   @SuppressWarnings("ArrayRecordComponent")
   private record UnroutedAppend(
       Destination destination, byte[] entry, Consumer<AppendResult> callback, long submitNanos) {}
@@ -23,14 +26,18 @@ final class Producer {
   private final SessionPool pool;
   private final RouteCache routes;
   private final String clientId;
-  private final Runnable whenDisposable;
+  private final @Nullable Runnable whenDisposable;
   private final IntObjectHashMap<AppendStream> streamsByLogId = new IntObjectHashMap<>(2);
   private final Map<String, TopicQueue> topicQueues = new HashMap<>();
   private int unfinishedCount;
   private boolean usesAutomaticIds;
 
-  /** Runs {@code whenDisposable} each time a new instance could replace this one. */
-  Producer(SessionPool pool, RouteCache routes, String clientId, Runnable whenDisposable) {
+  /** Whether an append has ended since the last check for idleness. */
+  private boolean wasActive;
+
+  /** Runs {@code whenDisposable}, if there is one, when a new instance can replace this one. */
+  Producer(
+      SessionPool pool, RouteCache routes, String clientId, @Nullable Runnable whenDisposable) {
     this.context = pool.getContext();
     this.pool = pool;
     this.routes = routes;
@@ -55,7 +62,10 @@ final class Producer {
       return;
     }
     unfinishedCount++;
-    usesAutomaticIds |= requestId == Request.NO_REQUEST_ID;
+    if (requestId == Request.NO_REQUEST_ID && !usesAutomaticIds && whenDisposable != null) {
+      usesAutomaticIds = true;
+      disposeWhenIdle(whenDisposable);
+    }
     long nowNanos = context.getNowNanos();
     var append = new UnroutedAppend(destination, entry, callback, nowNanos);
     List<LogState> logs = routes.findTopic(destination.topic());
@@ -68,11 +78,28 @@ final class Producer {
     }
   }
 
-  /** An automatic id may belong to an append that commits late, so its counter must be kept. */
   void handleAppendEnd() {
-    if (--unfinishedCount == 0 && !usesAutomaticIds) {
+    wasActive = true;
+    if (--unfinishedCount == 0 && !usesAutomaticIds && whenDisposable != null) {
       whenDisposable.run();
     }
+  }
+
+  /**
+   * Keeps the counter of automatic ids while it is in use, because a new one costs a query. A
+   * successor starts at the clock, which by then has passed the ids that may still commit.
+   */
+  private void disposeWhenIdle(Runnable disposal) {
+    wasActive = false;
+    context.scheduler.schedule(
+        IDLE_TIMEOUT_NANOS,
+        () -> {
+          if (wasActive || unfinishedCount > 0) {
+            disposeWhenIdle(disposal);
+          } else {
+            disposal.run();
+          }
+        });
   }
 
   private void routeAppend(UnroutedAppend append, List<LogState> logs, long nowNanos) {

@@ -191,7 +191,7 @@ final class Query<T extends Response> extends Activity {
       }
       ChainlogException failure = session.createFailure(response);
       long nowNanos = context.getNowNanos();
-      if (LogState.isTransient(failure.getErrorCode())) {
+      if (failure.getErrorCode().isRetryable()) {
         if (target.log() != null) {
           target.log().learnRoute(response);
         }

@@ -192,6 +192,6 @@ final class RequestIdTracker {
   }
 
   private static boolean isPermanent(ChainlogException failure) {
-    return !LogState.isTransient(failure.getErrorCode());
+    return !failure.getErrorCode().isRetryable();
   }
 }

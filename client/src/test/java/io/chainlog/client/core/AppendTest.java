@@ -5,6 +5,7 @@ import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.AppendResult;
@@ -225,6 +226,29 @@ class AppendTest {
         .containsExactlyInAnyOrder(
             ErrorCode.UNKNOWN_TOPIC, ErrorCode.UNKNOWN_LOG, ErrorCode.PAYLOAD_TOO_LARGE);
     assertThat(cluster.countRequests(Request.Append.class)).isZero();
+  }
+
+  @Test
+  void forgetsAnIdleClientIdOfAGatewayAndContinuesAboveItsIds() {
+    long firstId = appendAutomaticallyAs("device");
+    assertThat(appendAutomaticallyAs("device")).isEqualTo(firstId + 1);
+    network.scheduler.advanceMillis(59_000);
+    assertThat(appendAutomaticallyAs("device")).isEqualTo(firstId + 2);
+    assertThat(cluster.countRequests(Request.GetHighestRequestId.class)).isEqualTo(1);
+
+    network.scheduler.advanceMillis(121_000);
+
+    assertThat(appendAutomaticallyAs("device")).isGreaterThan(firstId + 180_000_000);
+    assertThat(cluster.countRequests(Request.GetHighestRequestId.class)).isEqualTo(2);
+  }
+
+  private long appendAutomaticallyAs(String clientId) {
+    var result = new CompletableFuture<AppendResult>();
+    byte[] entry =
+        EntryFormat.encodeEntry(clientId.getBytes(UTF_8), Request.NO_REQUEST_ID, new byte[1]);
+    client.appendEntry(clientId, SimulatedNetwork.LOG, entry, result::complete);
+    assertThat(network.awaitResult(result).isAcknowledged()).isTrue();
+    return result.join().requestId();
   }
 
   @Test

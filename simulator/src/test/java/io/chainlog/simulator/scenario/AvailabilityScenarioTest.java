@@ -138,6 +138,22 @@ class AvailabilityScenarioTest extends Scenario {
             refused -> assertThat(refused.code()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void refusesLogAsUnknownOnlyWithCurrentTable() {
+    startChain(3);
+    assertThat(queryAbsentLog(nodeC)).isEqualTo(ErrorCode.UNKNOWN_LOG);
+
+    isolateFromControllers(nodeC);
+
+    assertThat(queryAbsentLog(nodeC)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private ErrorCode queryAbsentLog(SimulatedNode node) {
+    Response response =
+        waitForResponse(client.sendRequest(node, id -> new Request.GetOffsetRange(id, LOG_ID + 1)));
+    return ((Response.Refused) response).code();
+  }
+
   private Response queryTopic(SimulatedNode node, String topic) {
     return waitForResponse(client.sendRequest(node, id -> new Request.GetTopic(id, topic)));
   }
