@@ -25,6 +25,10 @@ public final class BulkPacer {
   private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
   private static final double TOLERATED_SLOWDOWN = 1.6;
   private static final double TOLERATED_DELAY_NANOS = 500e3;
+
+  /** A source of a copy slows its own cold reads first, because redundancy is more urgent. */
+  private static final double SOURCE_TOLERANCE_SHARE = 0.5;
+
   private static final int MAX_SHARED_LANE_COUNT = 6;
   private static final int MAX_LANE_COUNT = 16;
 
@@ -40,6 +44,7 @@ public final class BulkPacer {
   private boolean congested;
   private boolean sourceCongested;
   private boolean rateLimited;
+  private boolean servedCopy;
   private int laneCount;
 
   public BulkPacer(Scheduler scheduler) {
@@ -70,10 +75,13 @@ public final class BulkPacer {
   }
 
   public void handleTick() {
-    congested =
-        tickSyncNanos
-            > tickSyncCount * (undisturbedSyncNanos * TOLERATED_SLOWDOWN + TOLERATED_DELAY_NANOS);
-    if (congested || sourceCongested) {
+    double addedNanos = tickSyncNanos - tickSyncCount * undisturbedSyncNanos;
+    double toleratedNanos =
+        tickSyncCount * (undisturbedSyncNanos * (TOLERATED_SLOWDOWN - 1) + TOLERATED_DELAY_NANOS);
+    congested = addedNanos > toleratedNanos;
+    boolean yielding =
+        servedCopy && laneCount == 0 && addedNanos > toleratedNanos * SOURCE_TOLERANCE_SHARE;
+    if (congested || sourceCongested || yielding) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * 0.9);
     } else if (rateLimited) {
       bytesPerSecond *= 1.06;
@@ -82,10 +90,16 @@ public final class BulkPacer {
     tickSyncCount = 0;
     sourceCongested = false;
     rateLimited = false;
+    servedCopy = false;
   }
 
   void recordDiskUse() {
     lastTransferNanos = scheduler.getMonotonicNanos();
+  }
+
+  void recordServedCopy() {
+    recordDiskUse();
+    servedCopy = true;
   }
 
   void recordSourceCongestion() {

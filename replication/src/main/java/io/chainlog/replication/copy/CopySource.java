@@ -32,7 +32,7 @@ public final class CopySource {
       sendBatches(requester, fetch, List.of());
       return;
     }
-    node.getBulkPacer().recordDiskUse();
+    node.getBulkPacer().recordServedCopy();
     log.readBatches(
         fetch.fromOffset(),
         toOffset,
