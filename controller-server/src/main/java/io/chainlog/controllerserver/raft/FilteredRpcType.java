@@ -21,9 +21,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.raftlog.RaftLogIOException;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.common.collect.Iterables;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,30 +90,9 @@ public final class FilteredRpcType implements RpcType {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-      filter.registerFollower(follower);
-      return new GrpcLogAppender(exposeGrpcServer(division), leader, follower) {
-        @Override
-        public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(
-            long callId, boolean heartbeat) throws RaftLogIOException {
-          AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
-          return request == null
-              ? null
-              : request.toBuilder()
-                  .setServerRequest(filter.prepareHeader(request.getServerRequest()))
-                  .build();
-        }
-
-        @Override
-        public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
-            String requestId, SnapshotInfo snapshot) {
-          return Iterables.transform(
-              super.newInstallSnapshotRequests(requestId, snapshot),
-              request ->
-                  request.toBuilder()
-                      .setServerRequest(filter.prepareHeader(request.getServerRequest()))
-                      .build());
-        }
-      };
+      var appender = new FilteredLogAppender(exposeGrpcServer(division), leader, follower, filter);
+      filter.registerAppender(appender);
+      return appender;
     }
 
     /** {@link GrpcLogAppender} casts the server's transport, so it must see the unwrapped one. */

@@ -21,17 +21,13 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderWatch {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatch.class);
-  private static final long CHECK_INTERVAL_MS = 50;
+  static final long CHECK_INTERVAL_MS = 50;
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long QUERY_TIMEOUT_MS = 250;
-
-  /** A query at this interval keeps the connections and the code of an election ready. */
-  private static final long IDLE_QUERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Semaphore closedConnections = new Semaphore(0);
   private volatile long contactNanos;
   private volatile boolean hasSeenLeader;
-  private long queryNanos = System.nanoTime();
 
   /** Any thread may call this. */
   void recordLeaderContact() {
@@ -54,19 +50,16 @@ final class LeaderWatch {
     }
     long startNanos = System.nanoTime();
     boolean suspected = connectionClosed || startNanos - contactNanos > SILENCE_NANOS;
-    if (!hasSeenLeader
-        || !voter.getDivision().getInfo().isFollower()
-        || (!suspected && startNanos - queryNanos < IDLE_QUERY_NANOS)) {
+    if (!suspected || !hasSeenLeader || !voter.getDivision().getInfo().isFollower()) {
       return;
     }
-    queryNanos = startNanos;
     PeerStatus self = voter.createStatus();
     List<PeerStatus> replies =
         client.queryPeers(
             new StatusQuery(self, false, 0), self.membership().listIds(), QUERY_TIMEOUT_MS);
     if (replies.stream().anyMatch(PeerStatus::leader)) {
       recordLeaderContact();
-    } else if (suspected && contactNanos - startNanos < 0 && isBestCandidate(self, replies)) {
+    } else if (contactNanos - startNanos < 0 && isBestCandidate(self, replies)) {
       LOGGER.info("The leader of term {} does not answer; starting an election", self.term());
       voter.startElection(self.lastEntry());
     }

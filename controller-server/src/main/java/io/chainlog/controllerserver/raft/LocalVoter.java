@@ -16,8 +16,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -133,6 +135,19 @@ final class LocalVoter {
             .setLeaderLastEntry(TermIndex.valueOf(lastEntry.term(), lastEntry.index()).toProto())
             .build();
     var _ = division.getRaftServer().startLeaderElection(request);
+  }
+
+  /** Makes a leader a follower, without a handover. */
+  void stepDown() throws IOException {
+    var request =
+        new TransferLeadershipRequest(
+            ClientId.randomId(),
+            division.getId(),
+            RaftFiles.RATIS_GROUP,
+            0,
+            null,
+            RaftSettings.REQUEST_TIMEOUT_MS);
+    var _ = division.getRaftServer().transferLeadershipAsync(request);
   }
 
   Membership getMembership() {

@@ -1,19 +1,29 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A thread that runs the startup filter's query rounds, and then the {@link LeaderWatch}. */
+/**
+ * A thread that runs the startup filter's query rounds, and then the {@link LeaderWatch}, the
+ * {@link CommitWatchdog} and the probes of the channels.
+ */
 final class PeerMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
   private static final long ROUND_INTERVAL_MS = 50;
+  private static final String STOP_MESSAGE =
+      "Raft has stopped: this controller was replaced, or its disk has failed";
+
+  /** A query at this interval finds half-open connections and keeps an election's code compiled. */
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LocalVoter voter;
   private final List<String> configuredIds;
@@ -24,6 +34,7 @@ final class PeerMonitor implements AutoCloseable {
       Thread.ofPlatform().name("raft-monitor").daemon().unstarted(this::runMonitor);
   private volatile String waitReason = "no peer has been queried yet";
   private volatile boolean closed;
+  private long probeNanos = System.nanoTime();
 
   PeerMonitor(
       LocalVoter voter,
@@ -61,22 +72,37 @@ final class PeerMonitor implements AutoCloseable {
         checkRaftRunning();
       }
       LOGGER.info("Caught up with the other controllers at {}", voter.getLastEntry());
+      var watchdog = new CommitWatchdog();
       while (!closed) {
         leaderWatch.runCheck(voter, client);
+        watchdog.runCheck(voter);
+        probeChannels();
         checkRaftRunning();
       }
     } catch (InterruptedException | IOException | RuntimeException exception) {
       if (!closed) {
-        failureHandler.accept(exception);
+        // Any access to a stopped Ratis throws, with a message that would hide the cause.
+        failureHandler.accept(isRaftRunning() ? exception : new IOException(STOP_MESSAGE));
       }
     }
   }
 
-  private void checkRaftRunning() throws IOException {
-    if (!voter.getDivision().getInfo().isAlive()) {
-      throw new IOException(
-          "Raft has stopped: this controller was replaced, or its disk has failed");
+  private void probeChannels() throws IOException {
+    if (System.nanoTime() - probeNanos >= PROBE_INTERVAL_NANOS) {
+      probeNanos = System.nanoTime();
+      PeerStatus self = voter.createStatus();
+      var _ = client.sendQueries(new StatusQuery(self, false, 0), self.membership().listIds());
     }
+  }
+
+  private void checkRaftRunning() throws IOException {
+    if (!isRaftRunning()) {
+      throw new IOException(STOP_MESSAGE);
+    }
+  }
+
+  private boolean isRaftRunning() {
+    return voter.getDivision().getInfo().isAlive();
   }
 
   private void runStartupRound() throws IOException, InterruptedException {
@@ -90,6 +116,9 @@ final class PeerMonitor implements AutoCloseable {
     if (!wasOpen) {
       if (reason.isPresent() && !reason.get().equals(waitReason)) {
         LOGGER.info("Not voting yet: {}", reason.get());
+      }
+      if (reason.isEmpty() && !voter.isCaughtUp()) {
+        LOGGER.info("Copying the Raft log after {}", voter.getLastEntry());
       }
       waitReason = reason.orElse("");
     }

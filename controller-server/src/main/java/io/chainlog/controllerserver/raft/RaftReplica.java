@@ -67,14 +67,23 @@ public final class RaftReplica implements Closeable {
    * A reading of the replica's state.
    *
    * @param leaderId empty if it knows no leader
+   * @param awaitsFirstCommit whether it leads and has committed nothing in its term
    * @param waitReason why it does not vote yet, or empty
    */
   public record Status(
-      long term, long commitIndex, String leaderId, boolean caughtUp, String waitReason) {
+      long term,
+      long commitIndex,
+      String leaderId,
+      boolean caughtUp,
+      boolean awaitsFirstCommit,
+      String waitReason) {
     /** Returns why the replica does not count towards a working majority, or empty. */
     public String describeWait() {
       if (!waitReason.isEmpty()) {
         return "not voting yet: " + waitReason;
+      }
+      if (awaitsFirstCommit) {
+        return "leading term %d, in which no entry has committed yet".formatted(term);
       }
       return !caughtUp ? "copying the Raft log" : leaderId.isEmpty() ? "no leader is known" : "";
     }
@@ -192,6 +201,7 @@ public final class RaftReplica implements Closeable {
         division.getRaftLog().getLastCommittedIndex(),
         getLeaderId(),
         voter.isCaughtUp(),
+        division.getInfo().isLeader() && !division.getInfo().isLeaderReady(),
         monitor.getWaitReason());
   }
 

@@ -84,6 +84,8 @@ final class RaftSettings {
   private static void configureLog(RaftProperties properties, int snapshotIntervalEntries) {
     // A metadata entry after each commit doubles the syncs, and delays the next command by one.
     Log.setLogMetadataEnabled(properties, false);
+    // With this on, a follower acknowledges and drops a batch that starts where a pending one does.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     // Truncates a torn last segment. RaftFiles has verified all others before Ratis starts.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);

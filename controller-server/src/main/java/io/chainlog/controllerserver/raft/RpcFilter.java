@@ -31,17 +31,17 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
-import org.apache.ratis.server.leader.FollowerInfo;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */
 final class RpcFilter {
   private final ControllerInstrumentation instrumentation;
   private final LeaderWatch leaderWatch = new LeaderWatch();
-  private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
+  private final PeerChannels channels = new PeerChannels();
+
+  /** The Raft log takes one writer, and a replaced stream may still deliver requests. */
+  private final Object appendLock = new Object();
 
   /** Null while Ratis starts, when every request is refused. */
   private volatile @Nullable LocalVoter startedVoter;
@@ -62,14 +62,14 @@ final class RpcFilter {
     return leaderWatch;
   }
 
-  void registerFollower(FollowerInfo follower) {
-    followers.put(follower.getId(), follower);
+  void registerAppender(FilteredLogAppender appender) {
+    appenders.put(appender.getFollowerId(), appender);
   }
 
   /** Returns the highest index that {@code peerId} has acknowledged to this leader, or -1. */
   long getMatchIndex(RaftPeerId peerId) {
-    FollowerInfo follower = followers.get(peerId);
-    return follower == null ? -1 : follower.getMatchIndex();
+    FilteredLogAppender appender = appenders.get(peerId);
+    return appender == null ? -1 : appender.getFollower().getMatchIndex();
   }
 
   /** Completes the header of an outgoing request. */
@@ -128,15 +128,22 @@ final class RpcFilter {
   CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request)
       throws IOException {
     LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
-    CompletableFuture<AppendEntriesReplyProto> appended =
-        getServer(voter).appendEntriesAsync(request);
+    CompletableFuture<AppendEntriesReplyProto> appended;
+    synchronized (appendLock) {
+      appended = getServer(voter).appendEntriesAsync(request);
+    }
     voter.syncTerm();
     return appended.thenApply(
         reply -> {
           // Ratis appends outside its lock, so a later term's vote or status may lack the entries.
           long term = voter.getDivision().getInfo().getCurrentTerm();
-          return term > request.getLeaderTerm()
-              ? reply.toBuilder().setTerm(term).setResult(AppendResult.NOT_LEADER).build()
+          if (term > request.getLeaderTerm()) {
+            return reply.toBuilder().setTerm(term).setResult(AppendResult.NOT_LEADER).build();
+          }
+          // Ratis acknowledges resent entries at once, even if their sync has not ended.
+          long flushIndex = voter.getDivision().getRaftLog().getFlushIndex();
+          return reply.getMatchIndex() > flushIndex
+              ? reply.toBuilder().setMatchIndex(flushIndex).build()
               : reply;
         });
   }
@@ -173,30 +180,14 @@ final class RpcFilter {
     PeerStatus sender = query.sender();
     if (query.catchingUp() && voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
       DivisionInfo info = voter.getDivision().getInfo();
-      if (info.isLeader()) {
-        rewindFollower(voter, sender);
+      FilteredLogAppender appender = appenders.get(RaftPeerId.valueOf(sender.id()));
+      if (info.isLeader() && appender != null) {
+        appender.rewindFollower(sender.lastEntry());
       } else if (info.getLeaderId() == null && info.getCurrentTerm() < query.fenceTerm()) {
         advanceTerm(voter, RaftPeerId.valueOf(sender.id()), query.fenceTerm());
       }
     }
     return voter.createStatus();
-  }
-
-  /** Ratis never lowers a match index, and so would never resend what a follower has lost. */
-  private void rewindFollower(LocalVoter voter, PeerStatus sender) {
-    FollowerInfo follower = followers.get(RaftPeerId.valueOf(sender.id()));
-    if (follower == null) {
-      return;
-    }
-    long matchIndex = follower.getMatchIndex();
-    TermIndex matched = voter.getDivision().getRaftLog().getTermIndex(matchIndex);
-    EntryId lastEntry = sender.lastEntry();
-    if (lastEntry.index() < matchIndex
-        || (matched != null && lastEntry.term() < matched.getTerm())) {
-      // The only method that sets the match index to a lower value.
-      follower.setSnapshotIndex(-1);
-      follower.setNextIndex(Math.min(lastEntry.index(), matchIndex) + 1);
-    }
   }
 
   /**
@@ -248,17 +239,10 @@ final class RpcFilter {
   private RequestVoteReplyProto callPeer(RaftServerRpc rpc, RequestVoteRequestProto request)
       throws IOException {
     RaftRpcRequestProto header = prepareHeader(request.getServerRequest());
-    try {
-      return rpc.requestVote(request.toBuilder().setServerRequest(header).build());
-    } catch (StatusRuntimeException exception) {
-      // gRPC fails calls for up to 2 minutes after a refused connection. A leader's appender resets
-      // that backoff, and nothing does on a follower.
-      if (exception.getStatus().getCode() == Status.Code.UNAVAILABLE
-          && !getVoter().getDivision().getInfo().isLeader()) {
-        rpc.handleException(RaftPeerId.valueOf(header.getReplyId()), exception, true);
-      }
-      throw new IOException(exception.getMessage(), exception);
-    }
+    return channels.callPeer(
+        rpc,
+        request.toBuilder().setServerRequest(header).build(),
+        getVoter().getDivision().getInfo().isLeader());
   }
 
   private LocalVoter getVoter() throws IOException {

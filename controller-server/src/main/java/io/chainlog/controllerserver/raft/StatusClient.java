@@ -3,13 +3,15 @@ package io.chainlog.controllerserver.raft;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -24,18 +26,31 @@ final class StatusClient implements AutoCloseable {
     this.server = server;
   }
 
-  /** Returns the replies that arrive in time. The sender's own id in {@code ids} is skipped. */
+  /**
+   * Returns the replies that arrive in time. A late call is not cancelled, because {@link
+   * PeerChannels} needs to see it reach its deadline.
+   */
   List<PeerStatus> queryPeers(StatusQuery query, Collection<String> ids, long timeoutMs)
       throws InterruptedException {
-    List<Callable<PeerStatus>> calls =
-        ids.stream()
-            .distinct()
-            .filter(id -> !id.equals(query.sender().id()))
-            .<Callable<PeerStatus>>map(id -> () -> queryPeer(query, id))
-            .toList();
-    return executor.invokeAll(calls, timeoutMs, TimeUnit.MILLISECONDS).stream()
-        .filter(call -> call.state() == Future.State.SUCCESS)
-        .map(Future::resultNow)
+    List<Future<PeerStatus>> calls = sendQueries(query, ids);
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    var replies = new ArrayList<PeerStatus>();
+    for (Future<PeerStatus> call : calls) {
+      try {
+        replies.add(call.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+      } catch (ExecutionException | TimeoutException _) {
+        // The peer is missing from the result.
+      }
+    }
+    return replies;
+  }
+
+  /** Starts the calls and does not wait. The sender's own id in {@code ids} is skipped. */
+  List<Future<PeerStatus>> sendQueries(StatusQuery query, Collection<String> ids) {
+    return ids.stream()
+        .distinct()
+        .filter(id -> !id.equals(query.sender().id()))
+        .map(id -> executor.submit(() -> queryPeer(query, id)))
         .toList();
   }
 

@@ -30,6 +30,7 @@ final class TestGroup implements AutoCloseable {
   SecurityConfig security = SecurityConfig.LOOPBACK_ONLY;
   private final Path root;
   private final Map<String, TestReplica> running = new TreeMap<>();
+  private final Map<String, BlackholeProxy> proxies = new TreeMap<>();
   private final List<String> acknowledged = new ArrayList<>();
 
   TestGroup(Path root, int size) {
@@ -57,6 +58,18 @@ final class TestGroup implements AutoCloseable {
     return running.get(id);
   }
 
+  /** Routes the connections to each replica through a proxy. Must precede the first start. */
+  void startProxies() throws IOException {
+    for (ControllerPeer peer : peers) {
+      proxies.put(peer.id(), new BlackholeProxy(peer.raftAddress()));
+    }
+  }
+
+  /** Makes the open connections to the replica half-open. New connections work. */
+  void blackholeConnectionsTo(String id) {
+    proxies.get(id).blackholeConnections();
+  }
+
   void startAll() throws IOException {
     for (ControllerPeer peer : peers) {
       if (!running.containsKey(peer.id())) {
@@ -66,7 +79,16 @@ final class TestGroup implements AutoCloseable {
   }
 
   void startReplica(String id) throws IOException {
-    var config = new ControllerConfig(id, getDirectory(id), peers, "", "", security);
+    List<ControllerPeer> dialedPeers =
+        peers.stream()
+            .map(
+                peer ->
+                    peer.id().equals(id) || !proxies.containsKey(peer.id())
+                        ? peer
+                        : new ControllerPeer(
+                            peer.id(), peer.pollAddress(), proxies.get(peer.id()).getAddress()))
+            .toList();
+    var config = new ControllerConfig(id, getDirectory(id), dialedPeers, "", "", security);
     running.put(id, new TestReplica(config, SNAPSHOT_INTERVAL_ENTRIES));
   }
 
@@ -151,6 +173,9 @@ final class TestGroup implements AutoCloseable {
   @Override
   public void close() throws IOException {
     stopAll();
+    for (BlackholeProxy proxy : proxies.values()) {
+      proxy.close();
+    }
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real {@link RaftReplica} whose state is the list of its commands. */
 final class TestReplica implements ReplicatedState, ControllerInstrumentation, AutoCloseable {
@@ -16,6 +17,10 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
   final RaftReplica replica;
   volatile Throwable failure;
   volatile boolean isolated;
+
+  /** The number of next requests of log appenders that throw an unexpected exception. */
+  final AtomicInteger appendFailureCount = new AtomicInteger();
+
   private final SecurityContext security;
   private volatile long leaderTerm;
 
@@ -35,6 +40,10 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
   public void interceptRaftRequest() throws IOException {
     if (isolated) {
       throw new IOException("isolated");
+    }
+    if (Thread.currentThread().getName().contains("LogAppender")
+        && appendFailureCount.getAndDecrement() > 0) {
+      throw new IllegalStateException("injected appender failure");
     }
   }
 

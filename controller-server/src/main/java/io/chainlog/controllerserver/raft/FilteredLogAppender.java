@@ -1,0 +1,112 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.controllerserver.filter.EntryId;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.protocol.exceptions.AlreadyClosedException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.common.collect.Iterables;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's sender to one follower, whose requests pass the {@link RpcFilter}. */
+final class FilteredLogAppender extends GrpcLogAppender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FilteredLogAppender.class);
+  private static final long RETRY_INTERVAL_MS = 50;
+  private static final long NO_REWIND = -1;
+
+  private final RpcFilter filter;
+  private final AtomicLong rewindIndex = new AtomicLong(NO_REWIND);
+
+  FilteredLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower, RpcFilter filter) {
+    super(division, leader, follower);
+    this.filter = filter;
+  }
+
+  /**
+   * Resends what a restarted follower has lost; Ratis never lowers a match index. Any thread may
+   * call this. The appender's thread changes the indexes, because it fails on a concurrent change.
+   */
+  void rewindFollower(EntryId lastEntry) {
+    long matchIndex = getFollower().getMatchIndex();
+    TermIndex matched = getRaftLog().getTermIndex(matchIndex);
+    if (lastEntry.index() < matchIndex
+        || (matched != null && lastEntry.term() < matched.getTerm())) {
+      rewindIndex.set(Math.min(lastEntry.index(), matchIndex) + 1);
+      triggerHeartbeat();
+    }
+  }
+
+  /**
+   * Ratis replaces an appender that throws by one for a joining member, and ignores a higher term
+   * in the replies to that one. So an exception is either retried or ends the term.
+   */
+  @Override
+  public void run() throws IOException {
+    while (isRunning()) {
+      try {
+        super.run();
+      } catch (AlreadyClosedException | UncheckedIOException _) {
+        // The channel was being replaced, or the filter refused the request.
+        sleepBeforeRetry();
+      } catch (IOException | RuntimeException exception) {
+        if (isRunning()) {
+          LOGGER.warn("Stepping down: cannot replicate to {}", getFollowerId(), exception);
+          var _ = onFollowerTerm(getServer().getInfo().getCurrentTerm() + 1);
+        }
+        throw exception;
+      }
+    }
+  }
+
+  @Override
+  public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+      throws RaftLogIOException {
+    long nextIndex = rewindIndex.getAndSet(NO_REWIND);
+    if (nextIndex != NO_REWIND) {
+      // The only method that sets the match index to a lower value.
+      getFollower().setSnapshotIndex(-1);
+      getFollower().setNextIndex(nextIndex);
+    }
+    // The entry at nextIndex may be purged, in which case the next iteration sends a snapshot.
+    AppendEntriesRequestProto request =
+        super.newAppendEntriesRequest(callId, heartbeat || nextIndex != NO_REWIND);
+    return request == null
+        ? null
+        : request.toBuilder()
+            .setServerRequest(filter.prepareHeader(request.getServerRequest()))
+            .build();
+  }
+
+  @Override
+  public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
+      String requestId, SnapshotInfo snapshot) {
+    return Iterables.transform(
+        super.newInstallSnapshotRequests(requestId, snapshot),
+        request ->
+            request.toBuilder()
+                .setServerRequest(filter.prepareHeader(request.getServerRequest()))
+                .build());
+  }
+
+  private static void sleepBeforeRetry() throws InterruptedIOException {
+    try {
+      Thread.sleep(RETRY_INTERVAL_MS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the appender was stopped");
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.transport.HostPort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A loopback TCP proxy that can make its connections half-open, as a peer's power loss does. */
+final class BlackholeProxy implements Closeable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final HostPort target;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> blackholedSockets = ConcurrentHashMap.newKeySet();
+
+  BlackholeProxy(String targetAddress) throws IOException {
+    target = HostPort.parseAddress(targetAddress);
+    Thread.ofVirtual().start(this::acceptConnections);
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  /** The open connections pass neither bytes nor a close from now on. */
+  void blackholeConnections() {
+    blackholedSockets.addAll(sockets);
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void acceptConnections() {
+    while (!listener.isClosed()) {
+      try {
+        connectToTarget(listener.accept());
+      } catch (IOException _) {
+        // The listener is closed or the target is down.
+      }
+    }
+  }
+
+  private void connectToTarget(Socket client) throws IOException {
+    try {
+      var server = new Socket(target.host(), target.port());
+      sockets.addAll(Set.of(client, server));
+      Thread.ofVirtual().start(() -> forwardBytes(client, server));
+      Thread.ofVirtual().start(() -> forwardBytes(server, client));
+    } catch (IOException exception) {
+      client.close();
+      throw exception;
+    }
+  }
+
+  private void forwardBytes(Socket source, Socket destination) {
+    byte[] buffer = new byte[16 << 10];
+    try (Closeable _ = () -> closeUnlessBlackholed(destination)) {
+      destination.setTcpNoDelay(true);
+      for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+        if (!blackholedSockets.contains(destination)) {
+          destination.getOutputStream().write(buffer, 0, length);
+        }
+      }
+    } catch (IOException _) {
+      // One side has closed the connection.
+    }
+  }
+
+  private void closeUnlessBlackholed(Socket socket) throws IOException {
+    if (!blackholedSockets.contains(socket)) {
+      sockets.remove(socket);
+      socket.close();
+    }
+  }
+}

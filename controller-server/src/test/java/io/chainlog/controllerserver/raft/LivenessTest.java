@@ -1,0 +1,99 @@
+package io.chainlog.controllerserver.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that Ratis by itself does not recover from. */
+class LivenessTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void resumesAfterRepeatedPowerLossOfMajority(int size) throws IOException {
+    try (var group = new TestGroup(root, size)) {
+      group.startProxies();
+      group.startAll();
+      group.assertNothingLost();
+      for (int round = 0; round < 2; round++) {
+        List<String> failedIds = group.findFollowers().subList(0, size / 2 + 1);
+        for (String id : failedIds) {
+          group.blackholeConnectionsTo(id);
+          group.stopReplica(id);
+          if (!id.equals(failedIds.getLast())) {
+            group.commitCommands(3);
+          }
+        }
+        group.startAll();
+        group.assertNothingLost();
+      }
+    }
+  }
+
+  @Test
+  void refillsFollowerBehindHalfOpenConnection() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startProxies();
+      group.startAll();
+      group.assertNothingLost();
+      String follower = group.findFollowers().getFirst();
+      group.blackholeConnectionsTo(follower);
+      group.stopReplica(follower);
+      group.wipeDirectory(follower);
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void resumesAfterAllConnectionsBecomeHalfOpen() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startProxies();
+      group.startAll();
+      group.assertNothingLost();
+      group.peers.forEach(peer -> group.blackholeConnectionsTo(peer.id()));
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void stepsDownWithoutMajorityWhileCommandsArrive() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      TestReplica leader = group.getReplica(group.waitForLeader());
+      for (String id : group.findFollowers()) {
+        group.stopReplica(id);
+      }
+      TestGroup.createWait()
+          .pollInterval(Duration.ofMillis(100))
+          .until(
+              () -> {
+                leader.replica.submitCommand("no-op".getBytes(UTF_8));
+                return !leader.isLeader();
+              });
+      TestGroup.waitUntil(() -> leader.replica.getLeaderId().isEmpty());
+      assertThat(leader.replica.getStatus().describeWait()).isEqualTo("no leader is known");
+    }
+  }
+
+  @Test
+  void resumesAfterLeaderFailsToSend() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      TestReplica leader = group.getReplica(group.waitForLeader());
+      leader.appendFailureCount.set(4);
+      group.assertNothingLost();
+      assertThat(leader.appendFailureCount.get()).isLessThan(4);
+    }
+  }
+}
