@@ -74,5 +74,4 @@ The duplicate finder reported 217 pairs, 205 of them by shape alone, mostly fiel
 - `accept-data-loss` plans again when it is confirmed, so its result can differ from the preview.
 - A client retries `UNKNOWN_LOG` although `ErrorCode` marks it as not retryable.
 - A gateway keeps one `Producer` for every client id that has used an automatic id.
-- The controller's names include everyday words (`Bookkeeper`, `applicant`, `Accusation`, `culprit`, `hearsNobody`).
 - `LocalCluster.deleteCluster` and three setters of `LocalClusterOptions` have no caller.

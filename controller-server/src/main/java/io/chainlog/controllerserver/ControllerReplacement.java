@@ -64,10 +64,10 @@ final class ControllerReplacement {
             (_, failure) ->
                 failure == null
                     ? new AdminResponse.Result(true, effects)
-                    : explainFailure(added, failure));
+                    : describeFailure(added, failure));
   }
 
-  private static Failure explainFailure(ControllerPeer added, Throwable failure) {
+  private static Failure describeFailure(ControllerPeer added, Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof ReconfigurationTimeoutException
         ? new Failure(

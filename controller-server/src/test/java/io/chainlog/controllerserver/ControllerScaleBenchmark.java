@@ -42,9 +42,9 @@ import org.junit.jupiter.api.io.TempDir;
  * test suite; journal/controller-scale.md has the command.
  */
 class ControllerScaleBenchmark {
-  private static final int NODE_COUNT = Integer.getInteger("nodes", 1000);
+  private static final int POLLER_COUNT = Integer.getInteger("nodes", 1000);
   private static final int LOG_COUNT = Integer.getInteger("logs", 1024);
-  private static final int LOST_NODE_COUNT = NODE_COUNT * 3 / 100;
+  private static final int LOST_POLLER_COUNT = POLLER_COUNT * 3 / 100;
   private static final int FAILOVER_COUNT = Integer.getInteger("failovers", 2);
   private static final Duration PHASE_DURATION =
       Duration.ofSeconds(Integer.getInteger("seconds", 8));
@@ -89,7 +89,7 @@ class ControllerScaleBenchmark {
     waitForStatus(
         status ->
             status.nodes().stream().filter(node -> node.state() == NodeStatus.State.UP).count()
-                == NODE_COUNT);
+                == POLLER_COUNT);
     assertThat(askLeader(new AdminRequest.CreateTopic("parcels", LOG_COUNT, 3, 2, 0, 0)))
         .isInstanceOf(AdminResponse.Result.class);
     waitForStatus(ClusterStatus::whole);
@@ -103,7 +103,7 @@ class ControllerScaleBenchmark {
       runPhase("leader killed", () -> processes.get(leaderId).destroyForcibly().waitFor());
       startController(leaderId);
       List<SimulatedNode> lost =
-          shuffled.subList(round * LOST_NODE_COUNT, (round + 1) * LOST_NODE_COUNT);
+          shuffled.subList(round * LOST_POLLER_COUNT, (round + 1) * LOST_POLLER_COUNT);
       long lossTimeMs = System.currentTimeMillis();
       runPhase(lost.size() + " nodes lost", () -> lost.forEach(SimulatedNode::stopPolling));
       printRepair(lossTimeMs);
@@ -155,14 +155,14 @@ class ControllerScaleBenchmark {
   }
 
   private void startNodes() throws IOException {
-    var fleet =
-        new SimulatedNode.Fleet(
+    var shared =
+        new SimulatedNode.SharedState(
             peers.stream().map(ControllerPeer::pollAddress).toList(),
             new Sockets(SecurityContext.loadContext(SecurityConfig.LOOPBACK_ONLY)),
             deadIds,
             this::recordPoll);
-    for (int index = 0; index < NODE_COUNT; index++) {
-      nodes.add(new SimulatedNode(index, fleet, loops.next()));
+    for (int index = 0; index < POLLER_COUNT; index++) {
+      nodes.add(new SimulatedNode(index, shared, loops.next()));
       nodes.getLast().startPolling();
     }
   }

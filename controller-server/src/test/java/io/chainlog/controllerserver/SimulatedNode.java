@@ -40,7 +40,7 @@ final class SimulatedNode {
   private static final Map<Long, PollReply> REPLIES_BY_CHECKSUM = new ConcurrentHashMap<>();
 
   /** What all nodes share. {@code deadIds} stands in for the nodes' connections to each other. */
-  record Fleet(
+  record SharedState(
       List<String> controllerAddresses, Sockets sockets, Set<String> deadIds, Recorder recorder) {}
 
   interface Recorder {
@@ -50,7 +50,7 @@ final class SimulatedNode {
 
   private record SentPoll(long sequence, long intendedNanos) {}
 
-  private final Fleet fleet;
+  private final SharedState shared;
   private final EventLoop loop;
   private final SyntheticNode node;
   private final Map<String, Link> links = new HashMap<>();
@@ -59,10 +59,10 @@ final class SimulatedNode {
   private long nextTickNanos;
   private boolean stopped;
 
-  SimulatedNode(int index, Fleet fleet, EventLoop loop) {
-    this.fleet = fleet;
+  SimulatedNode(int index, SharedState shared, EventLoop loop) {
+    this.shared = shared;
     this.loop = loop;
-    node = new SyntheticNode(index, fleet.deadIds());
+    node = new SyntheticNode(index, shared.deadIds());
     tickCount = index;
     nextTickNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(TICK_NANOS);
   }
@@ -74,7 +74,7 @@ final class SimulatedNode {
 
   /** Crashes the node. */
   void stopPolling() {
-    fleet.deadIds().add(node.getId());
+    shared.deadIds().add(node.getId());
     loop.execute(
         () -> {
           stopped = true;
@@ -104,7 +104,7 @@ final class SimulatedNode {
       leader.sendFrame(body);
       return;
     }
-    for (String address : fleet.controllerAddresses()) {
+    for (String address : shared.controllerAddresses()) {
       if (!links.containsKey(address)) {
         new Link(address);
       } else {
@@ -145,7 +145,7 @@ final class SimulatedNode {
     Link(String address) {
       var decoder = new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, this::handleFrame);
       channel =
-          fleet
+          shared
               .sockets()
               .connectToMember(
                   HostPort.parseAddress(address),
@@ -182,7 +182,7 @@ final class SimulatedNode {
       leader = this;
       while (!unanswered.isEmpty()
           && unanswered.element().sequence() <= response.answeredSequence()) {
-        fleet.recorder().recordPoll(arrivalNanos - unanswered.remove().intendedNanos());
+        shared.recorder().recordPoll(arrivalNanos - unanswered.remove().intendedNanos());
       }
       if (node.applyReply(accepted)) {
         sendPoll(System.nanoTime());

@@ -70,7 +70,7 @@ final class DecisionMaker {
   }
 
   void handleTick(long nowMs) {
-    registry.expireApplicants(nowMs);
+    registry.expireUnregisteredSessions(nowMs);
     observer.handleTick(nowMs, changedLogs::add);
     for (int logId = sweepTick; logId < state.getLogCount(); logId += TICKS_PER_SWEEP) {
       sweptLogs.add(logId);

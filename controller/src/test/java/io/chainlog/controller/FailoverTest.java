@@ -65,7 +65,7 @@ class FailoverTest {
   }
 
   @Test
-  void removesIsolatedHeadAndNotThoseThatItAccuses() {
+  void removesIsolatedHeadAndNotItsSuspects() {
     cluster.isolateFromNodes(head);
     cluster.waitUntilChain(145, middle, tail);
     cluster.waitUntil(3000, () -> cluster.getMemberIds().size() == 3);
@@ -73,8 +73,8 @@ class FailoverTest {
   }
 
   @Test
-  void removesMemberThatAloneHearsNobody() {
-    tail.unheardNodes.addAll(List.of(head.id, middle.id));
+  void removesMemberThatAloneSuspectsAllPeers() {
+    tail.unreachableNodes.addAll(List.of(head.id, middle.id));
     cluster.waitUntilChain(400, head, middle);
   }
 
@@ -93,7 +93,7 @@ class FailoverTest {
   }
 
   @Test
-  void removesNobodyWhenAllMembersStall() {
+  void removesNoMemberWhenAllMembersStall() {
     cluster.nodes.forEach(node -> node.paused = true);
     cluster.runFor(3000);
     cluster.nodes.forEach(node -> node.paused = false);
@@ -101,7 +101,7 @@ class FailoverTest {
     cluster.cutLink(head, middle);
     cluster.isolateFromNodes(tail);
     cluster.runFor(1000);
-    cluster.nodes.forEach(node -> node.unheardNodes.clear());
+    cluster.nodes.forEach(node -> node.unreachableNodes.clear());
     cluster.runFor(1000);
     assertThat(cluster.getChanges()).isEmpty();
   }

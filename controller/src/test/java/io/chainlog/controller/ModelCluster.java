@@ -163,7 +163,7 @@ final class ModelCluster implements ControllerEnvironment {
   }
 
   void cutLink(ModelNode first, ModelNode second) {
-    first.unheardNodes.add(second.id);
-    second.unheardNodes.add(first.id);
+    first.unreachableNodes.add(second.id);
+    second.unreachableNodes.add(first.id);
   }
 }

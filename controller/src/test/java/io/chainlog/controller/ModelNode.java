@@ -48,7 +48,7 @@ final class ModelNode implements PollConnection {
   final Map<Integer, ChainConfiguration> chains = new TreeMap<>();
 
   /** The nodes whose messages do not arrive here. */
-  final Set<String> unheardNodes = new HashSet<>();
+  final Set<String> unreachableNodes = new HashSet<>();
 
   NodeIdentity identity;
   String rack = "";
@@ -234,7 +234,7 @@ final class ModelNode implements PollConnection {
     if (!peer.running || !peer.identity.equals(member)) {
       return Suspicion.Reason.DISCONNECTED;
     }
-    if (peer.paused || unheardNodes.contains(peer.id)) {
+    if (peer.paused || unreachableNodes.contains(peer.id)) {
       return Suspicion.Reason.SILENT;
     }
     return peer.diskStalled && !diskStalled ? Suspicion.Reason.DISK_STALLED : null;

@@ -29,8 +29,8 @@ public final class CoreWarmUp {
   /** The server's logging drops the lines of this thread, which are about no real node. */
   public static final String THREAD_NAME = "warm-up";
 
-  private static final int NODE_COUNT = 24;
-  private static final int LOG_COUNT = 24;
+  private static final int SYNTHETIC_NODES = 24;
+  private static final int SYNTHETIC_LOGS = 24;
   private static final int FAILURE_COUNT = 6;
   private static final int ROUNDS_PER_FAILURE = 40;
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
@@ -59,12 +59,12 @@ public final class CoreWarmUp {
   }
 
   private ClusterStatus runFailures() {
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < SYNTHETIC_NODES; index++) {
       connections.add(new Connection(new SyntheticNode(index, deadIds)));
     }
     core.handleLeadershipGain();
     runRounds(3);
-    runAdminRequest(new AdminRequest.CreateTopic("synthetic", LOG_COUNT, 3, 2, 0, 0));
+    runAdminRequest(new AdminRequest.CreateTopic("synthetic", SYNTHETIC_LOGS, 3, 2, 0, 0));
     for (int failure = 0; failure < FAILURE_COUNT; failure++) {
       Connection lost = connections.removeLast();
       deadIds.add(lost.node.getId());

@@ -65,10 +65,10 @@ final class RaftModel {
     }
   }
 
-  /** Runs episodes of faults. A violation is an {@link AssertionError}. */
-  void runFaults(int episodeCount) {
+  /** Runs rounds of faults. A violation is an {@link AssertionError}. */
+  void runFaults(int roundCount) {
     runWithoutFaults(-1);
-    for (int episode = 0; episode < episodeCount; episode++) {
+    for (int faultRound = 0; faultRound < roundCount; faultRound++) {
       blockRandomLinks();
       for (int step = random.nextInt(1, 5); step > 0; step--) {
         runRandomStep();

@@ -96,7 +96,7 @@ public final class ChainHealth {
   }
 
   /** Returns how many members should join. Replacements make a chain at most one member longer. */
-  public int countVacancies() {
+  public int countMissingMembers() {
     int chainLength = view.topic().chainLength();
     return Math.max(
         0,

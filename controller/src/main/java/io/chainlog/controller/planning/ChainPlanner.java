@@ -70,7 +70,7 @@ final class ChainPlanner {
     moveToFront(head);
     if (view.log().isActive() || !health.getFailures().isEmpty()) {
       admitLearners();
-      dismissMembers();
+      removeMembers();
     }
     List<ChainMember> next = listMembers();
     if (members.size() < view.topic().minChainLength()) {
@@ -125,15 +125,15 @@ final class ChainPlanner {
   }
 
   private void admitLearners() {
-    int vacancyCount = health.countVacancies();
+    int missingMemberCount = health.countMissingMembers();
     List<ReplicaView> readyLearners =
         view.getRegisteredLearners().stream()
             .filter(view::isReadyToJoin)
             .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
             .toList();
     for (ReplicaView learner : readyLearners) {
-      if (vacancyCount > 0 || (!hasJoined && health.savesCopying(learner))) {
-        vacancyCount--;
+      if (missingMemberCount > 0 || (!hasJoined && health.savesCopying(learner))) {
+        missingMemberCount--;
         hasJoined = true;
         members.add(learner);
         reasons.add(
@@ -143,7 +143,7 @@ final class ChainPlanner {
     }
   }
 
-  private void dismissMembers() {
+  private void removeMembers() {
     for (ReplicaView member : List.copyOf(members.subList(1, members.size())).reversed()) {
       boolean canLeave =
           switch (health.getDeparture(member)) {

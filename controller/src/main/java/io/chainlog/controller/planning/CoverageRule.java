@@ -23,17 +23,17 @@ public final class CoverageRule {
       NodeIdentity identity, LogPosition position, long commitOffset, boolean damagedSuffix) {}
 
   /** The result of {@link #evaluateReports}. */
-  public sealed interface Verdict {}
+  public sealed interface Result {}
 
   /** A log at or past {@code position}, the highest reported one, has every committed entry. */
-  public record Covered(LogPosition position) implements Verdict {}
+  public record Covered(LogPosition position) implements Result {}
 
   /** The reports do not cover {@code epoch}. More may come from {@code missingNodes}. */
-  public record Uncovered(long epoch, List<String> missingNodes) implements Verdict {}
+  public record Uncovered(long epoch, List<String> missingNodes) implements Result {}
 
   /** The highest reported log ends below an offset that is known to have committed. */
   public record BelowCommitOffset(long endOffset, long commitOffset, List<String> missingNodes)
-      implements Verdict {}
+      implements Result {}
 
   /** Returns whether {@code identity} has been a member of all {@code epochs} without a restart. */
   public static boolean coversAlone(List<EpochRecord> epochs, NodeIdentity identity) {
@@ -45,7 +45,7 @@ public final class CoverageRule {
    *
    * @param isDiskLost whether a member came back with another disk or was declared lost
    */
-  public static Verdict evaluateReports(
+  public static Result evaluateReports(
       List<EpochRecord> epochs,
       List<Report> reports,
       Predicate<NodeIdentity> isDiskLost,

@@ -13,18 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the faulty members of a running chain from their suspicions and the controller's own view.
- * Each step removes its culprits, and with them their suspicions, from the later steps:
+ * Each step removes the members that it finds faulty, and with them their suspicions, from the
+ * later steps:
  *
  * <ol>
  *   <li>Members that restarted, diverged or were declared lost, or that cannot reach the controller
  *       when their role needs it.
  *   <li>Suspects that the controller does not hear either.
- *   <li>Suspects of a majority, in which a member that hears nobody has no vote.
- *   <li>After a delay: a stalled disk, a member that hears nobody, one end of a broken link.
+ *   <li>Suspects of a majority, in which a member that suspects all peers has no vote.
+ *   <li>After a delay: a stalled disk, a member that suspects all peers, one end of a broken link.
  * </ol>
  */
 public final class FailureDetector {
-  private record Accusation(ReplicaView reporter, ReplicaView suspect, Suspicion.Reason reason) {
+  private record PeerSuspicion(ReplicaView reporter, ReplicaView suspect, Suspicion.Reason reason) {
     boolean isAboutNetwork() {
       return reason != Suspicion.Reason.DISK_STALLED;
     }
@@ -40,7 +41,7 @@ public final class FailureDetector {
 
   private final ChainView view;
   private final List<ReplicaView> remaining = new ArrayList<>();
-  private final List<Accusation> accusations = new ArrayList<>();
+  private final List<PeerSuspicion> suspicions = new ArrayList<>();
   private final SortedMap<String, String> failures = new TreeMap<>();
 
   private FailureDetector(ChainView view) {
@@ -52,13 +53,13 @@ public final class FailureDetector {
     var detector = new FailureDetector(view);
     if (!view.log().isFenced()) {
       detector.applyControllerEvidence();
-      detector.collectAccusations();
-      boolean hasFoundCulprit = detector.accusations.stream().anyMatch(detector::exceedsNoise);
-      while (hasFoundCulprit && !detector.accusations.isEmpty()) {
-        hasFoundCulprit =
-            detector.blameSilentSuspect()
-                || detector.blameMajoritySuspect()
-                || detector.blameAfterDelay();
+      detector.collectPeerSuspicions();
+      boolean hasFoundFailure = detector.suspicions.stream().anyMatch(detector::exceedsNoise);
+      while (hasFoundFailure && !detector.suspicions.isEmpty()) {
+        hasFoundFailure =
+            detector.failSilentSuspect()
+                || detector.failMajoritySuspect()
+                || detector.failAfterDelay();
       }
     }
     return detector.failures;
@@ -99,7 +100,7 @@ public final class FailureDetector {
     return null;
   }
 
-  private void collectAccusations() {
+  private void collectPeerSuspicions() {
     for (ReplicaView reporter : remaining) {
       ReplicaReport report = reporter.findReport(view.getEpoch());
       if (report == null
@@ -112,76 +113,79 @@ public final class FailureDetector {
             .filter(suspicion -> suspicion.nodeId().equals(suspect.getId()))
             .filter(suspicion -> !suspicion.nodeId().equals(reporter.getId()))
             .findFirst()
-            .ifPresent(found -> accusations.add(new Accusation(reporter, suspect, found.reason())));
+            .ifPresent(
+                found -> suspicions.add(new PeerSuspicion(reporter, suspect, found.reason())));
       }
     }
   }
 
-  private boolean exceedsNoise(Accusation accusation) {
-    return accusation.reason() == Suspicion.Reason.DISCONNECTED
-        || accusation.getDurationMs() >= view.noiseDelayMs();
+  private boolean exceedsNoise(PeerSuspicion suspicion) {
+    return suspicion.reason() == Suspicion.Reason.DISCONNECTED
+        || suspicion.getDurationMs() >= view.noiseDelayMs();
   }
 
-  private boolean blameSilentSuspect() {
-    for (Accusation accusation : accusations) {
-      NodeView node = accusation.suspect().node();
+  private boolean failSilentSuspect() {
+    for (PeerSuspicion suspicion : suspicions) {
+      NodeView node = suspicion.suspect().node();
       if (node.disconnected()) {
-        return blameMember(
-            accusation.suspect(), accusation.formatEvidence() + " and its poll connection closed");
+        return markFailed(
+            suspicion.suspect(), suspicion.formatEvidence() + " and its poll connection closed");
       }
       long timeoutMs =
-          hearsNobody(accusation.reporter()) ? Timeouts.MISSED_POLL_MS : Timeouts.OVERDUE_POLL_MS;
+          suspectsAllPeers(suspicion.reporter())
+              ? Timeouts.MISSED_POLL_MS
+              : Timeouts.OVERDUE_POLL_MS;
       if (node.silenceMs() >= timeoutMs) {
-        return blameMember(
-            accusation.suspect(),
+        return markFailed(
+            suspicion.suspect(),
             "%s and it has not polled for %d ms"
-                .formatted(accusation.formatEvidence(), node.silenceMs()));
+                .formatted(suspicion.formatEvidence(), node.silenceMs()));
       }
     }
     return false;
   }
 
-  private boolean blameMajoritySuspect() {
+  private boolean failMajoritySuspect() {
     // From the tail, so that an even split keeps the head's side.
     for (ReplicaView suspect : remaining.reversed()) {
       List<String> evidence =
-          accusations.stream()
-              .filter(accusation -> isSameNode(accusation.suspect(), suspect))
-              .filter(accusation -> !hearsNobody(accusation.reporter()))
-              .map(Accusation::formatEvidence)
+          suspicions.stream()
+              .filter(suspicion -> isSameNode(suspicion.suspect(), suspect))
+              .filter(suspicion -> !suspectsAllPeers(suspicion.reporter()))
+              .map(PeerSuspicion::formatEvidence)
               .toList();
       if (evidence.size() >= 2 && 2 * evidence.size() > remaining.size() - 1) {
-        return blameMember(suspect, String.join(" and ", evidence));
+        return markFailed(suspect, String.join(" and ", evidence));
       }
     }
     return false;
   }
 
-  private boolean blameAfterDelay() {
-    boolean isMutual = remaining.stream().filter(this::hearsNobody).count() >= 2;
+  private boolean failAfterDelay() {
+    boolean isMutual = remaining.stream().filter(this::suspectsAllPeers).count() >= 2;
     long delayMs = isMutual ? Timeouts.MUTUAL_SUSPICION_MS : Timeouts.UNCONFIRMED_SUSPICION_MS;
-    for (Accusation accusation : accusations.reversed()) {
+    for (PeerSuspicion suspicion : suspicions.reversed()) {
       // A suspect that has not polled since is about to be confirmed by its silence.
-      if (accusation.getDurationMs() < delayMs
-          || accusation.suspect().node().silenceMs() >= Timeouts.OVERDUE_POLL_MS) {
+      if (suspicion.getDurationMs() < delayMs
+          || suspicion.suspect().node().silenceMs() >= Timeouts.OVERDUE_POLL_MS) {
         continue;
       }
       String evidence =
-          "%s for %d ms".formatted(accusation.formatEvidence(), accusation.getDurationMs());
-      if (!accusation.isAboutNetwork()) {
-        return blameMember(accusation.suspect(), evidence);
+          "%s for %d ms".formatted(suspicion.formatEvidence(), suspicion.getDurationMs());
+      if (!suspicion.isAboutNetwork()) {
+        return markFailed(suspicion.suspect(), evidence);
       }
-      if (hearsNobody(accusation.reporter())) {
-        return blameMember(accusation.reporter(), "it reaches no other member");
+      if (suspectsAllPeers(suspicion.reporter())) {
+        return markFailed(suspicion.reporter(), "it reaches no other member");
       }
-      if (remaining.stream().noneMatch(this::hearsNobody)) {
-        return blameMember(
-            chooseLinkEnd(accusation.reporter(), accusation.suspect()),
+      if (remaining.stream().noneMatch(this::suspectsAllPeers)) {
+        return markFailed(
+            chooseLinkEnd(suspicion.reporter(), suspicion.suspect()),
             "the link from %s to %s has been broken for %d ms"
                 .formatted(
-                    accusation.suspect().getId(),
-                    accusation.reporter().getId(),
-                    accusation.getDurationMs()));
+                    suspicion.suspect().getId(),
+                    suspicion.reporter().getId(),
+                    suspicion.getDurationMs()));
       }
     }
     return false;
@@ -203,22 +207,21 @@ public final class FailureDetector {
   }
 
   /** Returns whether there are at least two other members and it reaches none of them. */
-  private boolean hearsNobody(ReplicaView member) {
+  private boolean suspectsAllPeers(ReplicaView member) {
     return remaining.size() > 2
-        && accusations.stream()
-                .filter(accusation -> isSameNode(accusation.reporter(), member))
-                .filter(Accusation::isAboutNetwork)
+        && suspicions.stream()
+                .filter(suspicion -> isSameNode(suspicion.reporter(), member))
+                .filter(PeerSuspicion::isAboutNetwork)
                 .count()
             == remaining.size() - 1;
   }
 
-  private boolean blameMember(ReplicaView culprit, String evidence) {
-    failures.put(culprit.getId(), evidence);
-    remaining.removeIf(member -> isSameNode(member, culprit));
-    accusations.removeIf(
-        accusation ->
-            isSameNode(accusation.reporter(), culprit)
-                || isSameNode(accusation.suspect(), culprit));
+  private boolean markFailed(ReplicaView failed, String evidence) {
+    failures.put(failed.getId(), evidence);
+    remaining.removeIf(member -> isSameNode(member, failed));
+    suspicions.removeIf(
+        suspicion ->
+            isSameNode(suspicion.reporter(), failed) || isSameNode(suspicion.suspect(), failed));
     return true;
   }
 

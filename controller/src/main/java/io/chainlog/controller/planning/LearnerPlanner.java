@@ -40,8 +40,8 @@ final class LearnerPlanner {
     if (view.log().isFenced()) {
       return recruitLearners(learners, view.topic().chainLength() - 1);
     }
-    if (health.countVacancies() > 0) {
-      return recruitLearners(learners, health.countVacancies());
+    if (health.countMissingMembers() > 0) {
+      return recruitLearners(learners, health.countMissingMembers());
     }
     // Until the epoch is active, the members may still report a failed one again.
     return view.log().isActive()
@@ -49,9 +49,9 @@ final class LearnerPlanner {
         : learners.stream().map(ReplicaView::getIdentity).toList();
   }
 
-  private List<NodeIdentity> recruitLearners(List<ReplicaView> learners, int vacancyCount) {
+  private List<NodeIdentity> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {
     long stalledCount = learners.stream().filter(view::isStalledLearner).count();
-    long missingCount = vacancyCount - (learners.size() - stalledCount);
+    long missingCount = missingMemberCount - (learners.size() - stalledCount);
     var chosen = new ArrayList<NodeView>();
     for (ReplicaView learner : learners) {
       if (view.isStalledLearner(learner) && stalledCount > MAX_STALLED_LEARNERS) {

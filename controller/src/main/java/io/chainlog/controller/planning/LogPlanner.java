@@ -18,8 +18,8 @@ public final class LogPlanner {
   public record Plan(Change.@Nullable PutLog change, boolean settled) {}
 
   public static Plan planLog(ChainView original, Placement placement) {
-    ChainView view = original.withLog(Bookkeeper.recordActivation(original));
-    view = view.withLog(Bookkeeper.recordReplicas(view));
+    ChainView view = original.withLog(ReportRecorder.recordActivation(original));
+    view = view.withLog(ReportRecorder.recordReplicas(view));
     view = view.withLog(cancelObsoleteMove(view, placement));
     var health = new ChainHealth(view);
     Change.PutLog change =
@@ -42,7 +42,7 @@ public final class LogPlanner {
     if (move == null) {
       return view.log();
     }
-    boolean isTargetFit =
+    boolean isTargetEligible =
         placement.getNodes().stream()
             .filter(node -> node.getId().equals(move.targetNode()))
             .anyMatch(
@@ -51,10 +51,12 @@ public final class LogPlanner {
                         && !node.isDiskFull()
                         && !node.node().draining());
     ReplicaView target = view.replicas().get(move.targetNode());
-    boolean isTargetStuck =
+    boolean isTargetStalled =
         target != null
             && (target.isDiverged() || target.avoided() || view.isStalledLearner(target));
-    return isTargetFit && !isTargetStuck && view.log().getMemberIds().contains(move.sourceNode())
+    return isTargetEligible
+            && !isTargetStalled
+            && view.log().getMemberIds().contains(move.sourceNode())
         ? view.log()
         : view.log().editLog().setMove(null).buildLog();
   }

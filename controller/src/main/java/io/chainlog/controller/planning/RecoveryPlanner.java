@@ -50,11 +50,11 @@ public final class RecoveryPlanner {
       return null;
     }
     // The node that caused the fence may have the longest log and yet reach no other node.
-    CoverageRule.Verdict verdict = evaluateReports(replica -> !replica.avoided());
-    if (!(verdict instanceof CoverageRule.Covered)) {
-      verdict = evaluateAllReports();
+    CoverageRule.Result result = evaluateReports(replica -> !replica.avoided());
+    if (!(result instanceof CoverageRule.Covered)) {
+      result = evaluateAllReports();
     }
-    if (!(verdict instanceof CoverageRule.Covered(LogPosition position))) {
+    if (!(result instanceof CoverageRule.Covered(LogPosition position))) {
       return null;
     }
     Change.PutLog epoch = planEpoch(position);
@@ -70,7 +70,7 @@ public final class RecoveryPlanner {
         view.log().editLog().setReference(createMember(reference), position).buildLog(), null);
   }
 
-  public CoverageRule.Verdict evaluateAllReports() {
+  public CoverageRule.Result evaluateAllReports() {
     return evaluateReports(replica -> true);
   }
 
@@ -94,7 +94,7 @@ public final class RecoveryPlanner {
         .orElse(null);
   }
 
-  private CoverageRule.Verdict evaluateReports(Predicate<ReplicaView> isIncluded) {
+  private CoverageRule.Result evaluateReports(Predicate<ReplicaView> isIncluded) {
     return CoverageRule.evaluateReports(
         view.log().epochs(),
         reporters.stream().filter(isIncluded).map(this::createReport).toList(),
@@ -136,7 +136,7 @@ public final class RecoveryPlanner {
             || (view.log().dependsOnStorage(replica.getIdentity()) && !replica.avoided()));
   }
 
-  /** Fences again if the reference is gone, or if nobody reaches it and the others suffice. */
+  /** Fences again if the reference is gone, or if no learner reaches it and the others suffice. */
   private Change.@Nullable PutLog replaceReference() {
     NodeIdentity identity = view.getChain().members().getFirst().identity();
     ReplicaView reference = view.getReplica(identity);

@@ -41,10 +41,10 @@ public final class NodeRegistry {
   /** The sessions of registered processes, by node id. */
   private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
 
-  private final Map<NodeIdentity, NodeSession> applicants = new LinkedHashMap<>();
+  private final Map<NodeIdentity, NodeSession> unregisteredSessions = new LinkedHashMap<>();
 
-  /** Applicants that have earned their node id, by that id. */
-  private final Map<String, NodeDescriptor> admissions = new LinkedHashMap<>();
+  /** Unregistered processes that may register now, by that id. */
+  private final Map<String, NodeDescriptor> dueRegistrations = new LinkedHashMap<>();
 
   /** The silence of a node that has not polled this leader counts from here. */
   private long observationStartMs;
@@ -78,12 +78,13 @@ public final class NodeRegistry {
       return "node %s was removed from the cluster; it can return with an empty data directory"
           .formatted(nodeId);
     }
-    NodeSession applicant = applicants.get(identity);
+    NodeSession unregistered = unregisteredSessions.get(identity);
     NodeSession owner = sessions.get(nodeId);
-    if (applicant != null
+    if (unregistered != null
         && owner != null
         && nowMs - owner.getPollTimeMs() < Timeouts.LIVE_MS
-        && owner.getPollTimeMs() - Math.max(applicant.getFirstPollTimeMs(), owner.getLiveSinceMs())
+        && owner.getPollTimeMs()
+                - Math.max(unregistered.getFirstPollTimeMs(), owner.getLiveSinceMs())
             >= DUPLICATE_POLLING_MS) {
       return "node id %s is in use by the running process at %s"
           .formatted(nodeId, owner.getPoll().node().clientAddress());
@@ -105,7 +106,7 @@ public final class NodeRegistry {
     NodeSession session =
         isRegistered
             ? sessions.computeIfAbsent(identity.nodeId(), _ -> new NodeSession(poll, nowMs))
-            : applicants.computeIfAbsent(identity, _ -> new NodeSession(poll, nowMs));
+            : unregisteredSessions.computeIfAbsent(identity, _ -> new NodeSession(poll, nowMs));
     if (session.isOutdated(connection, poll)) {
       return;
     }
@@ -115,7 +116,7 @@ public final class NodeRegistry {
         || (isRegistered
             ? node.presence() == NodeRecord.Presence.LOST
             : canTakeOver(session, node, nowMs))) {
-      admissions.put(identity.nodeId(), poll.node());
+      dueRegistrations.put(identity.nodeId(), poll.node());
     }
     if (isRegistered) {
       session.sendUpdate(state, committedSequence);
@@ -124,11 +125,11 @@ public final class NodeRegistry {
     }
   }
 
-  private boolean canTakeOver(NodeSession applicant, NodeRecord node, long nowMs) {
+  private boolean canTakeOver(NodeSession unregistered, NodeRecord node, long nowMs) {
     NodeSession owner = sessions.get(node.getIdentity().nodeId());
-    long pollingMs = applicant.getPollTimeMs() - applicant.getLiveSinceMs();
+    long pollingMs = unregistered.getPollTimeMs() - unregistered.getLiveSinceMs();
     boolean isOwnerSilent = measureSilenceMs(owner, nowMs) >= Timeouts.LIVE_MS;
-    if (node.retiredIncarnations().contains(applicant.getIdentity().incarnation())) {
+    if (node.retiredIncarnations().contains(unregistered.getIdentity().incarnation())) {
       return isOwnerSilent && pollingMs >= RETIRED_POLLING_MS;
     }
     return (owner != null && owner.isDisconnected()) || (isOwnerSilent && pollingMs > 0);
@@ -137,7 +138,7 @@ public final class NodeRegistry {
   /** Returns the registrations that are due, and forgets them. The next poll renews a lost one. */
   public List<Change> takeRegistrations() {
     var changes = new ArrayList<Change>();
-    admissions.forEach(
+    dueRegistrations.forEach(
         (nodeId, descriptor) -> {
           NodeRecord node = state.findNode(nodeId);
           changes.add(
@@ -146,15 +147,15 @@ public final class NodeRegistry {
                       ? NodeRecord.createNode(descriptor)
                       : node.registerProcess(descriptor)));
         });
-    admissions.clear();
+    dueRegistrations.clear();
     return changes;
   }
 
   /** Gives the node id to the process that {@code node} names. */
   public void handleNodeChange(NodeRecord node) {
     String nodeId = node.getIdentity().nodeId();
-    // An admission was decided against the previous owner.
-    admissions.remove(nodeId);
+    // A registration was decided against the previous owner.
+    dueRegistrations.remove(nodeId);
     NodeSession previous = sessions.get(nodeId);
     if (previous != null) {
       previous.listLogs(changedLogs);
@@ -162,10 +163,10 @@ public final class NodeRegistry {
         sessions.remove(nodeId);
       }
     }
-    NodeSession applicant = applicants.remove(node.getIdentity());
-    if (applicant != null) {
-      sessions.put(nodeId, applicant);
-      applicant.listLogs(changedLogs);
+    NodeSession unregistered = unregisteredSessions.remove(node.getIdentity());
+    if (unregistered != null) {
+      sessions.put(nodeId, unregistered);
+      unregistered.listLogs(changedLogs);
     }
   }
 
@@ -175,7 +176,7 @@ public final class NodeRegistry {
         session.recordDisconnect(changedLogs);
       }
     }
-    applicants.values().removeIf(applicant -> applicant.usesConnection(connection));
+    unregisteredSessions.values().removeIf(unregistered -> unregistered.usesConnection(connection));
   }
 
   /**
@@ -211,8 +212,10 @@ public final class NodeRegistry {
     sessions.values().forEach(session -> session.discountPause(pauseMs));
   }
 
-  public void expireApplicants(long nowMs) {
-    applicants.values().removeIf(session -> nowMs - session.getPollTimeMs() > DUPLICATE_POLLING_MS);
+  public void expireUnregisteredSessions(long nowMs) {
+    unregisteredSessions
+        .values()
+        .removeIf(session -> nowMs - session.getPollTimeMs() > DUPLICATE_POLLING_MS);
   }
 
   long measureSilenceMs(@Nullable NodeSession session, long nowMs) {

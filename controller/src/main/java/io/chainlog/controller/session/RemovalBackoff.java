@@ -10,7 +10,7 @@ final class RemovalBackoff {
   private static final long MAX_BACKOFF_MS = 32_000;
 
   /** Removals from several chains within this time have one cause. */
-  private static final long INCIDENT_MS = 250;
+  private static final long COALESCING_WINDOW_MS = 250;
 
   /** A node that is not removed for this long after its backoff starts with a clean record. */
   private static final long RESET_MS = 20_000;
@@ -21,7 +21,7 @@ final class RemovalBackoff {
 
   void recordRemoval(String nodeId, long nowMs) {
     History last = histories.get(nodeId);
-    if (last != null && nowMs - last.removalTimeMs() < INCIDENT_MS) {
+    if (last != null && nowMs - last.removalTimeMs() < COALESCING_WINDOW_MS) {
       return;
     }
     int count =

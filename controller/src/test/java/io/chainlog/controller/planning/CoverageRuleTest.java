@@ -32,7 +32,7 @@ class CoverageRuleTest {
     return new Report(identity, new LogPosition(epoch, offset), 0, false);
   }
 
-  private static CoverageRule.Verdict evaluateReports(List<EpochRecord> epochs, Report... reports) {
+  private static CoverageRule.Result evaluateReports(List<EpochRecord> epochs, Report... reports) {
     return CoverageRule.evaluateReports(epochs, List.of(reports), _ -> false, 0);
   }
 
@@ -93,7 +93,7 @@ class CoverageRuleTest {
         .isInstanceOf(CoverageRule.BelowCommitOffset.class);
   }
 
-  private enum Fate {
+  private enum MemberCondition {
     RUNNING,
     RESTARTED,
     ROLLED_BACK,
@@ -104,68 +104,73 @@ class CoverageRuleTest {
 
   /**
    * Epoch 1 has committed 10 entries. Epoch 2 has either committed 20 or nothing. Whenever every
-   * epoch has an intact member and at most one disk was rolled back, a verdict of covered must
-   * reach the last commit; and with all intact members reporting, there must be such a verdict.
+   * epoch has an intact member and at most one disk was rolled back, a result of covered must reach
+   * the last commit; and with all intact members reporting, there must be such a result.
    */
   @Test
   void neverLosesCommittedEntryAndNeverWaitsForNothing() {
     int coveredCount = 0;
     for (String second : List.of("AB", "BC", "BD", "ABD", "CD", "ABCD")) {
       for (int code = 0; code < 2 * 6 * 6 * 6 * 6; code++) {
-        var fates = new TreeMap<String, Fate>();
+        var conditions = new TreeMap<String, MemberCondition>();
         int remainder = code / 2;
         for (String nodeId : List.of("A", "B", "C", "D")) {
-          fates.put(nodeId, Fate.values()[remainder % 6]);
+          conditions.put(nodeId, MemberCondition.values()[remainder % 6]);
           remainder /= 6;
         }
-        coveredCount += checkFates(second, code % 2 == 0, fates) ? 1 : 0;
+        coveredCount += checkConditions(second, code % 2 == 0, conditions) ? 1 : 0;
       }
     }
     assertThat(coveredCount).isGreaterThan(3000);
   }
 
-  private static boolean checkFates(
-      String second, boolean isSecondActive, Map<String, Fate> fates) {
+  private static boolean checkConditions(
+      String second, boolean isSecondActive, Map<String, MemberCondition> conditions) {
     var epochs = List.of(createEpoch(1, "ABC"), createEpoch(2, second));
     boolean hasSurvivors =
         epochs.stream()
             .allMatch(
                 epoch ->
                     epoch.members().stream()
-                        .map(member -> fates.get(member.nodeId()))
+                        .map(member -> conditions.get(member.nodeId()))
                         .anyMatch(
-                            fate ->
-                                fate == Fate.RUNNING
-                                    || fate == Fate.RESTARTED
-                                    || fate == Fate.DOWN));
-    if (!hasSurvivors || Collections.frequency(fates.values(), Fate.ROLLED_BACK) > 1) {
+                            condition ->
+                                condition == MemberCondition.RUNNING
+                                    || condition == MemberCondition.RESTARTED
+                                    || condition == MemberCondition.DOWN));
+    if (!hasSurvivors
+        || Collections.frequency(conditions.values(), MemberCondition.ROLLED_BACK) > 1) {
       return false;
     }
     var first = new LogPosition(1, 10);
     LogPosition committed = isSecondActive ? new LogPosition(2, 20) : first;
     var reports = new ArrayList<Report>();
-    fates.forEach(
-        (nodeId, fate) -> {
+    conditions.forEach(
+        (nodeId, condition) -> {
           LogPosition position = "ABC".contains(nodeId) ? first : LogPosition.ZERO;
           position = isSecondActive && second.contains(nodeId) ? committed : position;
-          switch (fate) {
+          switch (condition) {
             case RUNNING -> reports.add(new Report(createOriginal(nodeId), position, 0, false));
             case RESTARTED -> reports.add(new Report(createRestarted(nodeId), position, 0, false));
             case ROLLED_BACK, DAMAGED ->
                 reports.add(
-                    new Report(createRestarted(nodeId), LogPosition.ZERO, 0, fate == Fate.DAMAGED));
+                    new Report(
+                        createRestarted(nodeId),
+                        LogPosition.ZERO,
+                        0,
+                        condition == MemberCondition.DAMAGED));
             case WIPED -> reports.add(createReport(new NodeIdentity(nodeId, -1, 2), 0, 0));
             case DOWN -> {}
           }
         });
-    CoverageRule.Verdict verdict =
+    CoverageRule.Result result =
         CoverageRule.evaluateReports(
-            epochs, reports, member -> fates.get(member.nodeId()) == Fate.WIPED, 0);
-    if (verdict instanceof CoverageRule.Covered || !fates.containsValue(Fate.DOWN)) {
-      assertThat(verdict)
-          .as("%s, then %s", fates, second)
+            epochs, reports, member -> conditions.get(member.nodeId()) == MemberCondition.WIPED, 0);
+    if (result instanceof CoverageRule.Covered || !conditions.containsValue(MemberCondition.DOWN)) {
+      assertThat(result)
+          .as("%s, then %s", conditions, second)
           .isEqualTo(new CoverageRule.Covered(committed));
     }
-    return verdict instanceof CoverageRule.Covered;
+    return result instanceof CoverageRule.Covered;
   }
 }

@@ -9,8 +9,8 @@ import java.util.HashSet;
 import java.util.stream.Stream;
 
 /** Records what reports establish without a new epoch: activation, states, holders, deletions. */
-final class Bookkeeper {
-  private Bookkeeper() {}
+final class ReportRecorder {
+  private ReportRecorder() {}
 
   /** Records the latest epoch that one of its members has seen commit. */
   static LogRecord recordActivation(ChainView view) {
