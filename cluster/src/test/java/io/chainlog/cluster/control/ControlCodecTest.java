@@ -63,7 +63,7 @@ class ControlCodecTest {
           List.of(CHAIN),
           List.of("c:1"),
           0);
-  private static final List<ControlMessage> MESSAGES =
+  static final List<ControlMessage> MESSAGES =
       List.of(
           new ControlMessage.PollRequest(new Poll(1, NODE, 2, 3, false, true, 4, List.of(REPORT))),
           new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, UPDATE)),

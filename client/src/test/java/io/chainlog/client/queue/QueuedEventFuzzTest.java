@@ -1,0 +1,37 @@
+package io.chainlog.client.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.chainlog.client.Destination;
+import io.chainlog.client.LogName;
+import io.chainlog.protocol.BigEndian;
+import java.nio.ByteBuffer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Replays its seed inputs, and fuzzes with {@code JAZZER_FUZZ=1}. */
+class QueuedEventFuzzTest {
+  static Stream<Arguments> createSeedInputs() {
+    return Stream.of(new LogName("parcels", 3), Destination.ofKey("t", "key"))
+        .map(destination -> QueuedEvent.encodeEvent(7, destination, new byte[5]))
+        .map(bytes -> Arguments.of((Object) bytes));
+  }
+
+  @MethodSource("createSeedInputs")
+  @FuzzTest(maxDuration = "60s")
+  void decodesOrRejectsAnyBytes(byte[] bytes) {
+    if (bytes == null) {
+      return;
+    } // A correct checksum exposes the rest of the parser.
+    byte[] record = bytes.clone();
+    if (record.length >= 4) {
+      BigEndian.putInt(record, 0, BigEndian.computeCrc32c(record, 4, record.length - 4));
+    }
+    QueuedEvent event = QueuedEvent.decodeEvent(ByteBuffer.wrap(record), 7);
+    if (event != null) {
+      assertThat(event.endPosition()).isBetween(8L, 7L + record.length);
+    }
+  }
+}
