@@ -42,7 +42,7 @@ public final class SimulatedController implements ControllerEnvironment {
       powered = true;
       appliedCount = 0;
       knownLeader = null;
-      var runtime = new SimulatedProcess(cluster.getLoop(), name);
+      var runtime = new SimulatedProcess(cluster.getLoop());
       process = new ControllerProcess(runtime, new ControllerCore(runtime, this));
     }
   }

@@ -71,7 +71,7 @@ public final class SimulatedNode {
     writeTrace("start");
     powered = true;
     process = null;
-    runtime = new SimulatedProcess(cluster.getLoop(), name);
+    runtime = new SimulatedProcess(cluster.getLoop());
     try {
       process = new NodeProcess(cluster, this, runtime);
       holdsStore = true;

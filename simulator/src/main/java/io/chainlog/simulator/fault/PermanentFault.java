@@ -8,10 +8,10 @@ import java.util.List;
 
 /**
  * A fault of one member that is never undone. Healing every fault would hide a controller that
- * blames the wrong member or keeps choosing the faulty one.
+ * removes the wrong member or keeps choosing the faulty one.
  *
- * <p>No fault here loses only the replies to polls: a poll and its reply share a TCP connection,
- * which cannot go on in one direction.
+ * <p>A poll and its reply share a TCP connection. When nothing comes back, not even TCP's
+ * acknowledgements, the node's socket times out, and its polls are lost too.
  */
 public enum PermanentFault {
   POWER_LOSS,
@@ -19,10 +19,15 @@ public enum PermanentFault {
   STALLED_DISK,
   FULL_DISK,
   NO_OUTBOUND_TRAFFIC,
+  NO_INBOUND_TRAFFIC,
+  NO_TRAFFIC_FROM_CONTROLLERS,
   NO_TRAFFIC_TO_NODES,
   NO_TRAFFIC_FROM_NODES,
   NO_TRAFFIC_TO_CONTROLLERS,
   NO_TRAFFIC_TO_ONE_NODE;
+
+  /** The {@code TCP_USER_TIMEOUT} of a node's outgoing connections. */
+  private static final long TCP_TIMEOUT_NANOS = EventLoop.convertMillis(1500);
 
   /** Returns whether logs can commit, and clients can bootstrap, without any one node. */
   public static boolean isTolerable(SimulatedCluster cluster) {
@@ -47,19 +52,36 @@ public enum PermanentFault {
       case FULL_DISK -> node.fillDisk(loop.drawLogUniform(1, 1 << 20) - 1);
       case NO_OUTBOUND_TRAFFIC -> network.dropMessages((from, _, _) -> from.equals(name));
 
+      case NO_INBOUND_TRAFFIC -> {
+        network.dropMessages((_, to, _) -> to.equals(name));
+        dropPollsAfterTcpTimeout(cluster, name);
+      }
+      case NO_TRAFFIC_FROM_CONTROLLERS -> {
+        network.dropMessages(
+            (from, to, _) -> to.equals(name) && SimulatedCluster.isController(from));
+        dropPollsAfterTcpTimeout(cluster, name);
+      }
       case NO_TRAFFIC_TO_NODES ->
           network.dropMessages((from, to, _) -> from.equals(name) && SimulatedCluster.isNode(to));
       case NO_TRAFFIC_FROM_NODES ->
           network.dropMessages((from, to, _) -> to.equals(name) && SimulatedCluster.isNode(from));
-      case NO_TRAFFIC_TO_CONTROLLERS ->
-          network.dropMessages(
-              (from, to, _) -> from.equals(name) && SimulatedCluster.isController(to));
+      case NO_TRAFFIC_TO_CONTROLLERS -> dropPolls(cluster, name);
 
       case NO_TRAFFIC_TO_ONE_NODE ->
           network.dropMessages(
               Network.matchLink(name, loop.drawElement(listLiveNodes(cluster)).getName()));
     }
     return node;
+  }
+
+  private static void dropPollsAfterTcpTimeout(SimulatedCluster cluster, String name) {
+    cluster.getLoop().schedule(TCP_TIMEOUT_NANOS, () -> dropPolls(cluster, name));
+  }
+
+  private static void dropPolls(SimulatedCluster cluster, String name) {
+    cluster
+        .getNetwork()
+        .dropMessages((from, to, _) -> from.equals(name) && SimulatedCluster.isController(to));
   }
 
   private static List<SimulatedNode> listLiveNodes(SimulatedCluster cluster) {

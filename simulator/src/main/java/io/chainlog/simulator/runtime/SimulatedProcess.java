@@ -16,7 +16,6 @@ public final class SimulatedProcess implements Scheduler {
   private static final long MAX_FLUSH_DELAY_NANOS = 300_000;
 
   private final EventLoop loop;
-  private final String machine;
   private final double clockRate;
   private final long clockOriginNanos;
   private final long wallClockErrorMs;
@@ -29,18 +28,13 @@ public final class SimulatedProcess implements Scheduler {
   private boolean paused;
   private boolean flushScheduled;
 
-  public SimulatedProcess(EventLoop loop, String machine) {
+  public SimulatedProcess(EventLoop loop) {
     this.loop = loop;
-    this.machine = machine;
     var random = loop.getRandom();
     // Two thirds of the clocks are at a limit, where a lease has the least margin.
     this.clockRate = 1 + MAX_RATE_ERROR * Math.clamp(random.nextDouble(-3, 3), -1, 1);
     this.clockOriginNanos = random.nextLong(-(1L << 60), 1L << 60);
     this.wallClockErrorMs = random.nextLong(-2_000, 2_000);
-  }
-
-  public String getMachine() {
-    return machine;
   }
 
   public boolean isAlive() {

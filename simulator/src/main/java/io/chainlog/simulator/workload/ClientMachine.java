@@ -39,8 +39,7 @@ public final class ClientMachine {
             .setSubscriptionCreditBytes((int) loop.drawLogUniform(1 << 10, 1 << 20))
             .build();
     var environment =
-        new CoreEnvironment(
-            new SimulatedProcess(loop, name), this::openConnection, loop.getRandom());
+        new CoreEnvironment(new SimulatedProcess(loop), this::openConnection, loop.getRandom());
     group = new ClientGroup(environment, options);
   }
 
