@@ -9,12 +9,15 @@ import io.chainlog.bench.report.Report;
 import io.chainlog.bench.report.ReportFiles;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
+import io.chainlog.platform.FileTrees;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -122,19 +125,7 @@ class BenchCommandTest {
   @Test
   void sigtermEndsEveryProcessAndDeletesTheData() throws IOException {
     Path runDirectory = directory.resolve("run");
-    Process bench =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                BenchCommandTest.class.getName(),
-                "--workload",
-                writeWorkload("[]").toString(),
-                "--dir",
-                runDirectory.toString())
-            .redirectErrorStream(true)
-            .start();
-    assertThat(bench.inputReader().lines().anyMatch(line -> line.contains("phase open"))).isTrue();
+    Process bench = startFirstPhase(runDirectory);
     List<ProcessHandle> children = bench.descendants().toList();
 
     bench.toHandle().destroy();
@@ -143,6 +134,24 @@ class BenchCommandTest {
     assertThat(children).hasSizeGreaterThanOrEqualTo(6);
     await().until(() -> children.stream().noneMatch(ProcessHandle::isAlive));
     assertThat(runDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void failsARunInWhichAServerExitsWithoutAFault() throws IOException {
+    Path runDirectory = directory.resolve("run");
+    Process bench = startFirstPhase(runDirectory);
+    var record = new Properties();
+    for (Path file : FileTrees.listFiles(runDirectory)) {
+      if (file.endsWith("node-2/process.properties")) {
+        record.load(new StringReader(Files.readString(file)));
+      }
+    }
+
+    ProcessHandle.of(Long.parseLong(record.getProperty("pid"))).orElseThrow().destroyForcibly();
+
+    assertThat(bench.inputReader().lines().toList())
+        .anyMatch(line -> line.contains("node-2 exited by itself"));
+    assertThat(bench.onExit().join().exitValue()).isNotZero();
   }
 
   @Test
@@ -163,6 +172,23 @@ class BenchCommandTest {
   /** The command in a JVM of its own, for the test that signals it. */
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new BenchCommand()).execute(arguments));
+  }
+
+  private Process startFirstPhase(Path runDirectory) throws IOException {
+    Process bench =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                BenchCommandTest.class.getName(),
+                "--workload",
+                writeWorkload("[]").toString(),
+                "--dir",
+                runDirectory.toString())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(bench.inputReader().lines().anyMatch(line -> line.contains("phase open"))).isTrue();
+    return bench;
   }
 
   private static void assertChecked(Report report) {

@@ -23,10 +23,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -47,7 +47,9 @@ public final class BenchRun {
   private final TrafficPlan plan;
 
   private final List<String> warnings = new ArrayList<>();
-  private final Set<String> exitedProcesses = new HashSet<>();
+
+  /** By process id. A server that stops at a failed invariant must fail the run. */
+  private final Map<String, String> unexpectedExits = new TreeMap<>();
 
   private BenchRun(RunOptions options) {
     this.options = options;
@@ -134,6 +136,7 @@ public final class BenchRun {
               cluster.getEndpoint());
       errors.addAll(verification.errors());
       findUnexpectedExits(cluster, injector);
+      errors.addAll(unexpectedExits.values());
       appendResults.forEach(result -> warnings.addAll(result.failures()));
       List<FaultOutcome> outcomes =
           faults.stream()
@@ -222,10 +225,11 @@ public final class BenchRun {
       if (process.findPid().isEmpty()
           && !injector.hasActiveFault(process)
           && process.findPid().isEmpty()
-          && exitedProcesses.add(process.getId())) {
-        warnings.add(
-            process.getId() + " exited by itself: " + Failures.readLastLine(process.getLogFile()));
-        options.progress().accept(warnings.getLast());
+          && !unexpectedExits.containsKey(process.getId())) {
+        String message =
+            process.getId() + " exited by itself: " + Failures.readLastLine(process.getLogFile());
+        unexpectedExits.put(process.getId(), message);
+        options.progress().accept(message);
       }
     }
   }
