@@ -23,6 +23,7 @@ public final class ClientRuntime implements AutoCloseable {
 
   private ClientRuntime(ClientOptions options) {
     this.options = options;
+    checkCredential(options.getCredential());
     transport = new NettyTransport(options.getThreadCount(), options.getTrustedCertificates());
     for (EventLoop loop : transport.getEventLoops()) {
       var environment =
@@ -64,6 +65,7 @@ public final class ClientRuntime implements AutoCloseable {
 
   ChainlogClient createClient(
       String clientId, String credential, int loopIndex, boolean ownsRuntime) {
+    checkCredential(credential);
     var handle =
         new ClientHandle(
             this,
@@ -99,5 +101,13 @@ public final class ClientRuntime implements AutoCloseable {
       new EventLoopScheduler(getEventLoop(loopIndex)).schedule(0, groups.get(loopIndex)::close);
     }
     transport.close();
+  }
+
+  /** Whoever sees a credential can use it, so none is sent without TLS. */
+  private void checkCredential(String credential) {
+    if (!credential.isEmpty() && options.getTrustedCertificates() == null) {
+      throw new IllegalArgumentException(
+          "a credential is sent only over TLS; give the cluster's ca.crt as the trusted certificates");
+    }
   }
 }

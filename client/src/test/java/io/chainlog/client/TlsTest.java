@@ -2,6 +2,7 @@ package io.chainlog.client;
 
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.chainlog.client.testing.LoopbackServer;
 import io.chainlog.protocol.ErrorCode;
@@ -76,5 +77,18 @@ class TlsTest {
     try (var server = startServer(authority, "127.0.0.2")) {
       assertRejected(server, authority);
     }
+  }
+
+  @Test
+  void refusesToSendACredentialWithoutTls() {
+    ClientOptions.Builder options = ClientOptions.builder("127.0.0.1:1");
+    try (var runtime = ClientRuntime.start(options.build())) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> runtime.createClient("truck", "token"))
+          .withMessageContaining("only over TLS");
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ChainlogClient.connect(options.setCredential("token").build(), "truck"))
+        .withMessageContaining("only over TLS");
   }
 }

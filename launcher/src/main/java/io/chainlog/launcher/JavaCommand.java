@@ -37,8 +37,8 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
     int processorShare =
         Math.clamp(2L * processorCount / nodeCount, 2, Math.max(2, processorCount));
     List<String> sizing = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + processorShare));
-    boolean isCrowded = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
-    sizing.addAll(readOptions(isCrowded ? "small-node" : "node"));
+    boolean isOversubscribed = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
+    sizing.addAll(readOptions(isOversubscribed ? "small-node" : "node"));
     return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
   }
 

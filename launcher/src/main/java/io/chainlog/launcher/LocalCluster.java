@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
   public static final String DEFAULT_TOPIC = "default";
 
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_BOOTSTRAP_ADDRESSES = 16;
 
@@ -63,7 +64,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster startCluster(LocalClusterOptions options) {
     Path directory = options.directory();
     try {
-      DurableFiles.createDirectories(directory);
+      DurableFiles.createPrivateDirectory(directory);
       try (var _ = DirectoryLock.lockDirectory(directory)) {
         var cluster = new LocalCluster(options, ClusterLayout.resolveLayout(options));
         cluster.startProcesses();
@@ -199,7 +200,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     try {
       stopped.parallelStream().forEach(LocalProcess::startProcess);
-      var waiter = new ClusterWaiter(getClient(), stopped, options.startTimeout());
+      var waiter = new ClusterWaiter(getClient(), stopped, START_TIMEOUT);
       waiter.createDefaultTopic(layout);
       waiter.waitUntilWritable();
     } catch (RuntimeException e) {

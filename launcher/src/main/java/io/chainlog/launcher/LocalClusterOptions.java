@@ -1,7 +1,6 @@
 package io.chainlog.launcher;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +24,7 @@ public record LocalClusterOptions(
     ProcessOptions node,
     ProcessOptions controller,
     boolean detached,
-    boolean secure,
-    Duration startTimeout) {
+    boolean secure) {
 
   /**
    * How to start the processes of one role.
@@ -46,9 +44,9 @@ public record LocalClusterOptions(
   public static final class Builder {
     private final Path directory;
     private final Map<String, String> nodeSettings = new TreeMap<>();
-    private final Map<String, String> controllerSettings = new TreeMap<>();
+
     private final List<String> nodeJvmOptions = new ArrayList<>();
-    private final List<String> controllerJvmOptions = new ArrayList<>();
+
     private @Nullable Integer nodeCount;
     private @Nullable Integer controllerCount;
     private @Nullable Integer logCount;
@@ -58,7 +56,6 @@ public record LocalClusterOptions(
     private @Nullable String controllerMainClass;
     private boolean detached;
     private boolean secure;
-    private Duration startTimeout = Duration.ofMinutes(2);
 
     private Builder(Path directory) {
       this.directory = directory;
@@ -109,20 +106,9 @@ public record LocalClusterOptions(
       return this;
     }
 
-    public Builder putControllerSetting(String key, String value) {
-      controllerSettings.put(key, value);
-      return this;
-    }
-
     /** Adds a JVM option after the launcher's own, so that it overrides them. */
     public Builder addNodeJvmOption(String option) {
       nodeJvmOptions.add(option);
-      return this;
-    }
-
-    /** Adds a JVM option after the launcher's own, so that it overrides them. */
-    public Builder addControllerJvmOption(String option) {
-      controllerJvmOptions.add(option);
       return this;
     }
 
@@ -136,11 +122,6 @@ public record LocalClusterOptions(
       return this;
     }
 
-    public Builder setStartTimeout(Duration timeout) {
-      startTimeout = timeout;
-      return this;
-    }
-
     public LocalClusterOptions build() {
       return new LocalClusterOptions(
           directory.toAbsolutePath().normalize(),
@@ -150,13 +131,9 @@ public record LocalClusterOptions(
           chainLength,
           basePort,
           new ProcessOptions(nodeMainClass, Map.copyOf(nodeSettings), List.copyOf(nodeJvmOptions)),
-          new ProcessOptions(
-              controllerMainClass,
-              Map.copyOf(controllerSettings),
-              List.copyOf(controllerJvmOptions)),
+          new ProcessOptions(controllerMainClass, Map.of(), List.of()),
           detached,
-          secure,
-          startTimeout);
+          secure);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.launcher;
 
+import io.chainlog.platform.FileTrees;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

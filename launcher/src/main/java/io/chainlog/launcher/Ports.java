@@ -40,7 +40,8 @@ public final class Ports {
 
   /**
    * Returns the first ephemeral port, because an outgoing connection could take a higher one from a
-   * stopped process. Returns Linux's default if the range is unknown or leaves no room below it.
+   * stopped process. Returns Linux's default if the range is unknown or leaves too few ports below
+   * it.
    */
   private static int findRangeEnd(int portCount) {
     try {

@@ -31,7 +31,7 @@ final class PropertiesFiles {
     var text = new StringWriter();
     try {
       properties.store(text, "Written by the chainlog launcher");
-      DurableFiles.createDirectories(Objects.requireNonNull(file.getParent()));
+      DurableFiles.createPrivateDirectory(Objects.requireNonNull(file.getParent()));
       DurableFiles.writeFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new LauncherException("cannot write " + file, e);

@@ -98,10 +98,10 @@ class ClientPortTest {
             new byte[] {0, 0, 0, 5, 99, 0, 0, 0, 0},
             "GET / HTTP/1.1\r\n".getBytes(StandardCharsets.UTF_8),
             encodeFrame(new Request.Hello(0, 1, "")))) {
-      try (WireClient offender = cluster.connectClient("head", "")) {
-        offender.sendBytes(frame);
-        assertRefused(offender.receiveResponse(), ErrorCode.MALFORMED_FRAME);
-        offender.assertEndOfStream();
+      try (WireClient sender = cluster.connectClient("head", "")) {
+        sender.sendBytes(frame);
+        assertRefused(sender.receiveResponse(), ErrorCode.MALFORMED_FRAME);
+        sender.assertEndOfStream();
       }
     }
     assertThat(client.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)))

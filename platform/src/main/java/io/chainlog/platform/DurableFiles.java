@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /**
  * File operations that survive a power loss. A sync of a file does not cover its name, so each new
@@ -29,20 +30,27 @@ public final class DurableFiles {
     syncPath(file.resolveSibling("."));
   }
 
-  /** Creates {@code directory} and its missing ancestors. */
-  public static void createDirectories(Path directory) throws IOException {
-    Path parent = directory.toAbsolutePath().getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectories(parent);
-      Files.createDirectories(directory);
-      syncPath(parent);
-    }
+  /** Creates {@code directory}, accessible to its owner only, unless it exists. */
+  public static void createPrivateDirectory(Path directory) throws IOException {
+    createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   /** Syncs a file or a directory. */
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
+    }
+  }
+
+  private static void createDirectories(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory, attributes);
+      syncPath(parent);
     }
   }
 }

@@ -1,10 +1,12 @@
-package io.chainlog.launcher;
+package io.chainlog.platform;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /** Operations on directory trees that a running process may change meanwhile. */
@@ -17,12 +19,14 @@ public final class FileTrees {
   }
 
   public static void deleteTree(Path root) {
+    List<Path> paths = listPaths(root);
+    Collections.reverse(paths);
     try {
-      for (Path path : listPaths(root).reversed()) {
+      for (Path path : paths) {
         Files.deleteIfExists(path);
       }
     } catch (IOException e) {
-      throw new LauncherException("cannot delete " + root, e);
+      throw new UncheckedIOException("cannot delete " + root + ": " + e, e);
     }
   }
 

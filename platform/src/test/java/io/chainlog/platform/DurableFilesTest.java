@@ -13,13 +13,15 @@ class DurableFilesTest {
   @Test
   void ignoresContentAndPermissionsOfInterruptedWrite(@TempDir Path root) throws IOException {
     Path directory = root.resolve("a/b");
-    DurableFiles.createDirectories(directory);
+    DurableFiles.createPrivateDirectory(directory);
     Path file = Files.writeString(directory.resolve("key"), "old");
     Files.writeString(directory.resolve("key.tmp"), "interrupted");
     var ownerOnly = PosixFilePermissions.fromString("rw-------");
 
     DurableFiles.writeFile(file, new byte[] {1}, PosixFilePermissions.asFileAttribute(ownerOnly));
 
+    assertThat(Files.getPosixFilePermissions(directory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     assertThat(file).hasBinaryContent(new byte[] {1});
     assertThat(Files.getPosixFilePermissions(file)).isEqualTo(ownerOnly);
     assertThat(directory.toFile().list()).containsExactly("key");

@@ -1,6 +1,6 @@
 package io.chainlog.bench.agent;
 
-import io.chainlog.launcher.FileTrees;
+import io.chainlog.platform.FileTrees;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

@@ -1,6 +1,6 @@
 package io.chainlog.bench.fault;
 
-import io.chainlog.launcher.FileTrees;
+import io.chainlog.platform.FileTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

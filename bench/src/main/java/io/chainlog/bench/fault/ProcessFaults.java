@@ -5,7 +5,7 @@ import io.chainlog.bench.agent.FaultSwitches;
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.bench.workload.Workload;
-import io.chainlog.launcher.FileTrees;
+import io.chainlog.platform.FileTrees;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

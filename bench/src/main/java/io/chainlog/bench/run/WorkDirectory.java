@@ -1,6 +1,6 @@
 package io.chainlog.bench.run;
 
-import io.chainlog.launcher.FileTrees;
+import io.chainlog.platform.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -69,7 +69,7 @@ public final class TopicCommand {
         names = "--logs",
         paramLabel = "COUNT",
         required = true,
-        description = "Fixed for good.")
+        description = "It cannot be changed later.")
     int logCount;
 
     @Option(

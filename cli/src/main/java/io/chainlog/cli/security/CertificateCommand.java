@@ -36,7 +36,7 @@ public final class CertificateCommand {
               paramLabel = "HOST",
               split = ",",
               required = true,
-              description = "Names, *.wildcards or IP addresses at which clients reach the nodes.")
+              description = "Names, *.wildcards or IP addresses of the nodes and controllers.")
           List<String> hosts,
       @Option(
               names = "--valid-for",

@@ -38,7 +38,7 @@ final class QueueDirectory implements Closeable {
   }
 
   static QueueDirectory openDirectory(Path path, String clientId) throws IOException {
-    DurableFiles.createDirectories(path);
+    DurableFiles.createPrivateDirectory(path);
     DirectoryLock lock = DirectoryLock.lockDirectory(path);
     try {
       checkIdentity(path.resolve("identity"), clientId);
@@ -94,7 +94,7 @@ final class QueueDirectory implements Closeable {
   /** Durably keeps bytes that cannot be delivered, and returns their file. */
   Path saveUndeliverable(String fileName, byte[] bytes) throws IOException {
     Path directory = path.resolve("undeliverable");
-    DurableFiles.createDirectories(directory);
+    DurableFiles.createPrivateDirectory(directory);
     DurableFiles.writeFile(directory.resolve(fileName), bytes);
     return directory.resolve(fileName);
   }

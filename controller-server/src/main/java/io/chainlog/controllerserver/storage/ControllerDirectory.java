@@ -47,7 +47,7 @@ public final class ControllerDirectory implements Closeable {
    */
   public static ControllerDirectory openDirectory(Path root, String controllerId, boolean hasPeers)
       throws IOException {
-    DurableFiles.createDirectories(root);
+    DurableFiles.createPrivateDirectory(root);
     DirectoryLock lock = lockDirectory(root);
     try {
       Optional<DirectoryIdentity> stored =

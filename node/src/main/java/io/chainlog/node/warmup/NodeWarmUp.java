@@ -10,6 +10,7 @@ import io.chainlog.client.SubscriptionListener;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.platform.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,11 +82,7 @@ public final class NodeWarmUp implements SubscriptionListener {
     try (var cluster = new WarmUpCluster(directory, secure, TOPIC)) {
       return new NodeWarmUp(cluster).runCycles();
     } finally {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.delete(path);
-        }
-      }
+      FileTrees.deleteTree(directory);
     }
   }
 

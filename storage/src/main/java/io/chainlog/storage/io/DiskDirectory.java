@@ -64,7 +64,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
    * @throws IOException if another process or store has locked it
    */
   public static DiskDirectory openDirectory(Path path) throws IOException {
-    DurableFiles.createDirectories(path);
+    DurableFiles.createPrivateDirectory(path);
     DirectoryLock lock = DirectoryLock.lockDirectory(path);
     try {
       return new DiskDirectory(path.toRealPath(), lock);

@@ -62,7 +62,14 @@ public final class ClusterAuthority {
     if (Files.exists(directory.resolve(SecurityFiles.CA_CERTIFICATE))) {
       return openAuthority(directory);
     }
-    DurableFiles.createDirectories(directory);
+    for (String secret : List.of(SecurityFiles.CA_KEY, SecurityFiles.CREDENTIAL_KEYS)) {
+      if (Files.exists(directory.resolve(secret))) {
+        throw new IOException(
+            "%s has %s but no %s; restore that file, or use an empty directory for a new authority"
+                .formatted(directory, secret, SecurityFiles.CA_CERTIFICATE));
+      }
+    }
+    DurableFiles.createPrivateDirectory(directory);
     byte[] credentialKey = new byte[SecurityFiles.CREDENTIAL_KEY_BYTES];
     RANDOM.nextBytes(credentialKey);
     writeFile(
@@ -100,7 +107,7 @@ public final class ClusterAuthority {
   /**
    * Writes or renews the directory that nodes and controllers take as their security directory.
    *
-   * @param hosts the names and IP addresses at which clients reach the nodes that use it
+   * @param hosts the names and IP addresses at which clients reach the processes that use it
    */
   public void writeMemberDirectory(Path memberDirectory, List<String> hosts, Duration validity)
       throws IOException {
@@ -111,6 +118,7 @@ public final class ClusterAuthority {
         new GeneralNames(
             hosts.stream().map(ClusterAuthority::parseHost).toArray(GeneralName[]::new));
     X509Certificate authority = SecurityFiles.readCertificates(getCaCertificateFile()).getFirst();
+    checkMemberDirectory(memberDirectory, authority);
     PrivateKey authorityKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.CA_KEY));
     try {
       KeyPair keys = generateKeyPair();
@@ -128,7 +136,7 @@ public final class ClusterAuthority {
                   false,
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(authority.getPublicKey()));
-      DurableFiles.createDirectories(memberDirectory);
+      DurableFiles.createPrivateDirectory(memberDirectory);
       for (String file : List.of(SecurityFiles.CA_CERTIFICATE, SecurityFiles.CREDENTIAL_KEYS)) {
         writeFile(memberDirectory.resolve(file), Files.readString(directory.resolve(file)));
       }
@@ -146,6 +154,21 @@ public final class ClusterAuthority {
     Path keysFile = directory.resolve(SecurityFiles.CREDENTIAL_KEYS);
     return new IssuedCredential(
         claims, claims.signToken(SecurityFiles.readCredentialKeys(keysFile).getFirst()));
+  }
+
+  /** A mistyped path must neither replace another authority's files nor ship this one's key. */
+  private static void checkMemberDirectory(Path memberDirectory, X509Certificate authority)
+      throws IOException {
+    if (Files.exists(memberDirectory.resolve(SecurityFiles.CA_KEY))) {
+      throw new IOException(memberDirectory + " is an authority directory, not a member directory");
+    }
+    Path trustedFile = memberDirectory.resolve(SecurityFiles.CA_CERTIFICATE);
+    if (Files.exists(trustedFile)
+        && !SecurityFiles.readCertificates(trustedFile).contains(authority)) {
+      throw new IOException(
+          memberDirectory
+              + " belongs to another authority; give that one, or use an empty directory");
+    }
   }
 
   private static Instant computeExpiry(Duration validity) {

@@ -101,6 +101,22 @@ class CredentialTest {
   }
 
   @Test
+  void overwritesNoSecretOfAnotherOrIncompleteAuthority() throws IOException {
+    Path otherDirectory = directory.resolve("other");
+    var other = ClusterAuthority.createOrOpenAuthority(otherDirectory);
+    List<String> hosts = List.of("localhost");
+    assertThatThrownBy(() -> other.writeMemberDirectory(memberDirectory, hosts, VALIDITY))
+        .hasMessageContaining("another authority");
+    assertThatThrownBy(() -> other.writeMemberDirectory(otherDirectory, hosts, VALIDITY))
+        .hasMessageContaining("is an authority directory");
+
+    Files.delete(other.getCaCertificateFile());
+
+    assertThatThrownBy(() -> ClusterAuthority.createOrOpenAuthority(otherDirectory))
+        .hasMessageContaining("has ca.key but no ca.crt");
+  }
+
+  @Test
   void requiresClientIdForAppend() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Permissions(Set.of(Action.APPEND), List.of("*"), ""));

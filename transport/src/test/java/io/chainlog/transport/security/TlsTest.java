@@ -56,8 +56,8 @@ class TlsTest {
   void acceptsOnlyCertificatesOfClusterOnMemberPort() throws Exception {
     new Sockets(server).listenForMembers(address, group, TlsTest::addEchoHandler);
     exchangeByte(loadMember("cluster", "peer").createKeyManager());
-    KeyManager stranger = loadMember("other", "stranger").createKeyManager();
-    assertThatIOException().isThrownBy(() -> exchangeByte(stranger));
+    KeyManager foreignKeyManager = loadMember("other", "foreignKeyManager").createKeyManager();
+    assertThatIOException().isThrownBy(() -> exchangeByte(foreignKeyManager));
     assertThatIOException().isThrownBy(this::exchangeByte);
   }
 
@@ -65,7 +65,7 @@ class TlsTest {
   void connectsOnlyToMembersOfSameCluster() throws Exception {
     new Sockets(server).listenForMembers(address, group, TlsTest::addEchoHandler);
     assertThat(completesHandshake(loadMember("cluster", "peer"))).isTrue();
-    assertThat(completesHandshake(loadMember("other", "stranger"))).isFalse();
+    assertThat(completesHandshake(loadMember("other", "foreignKeyManager"))).isFalse();
   }
 
   @Test
