@@ -5,23 +5,27 @@
 The design orders a client's appends by letting each name the request that it follows: the head admits an
 append only if that request is in the log. Working through duplicates showed a gap. A client pipelines A, B, C,
 where B repeats an entry that is already in the log. The head drops A as overloaded, finds B in the log, and admits
-C before A. `AppendTest.keepsOrderWhenADuplicateFollowsADroppedAppend` reproduces it. With the rule below removed,
-that test and the first seed of the random fault test fail.
+C before A. `AppendTest.keepsOrderWhenADuplicateFollowsADroppedAppend` reproduces it.
 
 ## Options
 
 | Option | Verdict |
 | --- | --- |
-| The head remembers, per connection, client and log, that it dropped an append | Not built. It adds state for every refusal, including those made on the I/O threads, which the core never sees. |
-| Never send C before B is the oldest unfinished append | Correct, but allows two appends per round trip. It remains the fallback. |
-| Prove that B is new | Chosen. |
+| Never send C before B is the oldest unfinished append | Correct, but allows two appends per round trip. |
+| The client proves that B is new, by `GetHighestRequestId` or `FindRequest` | Built first (last in commit `e6d1f68`), and **wrong**. |
+| Link by correlation id, with the last admitted one kept for every stream | Not built. Correct, but a hash update per append and state for every stream. |
+| The head remembers, per connection, client and log, that it dropped an append | Chosen: `DroppedAppends`. |
 
-One `GetHighestRequestId` proves every increasing id above its answer. Other ids need one `FindRequest` each, 512 at
-a time, and only with a backlog of 8 or more. A device with at most two unfinished appends sends neither. A lookup
-cannot see an unfinished earlier append with the same id, so the client counts those itself; without that count the
-first random seed fails.
+The proof passed 40,000 simulator seeds, and 18 of the next 200,000 broke P7. Append 42 timed out while its attempt
+waited at the head. The application submitted 42 again, behind 44 to 50. The lookup said that 42 was absent, so 51 named it.
+Then the old attempt was admitted, and 51 passed 44 to 50, which had been dropped. "Absent" is not stable while any earlier
+attempt is in flight, and a client cannot know those of a dead process with the same client id.
 
-## Measurements
+I had rejected the head's record because refusals on the I/O threads never reach the core. That was a wrong guess: those
+refusals are final, and a finally refused append holds back nothing. The record exists only for streams with a drop, so the
+normal path tests one empty set. It also removed the client's lookups, one for each shuffled id.
+
+## Measurements of the first design
 
 `io.chainlog.examples.BulkTransfer`: one client, one log, three synced copies on one virtual disk, a fresh JVM for
 each row. The 32-core machine was shared, at a load average of 24 to 42. Each figure is one run of a few seconds, so

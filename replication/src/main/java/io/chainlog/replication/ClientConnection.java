@@ -14,4 +14,7 @@ public interface ClientConnection {
 
   /** Returns whether the unsent responses are below their byte limit. */
   boolean isWritable();
+
+  /** Returns the same object for the life of the connection. */
+  DroppedAppends getDroppedAppends();
 }

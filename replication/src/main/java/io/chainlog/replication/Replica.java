@@ -8,6 +8,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.append.AppendPipeline;
 import io.chainlog.replication.chain.EpochRole;
 import io.chainlog.replication.chain.LearnerRole;
@@ -123,9 +124,10 @@ final class Replica {
 
   void handleAppend(ClientConnection connection, AppendView append) {
     if (appends == null) {
-      context.refuseRequest(
+      context.dropAppend(
           connection,
-          append.getCorrelationId(),
+          append,
+          Stage.ARRIVAL,
           ErrorCode.NOT_HEAD,
           "node " + node.getIdentity().nodeId() + " is not the head of logId=" + log.getLogId());
       return;

@@ -5,6 +5,7 @@ import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.storage.LogStore;
 
 /** What the parts of one replica share. */
@@ -64,6 +65,13 @@ public final class ReplicaContext {
     connection.sendResponse(
         new Response.Refused(
             correlationId, code, message, code.isRetryable() ? createRoute() : null));
+  }
+
+  /** Refuses an append that the client will resend, and holds back the ones that follow it. */
+  public void dropAppend(
+      ClientConnection connection, AppendView append, Stage stage, ErrorCode code, String message) {
+    connection.getDroppedAppends().recordDrop(stage, append);
+    refuseRequest(connection, append.getCorrelationId(), code, message);
   }
 
   long computeAppendBytesPerSecond() {

@@ -4,6 +4,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.DroppedAppends.Stage;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class RequestRouter {
     if (replica != null) {
       replica.handleAppend(connection, append);
     } else {
+      connection.getDroppedAppends().recordDrop(Stage.ARRIVAL, append);
       refuseAbsentReplica(
           connection, append.getCorrelationId(), append.getLogId(), ErrorCode.NOT_HEAD);
     }

@@ -3,7 +3,6 @@ package io.chainlog.client.core;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.AppendResult.Status;
 import io.chainlog.client.ChainlogException;
-import io.chainlog.client.core.PendingAppend.PriorPresence;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
@@ -53,7 +52,6 @@ final class AppendStream extends Activity {
   private @Nullable ChainlogException lastFailure;
 
   private boolean isDraining;
-  private int pendingCount;
   private int inFlightCount;
   private int window = MAX_WINDOW;
   private int retryCount;
@@ -82,7 +80,6 @@ final class AppendStream extends Activity {
       newest.next = append;
     }
     newest = append;
-    pendingCount++;
     if (sendCursor == null) {
       sendCursor = append;
     }
@@ -161,14 +158,6 @@ final class AppendStream extends Activity {
     if (--inFlightCount == 0) {
       runLater();
     }
-  }
-
-  int getPendingCount() {
-    return pendingCount;
-  }
-
-  @Nullable PendingAppend getOldest() {
-    return oldest;
   }
 
   CompletableFuture<Response.QueryResult> queryHead(QueryFactory factory) {
@@ -261,12 +250,7 @@ final class AppendStream extends Activity {
                     .formatted(payloadBytes, head.getMaxPayloadBytes())));
         continue;
       }
-      // A duplicate has its offset already, so nothing has to be ordered after it.
-      while (linkTarget != null && linkTarget.priorPresence == PriorPresence.PRESENT) {
-        linkTarget = linkTarget.previous;
-      }
-      if (!requestIds.ensureRequestId(append)
-          || (linkTarget != null && !requestIds.ensureNameable(linkTarget))) {
+      if (!requestIds.ensureRequestId(append)) {
         return;
       }
       sendAppend(head, append, nowNanos);
@@ -283,9 +267,7 @@ final class AppendStream extends Activity {
     }
     inFlightCount++;
     sendCursor = append.next;
-    if (append.priorPresence != PriorPresence.PRESENT) {
-      linkTarget = append;
-    }
+    linkTarget = append;
   }
 
   private void cancelAttempt(PendingAppend append) {
@@ -317,7 +299,6 @@ final class AppendStream extends Activity {
   }
 
   private void removeAppend(PendingAppend append) {
-    requestIds.unregisterAppend(append);
     if (sendCursor == append) {
       sendCursor = append.next;
     }
@@ -336,7 +317,6 @@ final class AppendStream extends Activity {
     }
     append.previous = null;
     append.next = null;
-    pendingCount--;
     producer.handleAppendEnd();
   }
 

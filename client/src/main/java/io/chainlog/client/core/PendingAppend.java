@@ -9,13 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An unfinished append: a node of its {@link AppendStream}'s list, in submission order. */
 final class PendingAppend implements ResponseHandler {
-  /** Whether the log held this request id before this append; see {@link RequestIdTracker}. */
-  enum PriorPresence {
-    UNKNOWN,
-    ABSENT,
-    PRESENT
-  }
-
   final AppendStream stream;
   final byte[] entry;
   final Consumer<AppendResult> callback;
@@ -31,12 +24,6 @@ final class PendingAppend implements ResponseHandler {
 
   /** An attempt ended without an answer that says whether it was admitted. */
   boolean hasUnresolvedAttempt;
-
-  /** The request id exceeds all that were submitted to the stream before it. */
-  boolean isHighestSubmitted;
-
-  boolean isLookedUp;
-  PriorPresence priorPresence = PriorPresence.UNKNOWN;
 
   PendingAppend(
       AppendStream stream, byte[] entry, Consumer<AppendResult> callback, long submitNanos) {

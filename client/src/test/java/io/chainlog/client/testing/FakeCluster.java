@@ -8,9 +8,11 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,7 +27,8 @@ public final class FakeCluster {
   /** A request as a node received it. */
   public record Received(String address, Request request) {}
 
-  private record PendingAcknowledgement(Peer peer, Response.Acknowledged response, int logId) {}
+  private record PendingAcknowledgement(
+      Peer peer, Response.Acknowledged response, Request.Append append) {}
 
   private static final class Reader {
     Peer peer;
@@ -46,6 +49,7 @@ public final class FakeCluster {
   private final List<Reader> readers = new ArrayList<>();
   private List<String> members;
   private long epoch = 1;
+  private final Set<List<Object>> brokenStreams = new HashSet<>();
   private boolean isStalled;
 
   public FakeCluster(List<String> members) {
@@ -86,7 +90,10 @@ public final class FakeCluster {
     if (hasNewHead) {
       for (PendingAcknowledgement pending : uncommitted) {
         int correlationId = pending.response().correlationId();
-        send(pending.peer(), new Response.OutcomeUnknown(correlationId, getRoute(pending.logId())));
+        send(
+            pending.peer(),
+            new Response.OutcomeUnknown(correlationId, getRoute(pending.append().logId())));
+        brokenStreams.add(createStreamKey(pending.peer(), pending.append()));
       }
       uncommitted.clear();
       if (!keepsUncommitted) {
@@ -117,6 +124,11 @@ public final class FakeCluster {
     Response response = script.apply(request);
     if (response == null) {
       response = answerRequest(peer, request);
+    }
+    if (request instanceof Request.Append append
+        && response instanceof Response.Refused refused
+        && refused.code().isRetryable()) {
+      brokenStreams.add(createStreamKey(peer, append));
     }
     if (response != null) {
       send(peer, response);
@@ -153,6 +165,9 @@ public final class FakeCluster {
     if (!peer.address().equals(members.get(0))) {
       return new Response.Refused(id, ErrorCode.NOT_HEAD, "", getRoute(append.logId()));
     }
+    if (append.previousRequestId() < 0) {
+      brokenStreams.remove(createStreamKey(peer, append));
+    }
     FakeLog log = logs.get(append.logId());
     String clientId = EntryFormat.getClientId(append.entry(), 0);
     long requestId = EntryFormat.getRequestId(append.entry(), 0);
@@ -163,15 +178,19 @@ public final class FakeCluster {
       return new Response.Acknowledged(id, requestId, offset);
     } else if (offset < 0) {
       if (append.previousRequestId() >= 0
-          && log.findOffset(clientId, append.previousRequestId()) < 0) {
+          && (brokenStreams.contains(createStreamKey(peer, append))
+              || log.findOffset(clientId, append.previousRequestId()) < 0)) {
         return refuseRequest(append, ErrorCode.PREDECESSOR_MISSING);
       }
       offset = log.addEntry(append.entry());
     }
     uncommitted.add(
-        new PendingAcknowledgement(
-            peer, new Response.Acknowledged(id, requestId, offset), append.logId()));
+        new PendingAcknowledgement(peer, new Response.Acknowledged(id, requestId, offset), append));
     return null;
+  }
+
+  private static List<Object> createStreamKey(Peer peer, Request.Append append) {
+    return List.of(peer, append.logId(), EntryFormat.getClientId(append.entry(), 0));
   }
 
   private Response answerQuery(Peer peer, Request.LogRequest request, FakeLog log) {

@@ -5,6 +5,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends;
 import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -37,6 +38,7 @@ final class ClientChannel implements ClientConnection {
 
   private final Channel channel;
   private final ClientLoop loop;
+  private final DroppedAppends droppedAppends = new DroppedAppends();
 
   /** The bytes of batches that the core has sent and the client loop has not encoded yet. */
   private final AtomicLong transitBytes = new AtomicLong();
@@ -58,6 +60,11 @@ final class ClientChannel implements ClientConnection {
   @Override
   public void sendAcknowledgement(int correlationId, long requestId, long offset) {
     loop.getCoreResponses().addAcknowledgement(this, correlationId, requestId, offset);
+  }
+
+  @Override
+  public DroppedAppends getDroppedAppends() {
+    return droppedAppends;
   }
 
   @Override

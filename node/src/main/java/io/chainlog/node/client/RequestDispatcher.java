@@ -7,6 +7,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
+import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
@@ -36,6 +37,7 @@ final class RequestDispatcher {
       Predicate<String> isAllowed =
           topic -> getPermissions(client).allowsAction(Action.APPEND, topic);
       if (!authorizeLog(client, append.getCorrelationId(), logId, isAllowed)) {
+        client.getDroppedAppends().recordDrop(Stage.ARRIVAL, append);
         return;
       }
       client.appendableLogIds.set(logId);

@@ -6,6 +6,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.StoredEntry;
@@ -42,12 +43,14 @@ final class AppendAdmission {
       @Nullable LookupResult ownLookup,
       @Nullable LookupResult predecessorLookup,
       boolean diskFull) {
+    boolean followsDrop = connection.getDroppedAppends().checkFollowsDrop(Stage.ADMISSION, append);
     UncommittedEntries uncommitted = sequencer.getEntries();
     long originalOffset = uncommitted.findOffset(append, append.getRequestId());
     if (originalOffset != UncommittedEntries.NOT_FOUND) {
       // The original may still be truncated, so even a refusal waits for its commit.
       sequencer.addRetry(
           connection,
+          append,
           originalOffset,
           uncommitted.isSameEntry(originalOffset, append)
               ? new Response.Acknowledged(
@@ -63,11 +66,15 @@ final class AppendAdmission {
       return refuseAppend(
           connection, append, ErrorCode.DISK_FULL, "the disk of a chain member is full");
     }
+    if (followsDrop) {
+      return refuseAppend(
+          connection, append, ErrorCode.PREDECESSOR_MISSING, "an earlier append was not admitted");
+    }
     long previousId = append.getPreviousRequestId();
     if (previousId != Request.NO_REQUEST_ID
         && previousId != highestRequestId
         && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND) {
-      // An expired id may never have been in the log, so it proves nothing about earlier appends.
+      // An expired id may never have been in the log.
       if (previousId > highestRequestId
           || predecessorLookup instanceof LookupResult.Absent
           || predecessorLookup instanceof LookupResult.Expired) {
@@ -121,8 +128,12 @@ final class AppendAdmission {
 
   private Outcome refuseAppend(
       ClientConnection connection, AppendView append, ErrorCode code, String cause) {
-    replica.refuseRequest(
-        connection, append.getCorrelationId(), code, formatRefusal(append, cause));
+    String message = formatRefusal(append, cause);
+    if (code.isRetryable()) {
+      replica.dropAppend(connection, append, Stage.ADMISSION, code, message);
+    } else {
+      replica.refuseRequest(connection, append.getCorrelationId(), code, message);
+    }
     return Outcome.FINISHED;
   }
 

@@ -3,6 +3,7 @@ package io.chainlog.replication.append;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.MemberRole;
@@ -46,6 +47,14 @@ public final class AppendPipeline {
   }
 
   public void handleAppend(ClientConnection connection, AppendView append) {
+    if (connection.getDroppedAppends().checkFollowsDrop(Stage.ARRIVAL, append)) {
+      replica.refuseRequest(
+          connection,
+          append.getCorrelationId(),
+          ErrorCode.PREDECESSOR_MISSING,
+          "an earlier append on this connection was not admitted");
+      return;
+    }
     boolean admitting = waiting.isEmpty() && canAdmit();
     if (admitting
         && !clientQueues.isClientQueued(append)
@@ -54,9 +63,10 @@ public final class AppendPipeline {
       return;
     }
     if (!heldAccount.hasRoom()) {
-      replica.refuseRequest(
+      replica.dropAppend(
           connection,
-          append.getCorrelationId(),
+          append,
+          Stage.ARRIVAL,
           ErrorCode.OVERLOADED,
           "the head's queue of appends is full");
       return;
@@ -134,10 +144,7 @@ public final class AppendPipeline {
   }
 
   private void redirectAppend(HeldAppend held) {
-    replica.refuseRequest(
-        held.connection,
-        held.append.getCorrelationId(),
-        ErrorCode.NOT_HEAD,
-        "the head has changed");
+    replica.dropAppend(
+        held.connection, held.append, Stage.ARRIVAL, ErrorCode.NOT_HEAD, "the head has changed");
   }
 }

@@ -5,6 +5,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.storage.LogStore;
 import java.util.Arrays;
@@ -20,7 +21,8 @@ final class AppendSequencer {
   private static final int SLOT_BYTES = 64;
 
   /** A retry that arrived while its original was uncommitted. */
-  private record WaitingRetry(ClientConnection connection, long offset, Response answer) {}
+  private record WaitingRetry(
+      ClientConnection connection, String clientId, long offset, Response answer) {}
 
   private final ReplicaContext replica;
   private final LogStore log;
@@ -69,8 +71,8 @@ final class AppendSequencer {
   }
 
   /** Sends {@code answer} to a retry when its original, at {@code offset}, commits. */
-  void addRetry(ClientConnection connection, long offset, Response answer) {
-    retries.add(new WaitingRetry(connection, offset, answer));
+  void addRetry(ClientConnection connection, AppendView append, long offset, Response answer) {
+    retries.add(new WaitingRetry(connection, append.getClientId(), offset, answer));
     account.addBytes(SLOT_BYTES);
   }
 
@@ -115,11 +117,14 @@ final class AppendSequencer {
   void abandonAppends() {
     acknowledgeCommitted();
     LogRoute route = replica.createRoute();
-    entries.sendUnknownOutcomes(route);
+    UncommittedEntries.Visitor abandoner =
+        (connection, correlationId, clientId) -> {
+          connection.getDroppedAppends().recordDrop(Stage.ARRIVAL, log.getLogId(), clientId);
+          connection.sendResponse(new Response.OutcomeUnknown(correlationId, route));
+        };
+    entries.visitEntries(abandoner);
     for (WaitingRetry retry : retries) {
-      retry
-          .connection()
-          .sendResponse(new Response.OutcomeUnknown(retry.answer().correlationId(), route));
+      abandoner.visitEntry(retry.connection(), retry.answer().correlationId(), retry.clientId());
     }
     account.releaseAll();
   }

@@ -1,8 +1,6 @@
 package io.chainlog.replication.append;
 
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.protocol.LogRoute;
-import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import java.util.Arrays;
@@ -18,6 +16,10 @@ final class UncommittedEntries {
   static final long NOT_FOUND = -1;
   private static final int INITIAL_CAPACITY = 16;
   private static final byte[] NO_BUFFER = new byte[0];
+
+  interface Visitor {
+    void visitEntry(ClientConnection connection, int correlationId, String clientId);
+  }
 
   private static final class Slot {
     @Nullable ClientConnection connection;
@@ -111,11 +113,13 @@ final class UncommittedEntries {
     return byteCount;
   }
 
-  void sendUnknownOutcomes(LogRoute route) {
+  void visitEntries(Visitor visitor) {
     for (long offset = firstOffset; offset < endOffset; offset++) {
       Slot slot = getSlot(offset);
-      Objects.requireNonNull(slot.connection)
-          .sendResponse(new Response.OutcomeUnknown(slot.correlationId, route));
+      visitor.visitEntry(
+          Objects.requireNonNull(slot.connection),
+          slot.correlationId,
+          EntryFormat.getClientId(slot.buffer, slot.entryIndex));
     }
   }
 

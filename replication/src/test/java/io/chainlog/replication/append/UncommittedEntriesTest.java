@@ -7,6 +7,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,11 @@ class UncommittedEntriesTest {
         @Override
         public void sendAcknowledgement(int correlationId, long requestId, long offset) {
           acknowledgedOffsets.add(offset);
+        }
+
+        @Override
+        public DroppedAppends getDroppedAppends() {
+          return new DroppedAppends();
         }
 
         @Override

@@ -5,6 +5,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends;
 import io.chainlog.simulator.invariant.SentRequest;
 import io.chainlog.simulator.runtime.Network;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ public final class ClientLink implements ClientConnection {
   private static final String CLOSE = "close";
   private static final int RESPONSE_LIMIT_MESSAGES = 20;
 
+  private final DroppedAppends droppedAppends = new DroppedAppends();
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final Consumer<Response> responseHandler;
@@ -93,6 +95,11 @@ public final class ClientLink implements ClientConnection {
   @Override
   public void sendAcknowledgement(int correlationId, long requestId, long offset) {
     sendResponse(new Response.Acknowledged(correlationId, requestId, offset));
+  }
+
+  @Override
+  public DroppedAppends getDroppedAppends() {
+    return droppedAppends;
   }
 
   @Override

@@ -114,6 +114,53 @@ class DeduplicationScenarioTest extends Scenario {
         .isEqualTo(ErrorCode.REQUEST_ID_REUSED);
   }
 
+  /** The predecessor is in the log, but the append before it is not (P7). */
+  @RepeatedTest(SEED_COUNT)
+  void holdsBackTheSuccessorOfADuplicateThatFollowsADroppedAppend() {
+    startChain(3);
+    long duplicateId = createRequestId();
+    appendEntry(duplicateId);
+    long missingId = createRequestId();
+    long droppedId = createRequestId();
+    long successorId = createRequestId();
+
+    List<Response> dropped = sendLinkedAppend(nodeA, droppedId, missingId);
+    List<Response> duplicate = sendLinkedAppend(nodeA, duplicateId, droppedId);
+    List<Response> successor = sendLinkedAppend(nodeA, successorId, duplicateId);
+
+    assertRefusal(dropped, ErrorCode.PREDECESSOR_MISSING);
+    assertThat(waitForResponse(duplicate)).isInstanceOf(Response.Acknowledged.class);
+    assertRefusal(successor, ErrorCode.PREDECESSOR_MISSING);
+    sendAppend(nodeA, droppedId);
+    assertThat(waitForResponse(sendLinkedAppend(nodeA, successorId, droppedId)))
+        .isInstanceOf(Response.Acknowledged.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void holdsBackTheSuccessorOfAnAppendThatArrivedBeforeTheNodeWasHead() {
+    startChain(3);
+    long duplicateId = createRequestId();
+    appendEntry(duplicateId);
+    assertRefusal(sendAppend(nodeB, createRequestId()), ErrorCode.NOT_HEAD);
+    nodeA.crashProcess();
+    waitUntil("B is the head", () -> nodeB.getProcess().isActingHead(LOG_ID));
+
+    List<Response> successor = sendLinkedAppend(nodeB, createRequestId(), duplicateId);
+
+    assertRefusal(successor, ErrorCode.PREDECESSOR_MISSING);
+  }
+
+  private List<Response> sendLinkedAppend(SimulatedNode node, long requestId, long previousId) {
+    byte[] entry = Payloads.encodeEntry(new RequestKey(CLIENT_ID, requestId), 0);
+    return client.sendRequest(node, id -> new Request.Append(id, LOG_ID, previousId, entry));
+  }
+
+  private void assertRefusal(List<Response> responses, ErrorCode expectedCode) {
+    assertThat(waitForResponse(responses))
+        .isInstanceOfSatisfying(
+            Response.Refused.class, refused -> assertThat(refused.code()).isEqualTo(expectedCode));
+  }
+
   /** The expired request may follow a dropped append, which its successor must not pass (P7). */
   @RepeatedTest(SEED_COUNT)
   void refusesAppendWhosePredecessorHasExpired() {
