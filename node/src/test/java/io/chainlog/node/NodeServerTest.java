@@ -79,6 +79,32 @@ class NodeServerTest {
   }
 
   @Test
+  void boundsTheAppendsThatWaitForAStalledMember() throws IOException {
+    cluster.servers.get("tail").close();
+    int appendCount = 64;
+    for (int requestId = 1; requestId <= appendCount; requestId++) {
+      client.sendRequest(
+          createAppend(LOG_ID, "truck-" + requestId, requestId, TestCluster.MAX_PAYLOAD_BYTES));
+    }
+
+    // A log admits 8 MiB and holds 24 MiB more, and each limit lets one append pass it.
+    int refusedCount = 0;
+    for (Response response = null;
+        response == null || response.correlationId() < appendCount;
+        refusedCount++) {
+      response = client.receiveResponse();
+      WireClient.assertRefused(response, ErrorCode.OVERLOADED);
+    }
+    assertThat(appendCount - refusedCount).isBetween(1, 34);
+
+    cluster.controller.publishChain(List.of("head", "middle"));
+    for (int requestId = 1; requestId <= appendCount - refusedCount; requestId++) {
+      assertThat(client.receiveResponse())
+          .isEqualTo(new Response.Acknowledged(requestId, requestId, requestId - 1));
+    }
+  }
+
+  @Test
   void refusesPeerOfAnotherClusterOrForAnotherProcess() throws IOException {
     NodeIdentity head = cluster.controller.getPolls().get("head").node().identity();
     var sender = new NodeIdentity("sender", 1, 1);

@@ -36,6 +36,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
   final List<Throwable> failures = new ArrayList<>();
   StorageOptions options;
   NodeStore store;
+  long readByteCount;
   Runnable roundStartHandler = () -> {};
   Runnable syncHandler = () -> {};
 
@@ -200,7 +201,11 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
                 throw new IllegalStateException("the process has crashed");
               }
               try {
-                return method.invoke(disk, arguments);
+                Object result = method.invoke(disk, arguments);
+                if (method.getName().equals("readFile")) {
+                  readByteCount += (int) result;
+                }
+                return result;
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }

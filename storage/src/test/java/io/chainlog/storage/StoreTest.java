@@ -196,6 +196,20 @@ final class StoreTest {
   }
 
   @Test
+  void readsOnlyCheckpointAndSuffixAtRestart() {
+    for (int endOffset = 100; endOffset <= 6400; endOffset += 100) {
+      appendAndCommit(log, endOffset);
+    }
+    fixture.runFor(1000);
+    fixture.readByteCount = 0;
+
+    fixture.restartProcess();
+
+    assertThat(fixture.store.openLog(log.getLogId()).getCommitOffset()).isEqualTo(6400);
+    assertThat(fixture.readByteCount).isBetween(1L, log.getStoredBytes() / 20);
+  }
+
+  @Test
   void runsNoCallbackOfDeletedLog() {
     appendAndCommit(log, 5);
     log.readBatches(0, 5, 1000, _ -> fixture.failures.add(new AssertionError("read")));

@@ -171,6 +171,9 @@ final class CommandContractIT {
     cli.runCommand("latest --log 4 --timeout 2s --bootstrap " + address).assertFailure(address);
     assertThat(cli.runCommand("cluster start --json").parseJson()).isEqualTo(started);
     assertThat(cli.runCommand("read --log 4").getLines()).containsExactly("kept");
+    assertThat(openCluster().getNodes().getFirst().getLogFile())
+        .content()
+        .contains("replaying file=");
   }
 
   private static JsonNode waitForWholeStatus(String options) {

@@ -69,6 +69,10 @@ final class StreamReplay {
       DataFile dataFile =
           state.addDataFile(state.getFile(StoreFile.Kind.STREAM, state.streamNumber));
       if (fileNames.contains(dataFile.file.name())) {
+        LOGGER.info(
+            "replaying file={} remainingFileCount={}",
+            dataFile.file.name(),
+            lastNumber - state.streamNumber);
         directory.syncFile(dataFile.file.name());
         mustExist = replayFile(dataFile);
       } else {
