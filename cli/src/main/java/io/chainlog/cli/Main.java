@@ -93,7 +93,7 @@ public final class Main {
   private static int reportUsageError(ParameterException failure) {
     System.err.printf(
         "%s (see '%s --help')%n",
-        ErrorMessages.formatErrorLine(failure),
+        ErrorMessages.formatErrorLine(failure).replace("chainlog: Error: ", "chainlog: "),
         failure.getCommandLine().getCommandSpec().qualifiedName());
     return ExitCode.USAGE;
   }

@@ -1,7 +1,9 @@
 package io.chainlog.server;
 
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
@@ -24,6 +26,12 @@ public final class ErrorMessages {
       return describeFailure(cause);
     }
     String message = failure.getMessage();
+    if (failure instanceof NoSuchFileException) {
+      return message + " does not exist";
+    }
+    if (failure instanceof AccessDeniedException) {
+      return "permission denied: " + message;
+    }
     // The message of a FileSystemException is often only a path.
     if (message == null || failure instanceof FileSystemException || failure instanceof Error) {
       return failure.toString();

@@ -60,7 +60,7 @@ final class SecuredTarballIT {
                     ControllerSettings.createSettings()
                         .addFile(samples.resolve("controller.properties")))
                 .peers())
-        .hasSize(3);
+        .hasSize(5);
   }
 
   @Test
