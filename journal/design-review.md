@@ -38,6 +38,22 @@ incomplete one that holds almost everything. `DataLossEffects` now gives the los
 empty, and lists the nodes that are down and the ranges that each discarded replica holds. The fallback stays, because
 a log cannot have a gap.
 
+The confirmation planned again, so a survivor that stopped in between made it lose more than the preview had said. It
+now carries the preview's offset and is refused below it.
+
+### Replicas with entries that were given up
+
+`DIVERGED` was kept in the node's memory only, and a replica outside the chain was never compared, so it was deleted
+once the chain had been whole for 60 s. A list of such nodes would miss one that was declared lost earlier and returns.
+The log's record now keeps the epoch and position of each accepted loss (`DataLoss`), and every replica that ends past
+that position in an older epoch counts as diverged, whenever it reports.
+
+### An epoch whose members all lost their disks
+
+Resuming from a former member without an operator was considered and rejected. The controller learns of an activation
+from a poll, after the first commits, so "not known to be active" does not mean that nothing was acknowledged or read.
+Resuming would assign those offsets again and break P3 silently.
+
 ### Keys and certificates
 
 They were renamed into place without a sync of the directory. That sync is added; no test cuts the power there.
@@ -67,11 +83,8 @@ The duplicate finder reported 217 pairs, 205 of them by shape alone, mostly fiel
 
 ## Open findings
 
-- `DIVERGED` is kept in memory only, and a replica outside the chain is never compared. After an accepted data loss, a
-  replica with the lost entries can be deleted once the chain has been whole for 60 s. The preview and the manual say so.
 - If no replica is complete and every live node is a holder, `accept-data-loss` needs a new node, and the fenced log may
   recruit the first ones as learners. The refusal now says to add a node.
-- `accept-data-loss` plans again when it is confirmed, so its result can differ from the preview.
 - A client retries `UNKNOWN_LOG` although `ErrorCode` marks it as not retryable.
 - A gateway keeps one `Producer` for every client id that has used an automatic id.
 - `LocalCluster.deleteCluster` and three setters of `LocalClusterOptions` have no caller.

@@ -10,6 +10,7 @@ import java.util.List;
  * @param sequence increases with every poll of an incarnation
  * @param tableVersion the version of the node's copy of the table, or 0
  * @param stopping whether the process waits to leave its chains so that it can exit
+ * @param majorityContact whether a recent poll was confirmed, without which a head admits nothing
  * @param replicas a report for every replica on the node's disk
  */
 public record Poll(
@@ -19,5 +20,6 @@ public record Poll(
     long tableVersion,
     boolean stopping,
     boolean diskFull,
+    boolean majorityContact,
     long freeDiskBytes,
     List<ReplicaReport> replicas) {}

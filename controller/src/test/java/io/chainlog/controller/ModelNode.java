@@ -56,6 +56,7 @@ final class ModelNode implements PollConnection {
   boolean paused;
   boolean stopping;
   boolean diskFull;
+  boolean majorityContact = true;
   boolean diskStalled;
   boolean cutOffFromController;
   long copyBytesPerSecond = 1L << 30;
@@ -280,6 +281,14 @@ final class ModelNode implements PollConnection {
                     replica.suspicions)));
     var descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", "", rack);
     return new Poll(
-        clusterId, descriptor, ++sequence, tableVersion, stopping, diskFull, 1L << 50, reports);
+        clusterId,
+        descriptor,
+        ++sequence,
+        tableVersion,
+        stopping,
+        diskFull,
+        majorityContact,
+        1L << 50,
+        reports);
   }
 }

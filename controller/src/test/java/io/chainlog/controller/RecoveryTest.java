@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class RecoveryTest {
   private static final long LOG_BYTES = 4L << 30;
   private static final AdminRequest ACCEPT_LOSS =
-      new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, false);
+      new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, false);
 
   private final ModelCluster cluster = ModelCluster.startCluster(4, 1, LOG_BYTES);
   private final ModelNode head = cluster.getMember(0);
@@ -77,7 +77,7 @@ class RecoveryTest {
 
     var preview =
         (AdminResponse.Result)
-            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, true));
+            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, true));
     assertThat(preview.effects().getFirst()).contains("600 committed entries");
     assertWaiting("accept-data-loss");
     cluster.endOffset = 400;
@@ -85,6 +85,69 @@ class RecoveryTest {
     cluster.waitUntilWhole(10_000);
     assertThat(cluster.getMember(0)).isSameAs(middle);
     assertThat(cluster.getLog().commitOffset()).isEqualTo(400);
+  }
+
+  /** Leaves the middle at offset 400 as the only replica that is up, and the tail's disk intact. */
+  private void loseAllButShortMiddle() {
+    killChain();
+    middle.replicas.get(0).position = new LogPosition(1, 400);
+    head.wipeDisk();
+    List.of(head, middle).forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    assertWaiting("accept-data-loss");
+    cluster.endOffset = 400;
+  }
+
+  @Test
+  void refusesToLoseMoreThanWasPreviewed() {
+    loseAllButShortMiddle();
+    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, false);
+    middle.killProcess();
+    assertThat(cluster.sendAdmin(confirmation).toString())
+        .contains("would now resume at offset 0, below the accepted offset 400");
+    middle.startProcess();
+    assertWaiting("accept-data-loss");
+    assertThat(cluster.sendAdmin(confirmation)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void keepsReplicaWithDiscardedEntriesUntilOperatorDeletesIt() {
+    loseAllButShortMiddle();
+    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.waitUntilWhole(10_000);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    tail.startProcess();
+    cluster.runFor(100_000);
+    spare.killProcess();
+    cluster.runFor(5000);
+    assertThat(tail.replicas.get(0).position).isEqualTo(new LogPosition(1, 1000));
+    assertThat(cluster.getLog().resolution()).contains("delete-replica", tail.id);
+
+    cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getMemberIds()).contains(tail.id);
+  }
+
+  @Test
+  void resumesFencedLogOnNodeWhoseDiscardedReplicaWasDeleted() {
+    loseAllButShortMiddle();
+    List.of(head, spare).forEach(ModelNode::killProcess);
+    cluster.sendAdmin(ACCEPT_LOSS);
+    tail.startProcess();
+    assertWaiting("delete-replica");
+    cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
+    cluster.waitUntilChain(5000, middle, tail);
+  }
+
+  @Test
+  void reportsHeadWithoutMajorityContactAsWaiting() {
+    head.majorityContact = false;
+    cluster.runFor(200);
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WAITING);
+    assertThat(cluster.getLog().waitReason()).contains(head.id, "admits no appends");
+    head.majorityContact = true;
+    cluster.waitUntilWhole(200);
   }
 
   @Test
@@ -138,7 +201,7 @@ class RecoveryTest {
 
     var preview =
         (AdminResponse.Result)
-            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, true));
+            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, true));
 
     assertThat(String.join("\n", preview.effects()))
         .contains(

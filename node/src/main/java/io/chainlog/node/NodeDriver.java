@@ -104,7 +104,7 @@ final class NodeDriver implements NodeEnvironment {
 
   /** The codec's first use loads classes for longer than the core may pause. */
   private void loadControlCodec() {
-    var poll = new Poll(0, descriptor, 0, 0, false, false, 0, List.of());
+    var poll = new Poll(0, descriptor, 0, 0, false, false, false, 0, List.of());
     ControlCodec.decodeMessage(ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll)));
   }
 }

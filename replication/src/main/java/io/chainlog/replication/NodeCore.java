@@ -185,6 +185,7 @@ public final class NodeCore {
         getTable().getVersion(),
         stopping,
         store.isDiskFull(),
+        poller.hasMajorityContact(),
         store.getFreeDiskBytes(),
         createReports());
   }

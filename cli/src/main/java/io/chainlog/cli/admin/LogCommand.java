@@ -91,12 +91,24 @@ public final class LogCommand {
       description = "Resume a waiting log from its longest reachable replica, whatever that lacks.")
   void acceptDataLoss(
       @Mixin LogOptions logOptions,
+      @Option(
+              names = "--resume-offset",
+              paramLabel = "OFFSET",
+              converter = Converters.NonNegative.class,
+              description = "The offset in the preview. Required with --yes.")
+          @Nullable Long resumeOffset,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    if (resumeOffset == null && !change.isPreview()) {
+      throw new CommandException(
+          "--yes requires --resume-offset with the offset at which the preview resumes the log");
+    }
     LogName log = logOptions.getLogName();
     connection.sendChange(
-        new AdminRequest.AcceptDataLoss(log.topic(), log.index(), change.isPreview()), output);
+        new AdminRequest.AcceptDataLoss(
+            log.topic(), log.index(), resumeOffset == null ? 0 : resumeOffset, change.isPreview()),
+        output);
   }
 
   @Command(name = "delete-replica", description = "Delete a diverged replica.")

@@ -54,8 +54,13 @@ public sealed interface AdminRequest {
   /** States that the node's disk will not return, so that no recovery waits for it. */
   record DeclareNodeLost(String node, boolean preview) implements AdminRequest {}
 
-  /** Resumes a waiting log from its longest reachable replica, whatever that replica lacks. */
-  record AcceptDataLoss(String topic, int log, boolean preview) implements AdminRequest {}
+  /**
+   * Resumes a waiting log from its longest reachable replica, whatever that replica lacks.
+   *
+   * @param minResumeOffset from the preview; the request fails if that replica now ends below it
+   */
+  record AcceptDataLoss(String topic, int log, long minResumeOffset, boolean preview)
+      implements AdminRequest {}
 
   /** Deletes a diverged replica, so that its node can hold the log again. */
   record DeleteReplica(String topic, int log, String node, boolean preview)

@@ -65,7 +65,8 @@ class ControlCodecTest {
           0);
   static final List<ControlMessage> MESSAGES =
       List.of(
-          new ControlMessage.PollRequest(new Poll(1, NODE, 2, 3, false, true, 4, List.of(REPORT))),
+          new ControlMessage.PollRequest(
+              new Poll(1, NODE, 2, 3, false, true, true, 4, List.of(REPORT))),
           new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, UPDATE)),
           new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, null)),
           new ControlMessage.PollResponse(new PollReply.NotLeader("")),

@@ -34,7 +34,7 @@ final class DataLossEffects {
               "Node %s lacks offsets %s, which must still be copied from another replica."
                   .formatted(survivorId, formatRanges(report.missingRanges())));
         }
-      } else if (report != null && report.durablePosition().offset() > resumeOffset) {
+      } else if (report != null && position.isBefore(report.durablePosition())) {
         holderEffects.add(describeDiscardedReplica(holder.getId(), report));
       }
     }
@@ -64,7 +64,7 @@ final class DataLossEffects {
 
   private static String describeDiscardedReplica(String nodeId, ReplicaReport report) {
     List<OffsetRange> missingRanges = report.missingRanges();
-    return "Node %s holds offsets %d to %d%s. That replica is given up and may be deleted; copy its data directory first."
+    return "Node %s holds offsets %d to %d%s. That replica is given up, and stays on its disk until `chainlog log delete-replica`."
         .formatted(
             nodeId,
             report.startOffset(),

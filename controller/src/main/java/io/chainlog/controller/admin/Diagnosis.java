@@ -5,6 +5,7 @@ import io.chainlog.cluster.admin.LogStatus.State;
 import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.CoverageRule;
+import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
 import java.util.Collection;
@@ -53,6 +54,14 @@ record Diagnosis(State state, String reason, String resolution) {
           State.WAITING,
           "the disk is full on " + String.join(", ", fullIds),
           "free disk space, or " + ADD_NODE);
+    }
+    NodeView head = members.getFirst().node();
+    if (head.isLive() && head.poll() != null && !head.poll().majorityContact()) {
+      return new Diagnosis(
+          State.WAITING,
+          "head %s admits no appends, because it has no confirmed reply to its polls"
+              .formatted(head.getId()),
+          "if this lasts, repair the link from the controller leader to " + head.getId());
     }
     if (view.isWhole()) {
       return new Diagnosis(State.WHOLE, "", "");

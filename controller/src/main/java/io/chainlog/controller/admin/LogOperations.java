@@ -53,6 +53,11 @@ final class LogOperations {
     // A reference that cannot copy what it lacks would leave a gap, so only a complete log helps.
     ReplicaView survivor = recovery.findLongestReplica(referencePosition != null);
     LogPosition position = survivor == null ? LogPosition.ZERO : recovery.getPosition(survivor);
+    if (position.offset() < request.minResumeOffset()) {
+      throw AdminException.rejectState(
+          "log %s would now resume at offset %d, below the accepted offset %d; repeat the preview"
+              .formatted(name, position.offset(), request.minResumeOffset()));
+    }
     NodeIdentity identity =
         survivor == null ? findEmptyNode(view, placement) : survivor.getIdentity();
     List<String> effects = DataLossEffects.listEffects(view, identity.nodeId(), position);

@@ -88,7 +88,9 @@ public final class Placement {
         .map(
             node -> {
               ReplicaView holder = view.replicas().get(node.getId());
-              return holder != null ? holder : new ReplicaView(node, null, NO_DURATIONS, false);
+              return holder != null
+                  ? holder
+                  : new ReplicaView(node, null, NO_DURATIONS, false, false);
             });
   }
 

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param report from the latest poll of the registered incarnation, or null if that has none
  * @param avoided whether this process recently stalled on this log, or caused its fence
+ * @param discarded whether it holds entries that an accepted data loss gave up
  */
 public record ReplicaView(
-    NodeView node, @Nullable ReplicaReport report, Durations durations, boolean avoided) {
+    NodeView node,
+    @Nullable ReplicaReport report,
+    Durations durations,
+    boolean avoided,
+    boolean discarded) {
 
   /**
    * For how long each condition has held, or 0.
@@ -39,8 +44,9 @@ public record ReplicaView(
     return report != null && report.epoch() == epoch && report.status() == status;
   }
 
+  /** Returns whether it may hold the only copy of entries that the log does not have. */
   public boolean isDiverged() {
-    return report != null && report.status() == ReplicaReport.Status.DIVERGED;
+    return discarded || (report != null && report.status() == ReplicaReport.Status.DIVERGED);
   }
 
   /** Returns whether it can deduplicate appends, which a head must. */

@@ -28,7 +28,12 @@ final class ReportRecorder {
 
   static LogRecord recordReplicas(ChainView view) {
     LogEditor editor = view.log().editLog();
-    if (!view.log().isFenced()) {
+    if (view.log().isFenced()) {
+      // A node whose diverged replica was deleted may be the only one that can join.
+      view.replicas().values().stream()
+          .filter(holder -> isEmpty(view, holder))
+          .forEach(holder -> editor.withdrawDeletion(holder.getIdentity().storageId()));
+    } else {
       updateMemberStates(view, editor);
       updateHolders(view, editor);
     }

@@ -158,7 +158,8 @@ public final class ClusterObserver {
               tracker == null
                   ? new ReplicaView.Durations(0, 0, 0, learnerMs)
                   : tracker.getDurations(learnerMs),
-              timers.isAvoided(node.getIdentity(), nowMs)));
+              timers.isAvoided(node.getIdentity(), nowMs),
+              tracker != null && log.hasDiscarded(tracker.getReport().durablePosition())));
     }
     return new ChainView(
         log,

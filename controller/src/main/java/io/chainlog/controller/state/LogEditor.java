@@ -17,6 +17,7 @@ public final class LogEditor {
   private final SortedSet<String> holders;
   private final SortedSet<Long> deletions;
   private final List<EpochRecord> epochs;
+  private final List<DataLoss> dataLosses;
   private long epoch;
   private long activeEpoch;
   private ChainConfiguration.Mode mode;
@@ -33,6 +34,7 @@ public final class LogEditor {
     holders = new TreeSet<>(chain.holders());
     deletions = new TreeSet<>(chain.deletions());
     epochs = new ArrayList<>(log.epochs());
+    dataLosses = new ArrayList<>(log.dataLosses());
     epoch = chain.epoch();
     activeEpoch = log.activeEpoch();
     mode = chain.mode();
@@ -82,6 +84,7 @@ public final class LogEditor {
     fenceEpoch().setReference(reference, position);
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
+    dataLosses.add(new DataLoss(epoch, position));
     trimOffset = Math.min(trimOffset, position.offset());
     return this;
   }
@@ -175,6 +178,7 @@ public final class LogEditor {
         activeEpoch,
         List.copyOf(epochs),
         referencePosition,
-        move);
+        move,
+        List.copyOf(dataLosses));
   }
 }

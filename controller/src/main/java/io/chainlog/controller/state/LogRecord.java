@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param epochs the running epochs from the last one known to be active to the current one: the
  *     input of the coverage rule. Of epochs with equal member sets, only the last is kept.
  * @param referencePosition in a fenced epoch that has a reference, the position that it reported
+ * @param dataLosses every accepted data loss, because a replica from before it can return at any
+ *     time
  */
 public record LogRecord(
     String topic,
@@ -23,7 +25,8 @@ public record LogRecord(
     long activeEpoch,
     List<EpochRecord> epochs,
     @Nullable LogPosition referencePosition,
-    @Nullable ReplicaMove move) {
+    @Nullable ReplicaMove move,
+    List<DataLoss> dataLosses) {
 
   /** Returns an empty log in epoch 1. */
   public static LogRecord createLog(
@@ -41,7 +44,7 @@ public record LogRecord(
             0,
             List.of());
     return new LogRecord(
-        topic, index, chain, 0, List.of(new EpochRecord(1, identities)), null, null);
+        topic, index, chain, 0, List.of(new EpochRecord(1, identities)), null, null, List.of());
   }
 
   public boolean isFenced() {
@@ -67,6 +70,11 @@ public record LogRecord(
   /** Returns whether the coverage rule may need the data directory of {@code identity}. */
   public boolean dependsOnStorage(NodeIdentity identity) {
     return epochs.stream().anyMatch(epoch -> epoch.containsStorage(identity));
+  }
+
+  /** Returns whether a replica that ends at {@code position} holds entries that were given up. */
+  public boolean hasDiscarded(LogPosition position) {
+    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(position));
   }
 
   public LogEditor editLog() {

@@ -219,7 +219,15 @@ class LogPlannerTest {
             suspicions);
     var poll =
         new Poll(
-            1, descriptor, 1, 1, condition == Condition.STOPPING, false, 1L << 40, List.of(report));
+            1,
+            descriptor,
+            1,
+            1,
+            condition == Condition.STOPPING,
+            false,
+            true,
+            1L << 40,
+            List.of(report));
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),
@@ -229,6 +237,10 @@ class LogPlannerTest {
             5000,
             false);
     return new ReplicaView(
-        node, report, new ReplicaView.Durations(suspicionMs, isComplete ? 0 : 1000, 0, 0), false);
+        node,
+        report,
+        new ReplicaView.Durations(suspicionMs, isComplete ? 0 : 1000, 0, 0),
+        false,
+        false);
   }
 }

@@ -139,7 +139,7 @@ public final class Operator {
     if (lost == null
         || lost.members().stream().noneMatch(member -> cluster.runsOnSameDisk(member.identity()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
-      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), false));
+      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), 0, false));
     }
   }
 
