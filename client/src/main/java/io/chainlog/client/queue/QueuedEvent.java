@@ -51,7 +51,8 @@ record QueuedEvent(long position, long endPosition, Destination destination, byt
       return null;
     }
     int byteCount = bytes.getInt(BYTE_COUNT_INDEX);
-    if (byteCount < HEADER_BYTES || byteCount > bytes.limit()) {
+    int topicLength = Byte.toUnsignedInt(bytes.get(HEADER_BYTES - 1));
+    if (byteCount < HEADER_BYTES + topicLength || byteCount > bytes.limit()) {
       return null;
     }
     ByteBuffer record = bytes.slice(0, byteCount);
@@ -61,8 +62,8 @@ record QueuedEvent(long position, long endPosition, Destination destination, byt
     record.position(BYTE_COUNT_INDEX + Integer.BYTES);
     boolean isKey = record.get() == 1;
     long selector = record.getLong();
-    var topicBytes = new byte[Byte.toUnsignedInt(record.get())];
-    record.get(topicBytes);
+    var topicBytes = new byte[topicLength];
+    record.position(HEADER_BYTES).get(topicBytes);
     var payload = new byte[record.remaining()];
     record.get(payload);
     var topic = new String(topicBytes, StandardCharsets.UTF_8);

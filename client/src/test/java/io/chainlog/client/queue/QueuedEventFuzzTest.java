@@ -14,8 +14,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Replays its seed inputs, and fuzzes with {@code JAZZER_FUZZ=1}. */
 class QueuedEventFuzzTest {
   static Stream<Arguments> createSeedInputs() {
-    return Stream.of(new LogName("parcels", 3), Destination.ofKey("t", "key"))
-        .map(destination -> QueuedEvent.encodeEvent(7, destination, new byte[5]))
+    byte[] oversizedTopic = QueuedEvent.encodeEvent(7, new LogName("t", 0), new byte[0]);
+    oversizedTopic[25] = 2;
+    return Stream.of(
+            QueuedEvent.encodeEvent(7, new LogName("parcels", 3), new byte[5]),
+            QueuedEvent.encodeEvent(7, Destination.ofKey("t", "key"), new byte[5]),
+            oversizedTopic)
         .map(bytes -> Arguments.of((Object) bytes));
   }
 
