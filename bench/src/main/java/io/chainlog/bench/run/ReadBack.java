@@ -1,5 +1,9 @@
 package io.chainlog.bench.run;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import io.chainlog.bench.history.LogImage;
 import io.chainlog.bench.history.WorkerHistory;
 import io.chainlog.bench.system.Driver;
@@ -70,10 +74,7 @@ final class ReadBack {
         logs,
         log -> {
           long endOffset = callWithRetries(() -> queryReader.fetchLatestOffset(log));
-          runTasks(
-              callWithRetries(() -> queryReader.listMembers(log)),
-              member -> images.add(readMember(member, log, endOffset)),
-              member -> "the read-back of log %d from %s".formatted(log, member));
+          readMembers(log, endOffset, images);
         },
         log -> "the read-back of log " + log);
     return List.copyOf(images);
@@ -87,7 +88,33 @@ final class ReadBack {
     return List.copyOf(errors);
   }
 
-  private LogImage readMember(String member, int log, long endOffset)
+  /** The controller may move a replica meanwhile. Its new member is then read in its place. */
+  private void readMembers(int log, long endOffset, Queue<LogImage> images)
+      throws InterruptedException, ExecutionException {
+    Set<String> attemptedMembers = ConcurrentHashMap.newKeySet();
+    var hasUnreadMember = new AtomicBoolean(true);
+    while (hasUnreadMember.getAndSet(false)) {
+      runTasks(
+          listMembers(log).stream().filter(attemptedMembers::add).toList(),
+          member -> {
+            LogImage image = readMember(member, log, endOffset);
+            if (image == null) {
+              attemptedMembers.remove(member);
+              hasUnreadMember.set(true);
+            } else {
+              images.add(image);
+            }
+          },
+          member -> "the read-back of log %d from %s".formatted(log, member));
+    }
+  }
+
+  private List<String> listMembers(int log) throws InterruptedException, ExecutionException {
+    return callWithRetries(() -> queryReader.listMembers(log));
+  }
+
+  /** Returns null if a read fails and the member has left the chain. */
+  private @Nullable LogImage readMember(String member, int log, long endOffset)
       throws InterruptedException, ExecutionException {
     var image = new LogImage("member " + member, log, 0);
     Driver.EntryVisitor visitor =
@@ -99,7 +126,9 @@ final class ReadBack {
       while (image.getNextOffset() < endOffset && image.getFirstAnomaly() == null) {
         long offset = image.getNextOffset();
         int count = (int) Math.min(MAX_ENTRIES_PER_READ, endOffset - offset);
-        callWithRetries(() -> reader.readEntries(member, log, offset, count, visitor));
+        if (!callWithRetries(() -> tryReadEntries(reader, member, log, offset, count, visitor))) {
+          return null;
+        }
         if (image.getNextOffset() == offset) {
           synchronized (history) {
             history.addPointRead(
@@ -112,6 +141,28 @@ final class ReadBack {
       idleReaders.add(reader);
     }
     return image;
+  }
+
+  /** Completes with false in place of a failure if the member has left the chain. */
+  private CompletableFuture<Boolean> tryReadEntries(
+      Driver.Reader reader,
+      String member,
+      int log,
+      long offset,
+      int count,
+      Driver.EntryVisitor visitor) {
+    return reader
+        .readEntries(member, log, offset, count, visitor)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                queryReader
+                    .listMembers(log)
+                    .thenCompose(
+                        members ->
+                            members.contains(member)
+                                ? CompletableFuture.failedFuture(failure)
+                                : CompletableFuture.completedFuture(false)));
   }
 
   private interface Task<T> {
