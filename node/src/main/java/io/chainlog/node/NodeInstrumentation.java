@@ -20,7 +20,7 @@ public interface NodeInstrumentation {
   }
 
   default StorageOptions getStorageOptions() {
-    return StorageOptions.DEFAULT;
+    return StorageOptions.DEFAULT.limitToHeap(Runtime.getRuntime().maxMemory());
   }
 
   /**

@@ -72,6 +72,12 @@ public interface LogStore {
   @Nullable RecordBatch findCachedBatch(long offset);
 
   /**
+   * Asks the cache to keep the batches from {@code offset} on, for which it grows up to a limit.
+   * {@link Long#MAX_VALUE} ends the request.
+   */
+  void retainCachedBatches(long offset);
+
+  /**
    * Reads verified consecutive batches, committed or not, from the one that contains {@code
    * fromOffset} until one reaches {@code toOffset} or they total {@code maxBytes}. The result stops
    * before a batch that is not held, so it may be empty. A damaged batch becomes a missing range.

@@ -36,6 +36,7 @@ public final class ReadService {
           .values()
           .forEach(subscription -> subscription.failSubscription(ErrorCode.NOT_SERVING));
       subscriptions.clear();
+      replica.getLog().retainCachedBatches(Long.MAX_VALUE);
     }
   }
 
@@ -74,7 +75,12 @@ public final class ReadService {
   }
 
   public void flushReads() {
-    subscriptions.values().forEach(Subscription::pushBatches);
+    long neededOffset = Long.MAX_VALUE;
+    for (Subscription subscription : subscriptions.values()) {
+      subscription.pushBatches();
+      neededOffset = Math.min(neededOffset, subscription.findNeededCacheOffset());
+    }
+    replica.getLog().retainCachedBatches(neededOffset);
     barrier.flushWaiters();
   }
 

@@ -54,6 +54,13 @@ final class Subscription {
     return closed;
   }
 
+  /** Returns the next offset to send, or {@link Long#MAX_VALUE} if the cache cannot supply it. */
+  long findNeededCacheOffset() {
+    return !closed && (nextOffset >= log.getCommitOffset() || log.findCachedBatch(nextOffset) != null)
+        ? nextOffset
+        : Long.MAX_VALUE;
+  }
+
   void addCredit(int byteCount) {
     creditBytes += byteCount;
   }

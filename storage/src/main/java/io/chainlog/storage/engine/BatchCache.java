@@ -8,6 +8,12 @@ final class BatchCache {
   /** The heap that a cached batch uses besides its bytes. */
   private static final int OVERHEAD_BYTES = 48;
 
+  /**
+   * How far the cache grows for a late reader. One that fell out of it would add small disk reads
+   * when the node is busiest. A cache that was always this large would lengthen every GC pause.
+   */
+  private static final int MAX_GROWTH_FACTOR = 8;
+
   private final long capacityBytes;
 
   /** One element for each cached batch. */
@@ -27,12 +33,16 @@ final class BatchCache {
     evictBatches();
   }
 
-  /** Evicts the oldest batches, but stops at one that cannot be read from disk yet. */
+  /** Evicts the oldest batches, but stops at one that cannot be read from disk yet, or that is retained. */
   void evictBatches() {
     while (usedBytes > capacityBytes) {
       SharedFileLog log = owners.element();
       RecordBatch batch = log.state.batches.getBatch(0);
-      if (batch.getEndOffset() > log.getDurablePosition().offset() && !log.isDeleted()) {
+      long evictableOffset = log.getDurablePosition().offset();
+      if (usedBytes <= MAX_GROWTH_FACTOR * capacityBytes) {
+        evictableOffset = Math.min(evictableOffset, log.getRetainedOffset());
+      }
+      if (batch.getEndOffset() > evictableOffset && !log.isDeleted()) {
         return;
       }
       owners.remove();

@@ -33,6 +33,7 @@ final class SharedFileLog implements LogStore {
   /** The checkpoint that makes the last fill of an uncovered range durable. */
   private long fillCheckpointSequence;
 
+  private long retainedOffset = Long.MAX_VALUE;
   private boolean deleted;
 
   SharedFileLog(SharedFileStore store, LogState state) {
@@ -153,6 +154,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public void retainCachedBatches(long offset) {
+    retainedOffset = offset;
+  }
+
+  @Override
   public void readBatches(
       long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
     reader.readBatches(fromOffset, toOffset, maxBytes, callback);
@@ -250,6 +256,10 @@ final class SharedFileLog implements LogStore {
       queueRecord(RecordType.COMMIT, state.history.getLastEpoch(), state.commitOffset);
       recordedCommitOffset = state.commitOffset;
     }
+  }
+
+  long getRetainedOffset() {
+    return retainedOffset;
   }
 
   void continueRebuild() {
