@@ -8,8 +8,8 @@ import java.util.random.RandomGenerator;
  * @param dataFileBytes the size at which a checkpoint ends a data file, which bounds recovery
  * @param checkpointDelayMs the longest wait for a checkpoint after a copy or a deletion; other
  *     background work runs at multiples of it
- * @param cacheBytes the bytes of committed batches that all logs together keep in memory; late readers
- *     can raise this eightfold
+ * @param cacheBytes the bytes of committed batches that all logs together keep in memory; late
+ *     readers can raise this eightfold
  * @param hintTableEntries the request hints in memory at which a checkpoint writes them to disk
  * @param reservedDiskBytes the free space below which the disk counts as full
  * @param scrubBytesPerSecond the lowest rate at which all files are verified in the background

@@ -40,6 +40,27 @@ final class StoreTest {
   }
 
   @Test
+  void cachesRetainedBatchesUpToEightTimesItsSize() {
+    var options = new StorageOptions(1 << 20, 500, 2L * BATCH_BYTES, 100, 1, 1 << 20);
+    var cachingFixture = new StoreFixture(1, options);
+    LogStore cachedLog = cachingFixture.store.openLog(1);
+    cachedLog.retainCachedBatches(1);
+    cachingFixture.appendUpTo(cachedLog, 40);
+
+    cachedLog.commitTo(8);
+    assertThat(cachedLog.findCachedBatch(0)).isNull();
+    assertThat(cachedLog.findCachedBatch(1)).isNotNull();
+
+    cachedLog.commitTo(39);
+    assertThat(cachedLog.findCachedBatch(20)).isNull();
+    assertThat(cachedLog.findCachedBatch(32)).isNotNull();
+
+    cachedLog.retainCachedBatches(Long.MAX_VALUE);
+    cachedLog.commitTo(40);
+    assertThat(cachedLog.findCachedBatch(32)).isNull();
+  }
+
+  @Test
   void voidsRunningSyncOfTruncatedBatch() {
     fixture.appendUpTo(log, 2);
     log.appendBatch(TestBatches.createBatch(1, 2));

@@ -33,7 +33,10 @@ final class BatchCache {
     evictBatches();
   }
 
-  /** Evicts the oldest batches, but stops at one that cannot be read from disk yet, or that is retained. */
+  /**
+   * Evicts the oldest batches, but stops at one that cannot be read from disk yet, or that is
+   * retained.
+   */
   void evictBatches() {
     while (usedBytes > capacityBytes) {
       SharedFileLog log = owners.element();

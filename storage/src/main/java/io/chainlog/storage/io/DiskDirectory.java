@@ -31,7 +31,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   private static final String PROBE_FILE = "direct-io-probe";
   private static final int MAX_IDLE_FILES = 64;
   private static final OpenOption DIRECT = findDirectOption();
-  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
   private interface FileOperation<T> {
     T applyTo(OpenFile file) throws IOException;
@@ -54,7 +54,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     this.directoryChannel = FileChannel.open(path, READ);
     if (IS_LINUX) {
       // Linking the native calls takes about 100 ms, which the first append must not wait for.
-      Preallocator.linkFunctions();
+      LinuxCalls.linkFunctions();
     }
   }
 
@@ -97,7 +97,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     if (size < oldSize) {
       useFile(name, file -> file.channel.truncate(size));
     } else if (size > oldSize && IS_LINUX) {
-      Preallocator.tryAllocate(path.resolve(name), oldSize, size - oldSize);
+      LinuxCalls.tryAllocate(path.resolve(name), oldSize, size - oldSize);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.chainlog.storage.io;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.List;
@@ -13,8 +14,12 @@ import java.util.List;
 final class OpenFile {
   static final int PAGE_BYTES = 4096;
 
-  /** Bounds one transfer, and so the time for which it can occupy the disk ahead of an append. */
+  /**
+   * These bound one transfer, and so the time for which it can occupy the disk ahead of an append.
+   */
   private static final int BUFFER_BYTES = 512 << 10;
+
+  private static final int DIRECT_WRITE_BYTES = 1 << 20;
 
   /** Above this rate, writing every page twice costs more than it saves. */
   private static final long MAX_FILL_BYTES_PER_SECOND = 32 << 20;
@@ -24,7 +29,14 @@ final class OpenFile {
   private static final byte[] ZEROS = new byte[ZERO_FILL_BYTES + PAGE_BYTES];
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(
-          () -> ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
+          () ->
+              ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES)
+                  .alignedSlice(PAGE_BYTES)
+                  .slice(0, BUFFER_BYTES));
+
+  /** In a huge page, a direct write is one segment for the device and pins one page, not 128. */
+  private static final ThreadLocal<ByteBuffer> DIRECT_WRITE_BUFFER =
+      ThreadLocal.withInitial(OpenFile::allocateHugePageBuffer);
 
   final FileChannel channel;
 
@@ -81,12 +93,13 @@ final class OpenFile {
       tailPosition = position;
     }
     long bufferPosition = position - tailBytes.length;
-    ByteBuffer buffer = BUFFER.get().clear().limit(BUFFER_BYTES).put(tailBytes);
+    ByteBuffer buffer =
+        (alignment == 1 ? BUFFER : DIRECT_WRITE_BUFFER).get().clear().put(tailBytes);
     for (byte[] part : parts) {
       for (int index = 0; index < part.length; ) {
         if (!buffer.hasRemaining()) {
           writeBuffer(buffer, bufferPosition);
-          bufferPosition += BUFFER_BYTES;
+          bufferPosition += buffer.capacity();
         }
         int length = Math.min(buffer.remaining(), part.length - index);
         buffer.put(part, index, length);
@@ -95,7 +108,8 @@ final class OpenFile {
     }
     int length = buffer.position();
     sampleWriteRate(bufferPosition + length);
-    int paddedLength = alignUp(length) + countFillBytes(bufferPosition + alignUp(length));
+    int paddedLength =
+        alignUp(length) + countFillBytes(bufferPosition + alignUp(length), buffer.remaining());
     writeBuffer(buffer.put(ZEROS, 0, paddedLength - length), bufferPosition);
     filledPosition = Math.max(filledPosition, bufferPosition + paddedLength);
     tailBytes = new byte[length % alignment];
@@ -108,11 +122,11 @@ final class OpenFile {
    * journal. At a low rate such a write also zeroes the following pages, so the next ones avoid
    * that.
    */
-  private int countFillBytes(long end) throws IOException {
+  private int countFillBytes(long end, int freeBufferBytes) throws IOException {
     if (alignment == 1 || end <= filledPosition || !writesSlowly) {
       return 0;
     }
-    int maxBytes = Math.min(ZERO_FILL_BYTES, BUFFER.get().remaining() / PAGE_BYTES * PAGE_BYTES);
+    int maxBytes = Math.min(ZERO_FILL_BYTES, freeBufferBytes / PAGE_BYTES * PAGE_BYTES);
     return Math.clamp((channel.size() - end) / PAGE_BYTES * PAGE_BYTES, 0, maxBytes);
   }
 
@@ -132,7 +146,17 @@ final class OpenFile {
     while (buffer.hasRemaining()) {
       channel.write(buffer, position + buffer.position());
     }
-    buffer.clear().limit(BUFFER_BYTES);
+    buffer.clear();
+  }
+
+  private static ByteBuffer allocateHugePageBuffer() {
+    int pageBytes = LinuxCalls.HUGE_PAGE_BYTES;
+    ByteBuffer page =
+        ByteBuffer.allocateDirect(2 * pageBytes).alignedSlice(pageBytes).limit(pageBytes);
+    if (DiskDirectory.IS_LINUX) {
+      LinuxCalls.tryUseHugePage(MemorySegment.ofBuffer(page));
+    }
+    return page.slice(0, DIRECT_WRITE_BYTES);
   }
 
   private int alignUp(int length) {

@@ -8,12 +8,17 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** Calls Linux's {@code fallocate}, which the JDK does not expose. */
-final class Preallocator {
+/** Linux system calls that the JDK does not expose. Each only affects speed, and may fail. */
+@SuppressWarnings("restricted")
+final class LinuxCalls {
+  static final int HUGE_PAGE_BYTES = 2 << 20;
+
   private static final int O_WRONLY = 1;
+  private static final int MADV_COLLAPSE = 25;
   private static final MethodHandle OPEN =
       findFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle FALLOCATE =
@@ -21,12 +26,15 @@ final class Preallocator {
           "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle CLOSE =
       findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle MADVISE =
+      findFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
-  private Preallocator() {}
+  private LinuxCalls() {}
 
-  /** Loads this class and makes one call without effect. */
+  /** Loads this class and makes one call of each kind without effect. */
   static void linkFunctions() throws IOException {
     tryAllocate(Path.of(""), 0, 0);
+    tryUseHugePage(MemorySegment.NULL);
   }
 
   /** Extends a file if it can. If it cannot, the writes allocate the space or report the cause. */
@@ -39,6 +47,15 @@ final class Preallocator {
       }
     } catch (Throwable e) {
       throw new IOException("cannot call fallocate for file=" + path, e);
+    }
+  }
+
+  /** Moves aligned memory to a huge page, on Linux 6.1 or later. */
+  static void tryUseHugePage(MemorySegment memory) {
+    try {
+      int _ = (int) MADVISE.invokeExact(memory, memory.byteSize(), MADV_COLLAPSE);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call madvise", e);
     }
   }
 
