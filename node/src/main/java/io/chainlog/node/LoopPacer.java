@@ -9,20 +9,22 @@ import java.util.concurrent.locks.LockSupport;
  * the threshold rate a pause would collect almost nothing, and there is none.
  */
 final class LoopPacer {
-  /** A longer interval saves CPU and adds latency; see {@code journal/node-threads.md}. */
-  private static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The kernel's timer slack makes a shorter pause overshoot. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
-  private static final int MIN_ENTRIES_PER_INTERVAL = 4;
+  private static final long THRESHOLD_ENTRY_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
 
+  private final long intervalNanos;
   private long windowStartNanos = System.nanoTime();
   private long windowEntryCount;
   private long iterationStartNanos;
   private boolean loaded;
+
+  LoopPacer(long intervalNanos) {
+    this.intervalNanos = intervalNanos;
+  }
 
   void recordEntries(int entryCount) {
     windowEntryCount += entryCount;
@@ -33,11 +35,11 @@ final class LoopPacer {
     long nowNanos = System.nanoTime();
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos >= WINDOW_NANOS) {
-      loaded = windowEntryCount * INTERVAL_NANOS >= MIN_ENTRIES_PER_INTERVAL * windowNanos;
+      loaded = windowEntryCount * THRESHOLD_ENTRY_GAP_NANOS >= windowNanos;
       windowStartNanos = nowNanos;
       windowEntryCount = 0;
     }
-    long pauseNanos = iterationStartNanos + INTERVAL_NANOS - nowNanos;
+    long pauseNanos = iterationStartNanos + intervalNanos - nowNanos;
     if (loaded && pauseNanos > MIN_PAUSE_NANOS) {
       LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);
       nowNanos = System.nanoTime();

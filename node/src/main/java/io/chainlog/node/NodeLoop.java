@@ -25,15 +25,16 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
       new ManualIoEventLoop(null, EventLoops.createIoHandlerFactory());
 
   private final String threadName;
-  private final LoopPacer pacer = new LoopPacer();
+  private final LoopPacer pacer;
 
   /** Shared by all loops. Completes when they must stop: exceptionally after a failure. */
   private final CompletableFuture<Boolean> stopRequest;
 
   private volatile boolean started;
 
-  NodeLoop(String threadName, CompletableFuture<Boolean> stopRequest) {
+  NodeLoop(String threadName, long intervalNanos, CompletableFuture<Boolean> stopRequest) {
     this.threadName = threadName;
+    this.pacer = new LoopPacer(intervalNanos);
     this.stopRequest = stopRequest;
     // Unlike a bare wake-up, a task is not missed by a loop that is about to wait.
     var _ = stopRequest.whenComplete((_, _) -> loop.execute(() -> {}));

@@ -31,6 +31,11 @@ public final class NodeServer implements AutoCloseable {
   /** Longer than the core's own timeout for a handover. */
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
+  // A longer pacing interval saves CPU and adds latency, and an append passes a core loop five
+  // times. See journal/node-threads.md.
+  private static final long CORE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final long CLIENT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private final NodeLoop coreLoop;
   private final NodeDriver driver;
 
@@ -103,7 +108,9 @@ public final class NodeServer implements AutoCloseable {
     DiskDirectory directory = DiskDirectory.openDirectory(config.dataDirectory());
     resources.push(directory);
     var stopRequest = new CompletableFuture<Boolean>();
-    var coreLoop = new NodeLoop("core", stopRequest);
+    var coreLoop = new NodeLoop("core", CORE_INTERVAL_NANOS, stopRequest);
+    // The first task, so that the storage threads inherit it. An append waits for each of them.
+    coreLoop.execute(TimeSlice::requestShortSlice);
     var storageExecutor = new ThreadedExecutor(coreLoop);
     resources.push(storageExecutor);
     NodeStore store =
@@ -118,7 +125,7 @@ public final class NodeServer implements AutoCloseable {
     resources.push(() -> backgroundGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
     List<NodeLoop> clientLoops =
         IntStream.range(0, config.clientThreadCount())
-            .mapToObj(index -> new NodeLoop("client-" + index, stopRequest))
+            .mapToObj(index -> new NodeLoop("client-" + index, CLIENT_INTERVAL_NANOS, stopRequest))
             .toList();
     clientLoops.forEach(resources::push);
     var runtime =
