@@ -31,8 +31,14 @@ public final class RecordBatch {
 
   private final byte[] bytes;
 
+  // Searches read these often, and reading them from the bytes would cost another cache miss.
+  private final long firstOffset;
+  private final int entryCount;
+
   private RecordBatch(byte[] bytes) {
     this.bytes = bytes;
+    this.firstOffset = BigEndian.getLong(bytes, 24);
+    this.entryCount = BigEndian.getInt(bytes, 12);
   }
 
   /** Takes ownership of {@code bytes}, whose entries start at {@link #HEADER_BYTES}. */
@@ -103,7 +109,7 @@ public final class RecordBatch {
   }
 
   public int getEntryCount() {
-    return BigEndian.getInt(bytes, 12);
+    return entryCount;
   }
 
   public boolean isMarker() {
@@ -115,7 +121,7 @@ public final class RecordBatch {
   }
 
   public long getFirstOffset() {
-    return BigEndian.getLong(bytes, 24);
+    return firstOffset;
   }
 
   /** Returns the offset after the last entry. */

@@ -56,7 +56,8 @@ final class Subscription {
 
   /** Returns the next offset to send, or {@link Long#MAX_VALUE} if the cache cannot supply it. */
   long findNeededCacheOffset() {
-    return !closed && (nextOffset >= log.getCommitOffset() || log.findCachedBatch(nextOffset) != null)
+    return !closed
+            && (nextOffset >= log.getCommitOffset() || log.findCachedBatch(nextOffset) != null)
         ? nextOffset
         : Long.MAX_VALUE;
   }
