@@ -55,8 +55,10 @@ public record NodeConfig(
     }
   }
 
+  /** A loop serves about 35,000 appends/s. More loops than the load needs only add wake-ups. */
   public static int getDefaultClientThreadCount() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return Math.clamp((processorCount - 6) / 2, processorCount < 4 ? 1 : 2, 8);
   }
 
   private static void checkRange(String name, int value, int maximum) {
