@@ -18,7 +18,7 @@ import java.util.function.Function;
  * only its own client, and the lookups for that client's next appends overlap with it.
  */
 final class ClientQueues {
-  private static final int LOOKAHEAD_COUNT = 16;
+  private static final int LOOKAHEAD_COUNT = 256;
 
   private final ReplicaContext replica;
   private final LogStore log;

@@ -4,6 +4,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.StoredEntry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,22 +16,49 @@ import org.jspecify.annotations.Nullable;
  * entries, which share one read and one scan of their batch here.
  */
 final class EntryReader {
-  private static final int MAX_CURSOR_COUNT = 16;
+  private static final int MAX_BATCH_COUNT = 16;
   private static final int BLOCK_ENTRIES = 256;
 
-  private record Cursor(SharedFileLog log, StoredEntry entry) {}
+  /** A batch that was read recently. */
+  private static final class IndexedBatch {
+    final SharedFileLog log;
+    final RecordBatch batch;
+
+    /** The byte indexes of its first {@code indexedCount} entries. */
+    private int[] entryIndexes = {RecordBatch.HEADER_BYTES};
+
+    private int indexedCount = 1;
+
+    IndexedBatch(SharedFileLog log, RecordBatch batch) {
+      this.log = log;
+      this.batch = batch;
+    }
+
+    StoredEntry getEntry(long offset) {
+      int entryNumber = (int) (offset - batch.getFirstOffset());
+      if (entryNumber >= entryIndexes.length) {
+        entryIndexes = Arrays.copyOf(entryIndexes, batch.getEntryCount());
+      }
+      for (; indexedCount <= entryNumber; indexedCount++) {
+        int previous = entryIndexes[indexedCount - 1];
+        entryIndexes[indexedCount] =
+            previous + EntryFormat.getEntryLength(batch.getBytes(), previous);
+      }
+      return new StoredEntry(offset, batch, entryIndexes[entryNumber]);
+    }
+  }
 
   private record Block(SharedFileLog log, long index) {}
 
-  /** The last entries of a few series of reads, least recently used first. */
-  private final List<Cursor> cursors = new ArrayList<>();
+  /** Least recently used first. */
+  private final List<IndexedBatch> recentBatches = new ArrayList<>();
 
   /** The reads that wait for a neighbour's read, which may return their batch too. */
   private final Map<Block, List<Runnable>> waitingReads = new HashMap<>();
 
   /** Passes null if the entry is trimmed or missing. The callback may run inside this call. */
   void readEntry(SharedFileLog log, long offset, Consumer<@Nullable StoredEntry> callback) {
-    StoredEntry entry = advanceCursor(log, offset);
+    StoredEntry entry = findRecentEntry(log, offset);
     if (entry != null) {
       callback.accept(entry);
       return;
@@ -57,7 +85,7 @@ final class EntryReader {
 
   private void readUnshared(
       SharedFileLog log, long offset, Consumer<@Nullable StoredEntry> callback) {
-    StoredEntry entry = advanceCursor(log, offset);
+    StoredEntry entry = findRecentEntry(log, offset);
     if (entry != null) {
       callback.accept(entry);
       return;
@@ -67,37 +95,33 @@ final class EntryReader {
         offset + 1,
         1,
         batches -> {
-          RecordBatch batch = batches.isEmpty() ? null : batches.getFirst();
-          callback.accept(
-              batch == null ? null : addCursor(log, batch, offset, batch.findEntryIndex(offset)));
+          callback.accept(batches.isEmpty() ? null : addBatch(log, batches.getFirst(), offset));
         });
   }
 
-  /** Returns null unless a cursor holds the entry's batch. */
-  private @Nullable StoredEntry advanceCursor(SharedFileLog log, long offset) {
-    RecordBatch batch = null;
-    for (int index = cursors.size() - 1; index >= 0; index--) {
-      StoredEntry last = cursors.get(index).entry();
-      if (cursors.get(index).log().equals(log)
-          && offset >= last.batch().getFirstOffset()
-          && offset < last.batch().getEndOffset()) {
-        batch = last.batch();
-        if (offset == last.offset() + 1) {
-          cursors.remove(index);
-          int entryBytes = EntryFormat.getEntryLength(batch.getBytes(), last.entryIndex());
-          return addCursor(log, batch, offset, last.entryIndex() + entryBytes);
-        }
+  /** Returns null unless the entry's batch was read recently. */
+  @Nullable StoredEntry findRecentEntry(SharedFileLog log, long offset) {
+    for (int index = recentBatches.size() - 1; index >= 0; index--) {
+      IndexedBatch recent = recentBatches.get(index);
+      if (recent.log.equals(log)
+          && offset >= recent.batch.getFirstOffset()
+          && offset < recent.batch.getEndOffset()) {
+        recentBatches.add(recentBatches.remove(index));
+        return recent.getEntry(offset);
       }
     }
-    return batch == null ? null : addCursor(log, batch, offset, batch.findEntryIndex(offset));
+    return null;
   }
 
-  private StoredEntry addCursor(SharedFileLog log, RecordBatch batch, long offset, int entryIndex) {
-    if (cursors.size() == MAX_CURSOR_COUNT) {
-      cursors.removeFirst();
+  private StoredEntry addBatch(SharedFileLog log, RecordBatch batch, long offset) {
+    StoredEntry entry = findRecentEntry(log, offset);
+    if (entry != null) {
+      return entry;
     }
-    var entry = new StoredEntry(offset, batch, entryIndex);
-    cursors.add(new Cursor(log, entry));
-    return entry;
+    if (recentBatches.size() == MAX_BATCH_COUNT) {
+      recentBatches.removeFirst();
+    }
+    recentBatches.add(new IndexedBatch(log, batch));
+    return recentBatches.getLast().getEntry(offset);
   }
 }

@@ -30,6 +30,9 @@ final class RequestFinder {
   private final EntryReader entryReader = new EntryReader();
   private int taskCount;
 
+  /** The offset less the request id of the last match, which a repeated series has in common. */
+  private long lastOffsetDifference;
+
   RequestFinder(SharedFileStore store) {
     this.store = store;
   }
@@ -102,6 +105,11 @@ final class RequestFinder {
       if (requestId <= log.getHighestRequestId(clientId, 0, clientId.length)) {
         store.state.hints.findRecentOffsets(key, offsets);
         this.runs = store.state.hints.getRuns();
+        // A guess is checked like a hint. Within a recent batch it needs no disk access.
+        long guessedOffset = requestId + lastOffsetDifference;
+        if (entryReader.findRecentEntry(log, guessedOffset) != null) {
+          offsets.add(guessedOffset);
+        }
       }
     }
 
@@ -140,6 +148,7 @@ final class RequestFinder {
       if (entry == null) {
         exact &= offset < log.getStartOffset();
       } else if (isRequestedEntry(entry.batch().getBytes(), entry.entryIndex())) {
+        lastOffsetDifference = offset - requestId;
         callback.accept(new LookupResult.Found(entry));
         return;
       }
