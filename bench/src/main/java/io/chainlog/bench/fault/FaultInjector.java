@@ -172,8 +172,8 @@ public final class FaultInjector implements AutoCloseable {
   private void runFault(int faultIndex) throws InterruptedException, ExecutionException {
     Fault fault = workload.faults().get(faultIndex);
     var random = new SplittableRandom(EntryIds.mixBits(workload.seed()) + faultIndex);
-    List<TargetProcess> victims = resolveVictims(fault, random);
-    List<String> ids = victims.stream().map(TargetProcess::getId).toList();
+    List<TargetProcess> targets = resolveTargets(fault, random);
+    List<String> ids = targets.stream().map(TargetProcess::getId).toList();
     var fired =
         new FiredFault(
             faultIndex, clock.getTimeNanos(), FiredFault.NEVER, ids, fault.action().endsProcess());
@@ -188,13 +188,13 @@ public final class FaultInjector implements AutoCloseable {
     String snapshotName = Integer.toString(faultIndex);
     long corruptionSeed = random.nextLong();
     runTogether(
-        victims,
-        victim ->
+        targets,
+        target ->
             processFaults.runFault(
                 fault,
                 snapshotName,
-                victim,
-                new SplittableRandom(corruptionSeed + victims.indexOf(victim))));
+                target,
+                new SplittableRandom(corruptionSeed + targets.indexOf(target))));
     if (fault.durationS() != null || !fired.exited()) {
       firedFaults.put(faultIndex, fired.withEnd(clock.getTimeNanos()));
     }
@@ -205,14 +205,14 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  private List<TargetProcess> resolveVictims(Fault fault, RandomGenerator random)
+  private List<TargetProcess> resolveTargets(Fault fault, RandomGenerator random)
       throws InterruptedException {
     long deadlineNanos = clock.getTimeNanos() + RESOLVE_TIMEOUT.toNanos();
     while (true) {
-      List<TargetProcess> victims =
+      List<TargetProcess> targets =
           TargetResolver.resolveTargets(fault.targets(), processes, monitor.getState(), random);
-      if (!victims.isEmpty() || fault.targets().isEmpty()) {
-        return victims;
+      if (!targets.isEmpty() || fault.targets().isEmpty()) {
+        return targets;
       }
       if (clock.getTimeNanos() > deadlineNanos) {
         throw new IllegalStateException(

@@ -66,7 +66,7 @@ final class AppendSender {
     long entryId = EntryIds.createEntryId(client.index, client.nextSequence++);
     int index = appends.addAppend(entryId, log, intendedNanos);
     outstandingCount++;
-    if (client.backlog.isEmpty() && hasRoom(client)) {
+    if (client.backlog.isEmpty() && hasCapacity(client)) {
       sendOriginal(client, index);
     } else {
       client.backlog.add(index);
@@ -89,7 +89,7 @@ final class AppendSender {
     appends.closeHistory(clock.getTimeNanos());
   }
 
-  private boolean hasRoom(LoadClient client) {
+  private boolean hasCapacity(LoadClient client) {
     return client.inFlightCount == 0
         || (client.inFlightCount < CLIENT_WINDOW && inFlightBytes < WORKER_WINDOW_BYTES);
   }
@@ -127,7 +127,7 @@ final class AppendSender {
         sendDuplicate(index);
       }
     }
-    while (!client.backlog.isEmpty() && hasRoom(client)) {
+    while (!client.backlog.isEmpty() && hasCapacity(client)) {
       sendOriginal(client, client.backlog.remove());
     }
     resultListener.accept(client);

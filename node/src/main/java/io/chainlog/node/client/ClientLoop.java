@@ -102,7 +102,7 @@ final class ClientLoop {
 
   /** Returns a chunk that is empty or has room, which goes to the core after this iteration. */
   RequestChunk reserveChunk(int frameBytes) {
-    if (requests != null && !requests.hasRoom(frameBytes)) {
+    if (requests != null && !requests.hasCapacity(frameBytes)) {
       submitRequests();
     }
     if (requests == null) {

@@ -31,7 +31,7 @@ final class RequestChunk {
   /** The bytes of all frames, including those that were decoded into {@code requests}. */
   private int usedBytes;
 
-  boolean hasRoom(int frameBytes) {
+  boolean hasCapacity(int frameBytes) {
     return eventCount < MAX_EVENT_COUNT && usedBytes + frameBytes <= CAPACITY_BYTES;
   }
 

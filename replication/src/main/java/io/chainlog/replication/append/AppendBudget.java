@@ -32,7 +32,7 @@ public final class AppendBudget {
       this.limit = limit;
     }
 
-    boolean hasRoom() {
+    boolean hasCapacity() {
       return logBytes < limit.guaranteedBytes
           || (logBytes < limit.logLimitBytes && limit.nodeBytes < limit.nodeLimitBytes);
     }

@@ -62,7 +62,7 @@ public final class AppendPipeline {
             == AppendAdmission.Outcome.FINISHED) {
       return;
     }
-    if (!heldAccount.hasRoom()) {
+    if (!heldAccount.hasCapacity()) {
       replica.dropAppend(
           connection,
           append,
@@ -123,7 +123,7 @@ public final class AppendPipeline {
    */
   private boolean canAdmit() {
     return role.isActive()
-        && sequencer.hasRoom()
+        && sequencer.hasCapacity()
         && role.isActingHead()
         && node.hasMajorityContact()
         && log.isComplete();

@@ -45,8 +45,8 @@ final class AppendSequencer {
     return entries;
   }
 
-  boolean hasRoom() {
-    return account.hasRoom();
+  boolean hasCapacity() {
+    return account.hasCapacity();
   }
 
   boolean hasOpenBatch() {

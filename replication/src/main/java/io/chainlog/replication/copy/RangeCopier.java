@@ -330,8 +330,10 @@ public final class RangeCopier {
     long limit = node.getTable().getCopyLimitBytesPerSecond();
     if (limit > 0) {
       // Unused time counts for up to one tick, so that the time of a fetch does not lower the rate.
-      long debtNanos = Math.max(limitedUntilNanos - node.getNowNanos(), -NodeContext.TICK_NANOS);
-      limitedUntilNanos = node.getNowNanos() + debtNanos + (long) (byteCount * 1e9 / limit);
+      long remainingDelayNanos =
+          Math.max(limitedUntilNanos - node.getNowNanos(), -NodeContext.TICK_NANOS);
+      limitedUntilNanos =
+          node.getNowNanos() + remainingDelayNanos + (long) (byteCount * 1e9 / limit);
     }
     log.fillBatches(
         batches,

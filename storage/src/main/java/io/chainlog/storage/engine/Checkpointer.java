@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Decides when a checkpoint is due, and runs one at a time. */
 final class Checkpointer {
   /** How long a change may wait for its checkpoint, in multiples of {@code checkpointDelayMs}. */
-  enum Urgency {
+  enum Priority {
     NOW(0),
     SOON(1),
     LATER(15);
 
     private final int delayFactor;
 
-    Urgency(int delayFactor) {
+    Priority(int delayFactor) {
       this.delayFactor = delayFactor;
     }
   }
@@ -56,8 +56,8 @@ final class Checkpointer {
     return files;
   }
 
-  void requestCheckpoint(Urgency urgency) {
-    long delayMs = (long) urgency.delayFactor * store.options.checkpointDelayMs();
+  void requestCheckpoint(Priority priority) {
+    long delayMs = (long) priority.delayFactor * store.options.checkpointDelayMs();
     long deadline = store.scheduler.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(delayMs);
     if (!requested || deadline - deadlineNanos < 0) {
       deadlineNanos = deadline;

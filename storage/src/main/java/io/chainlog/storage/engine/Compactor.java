@@ -40,7 +40,7 @@ final class Compactor {
   void repairFile(DataFile dataFile, Runnable callback) {
     dataFile.damaged = true;
     if (!dataFile.indexed) {
-      store.checkpointer.requestCheckpoint(Checkpointer.Urgency.NOW);
+      store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
     }
     if (dataFile.liveBytes == 0) {
       callback.run();
@@ -55,7 +55,7 @@ final class Compactor {
     var liveBytes = new HashMap<DataFile, Integer>();
     for (DataFile dataFile : store.state.dataFiles) {
       if (dataFile.indexed && dataFile.liveBytes == 0) {
-        store.checkpointer.requestCheckpoint(Checkpointer.Urgency.SOON);
+        store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
       } else if (dataFile.indexed && dataFile.liveBytes < dataFile.batchBytes / 2) {
         liveBytes.put(dataFile, dataFile.liveBytes);
       }
@@ -136,7 +136,7 @@ final class Compactor {
 
   private void finishFile(DataFile dataFile) {
     store.state.abandonDataFile(dataFile);
-    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.SOON);
+    store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
     List<Runnable> callbacks = queuedFiles.getOrDefault(dataFile, List.of());
     queuedFiles.remove(dataFile);
     callbacks.forEach(Runnable::run);

@@ -154,10 +154,10 @@ final class CopyWriter {
         placement.request.log.addCopiedBatch(placement.batch, dataFile, placement.position);
       }
     }
-    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.SOON);
+    store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
     for (Request request : taken) {
       if (request.source == null && request.log.getMissingRanges().isEmpty()) {
-        store.checkpointer.requestCheckpoint(Checkpointer.Urgency.NOW);
+        store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
       }
     }
     store.checkpointer.startIfDue();

@@ -104,7 +104,7 @@ final class HintMerger {
       state.retiredFiles.add(merge.getOutput().file());
     }
     store.checkpointer.requestCheckpoint(
-        isRepair ? Checkpointer.Urgency.SOON : Checkpointer.Urgency.LATER);
+        isRepair ? Checkpointer.Priority.SOON : Checkpointer.Priority.LATER);
     startMerges();
   }
 }

@@ -63,7 +63,7 @@ final class LogSweeper {
       }
     }
     if (state.startOffset > fromOffset) {
-      store.checkpointer.requestCheckpoint(Checkpointer.Urgency.LATER);
+      store.checkpointer.requestCheckpoint(Checkpointer.Priority.LATER);
       trimTo(trimOffset);
     }
   }
@@ -71,7 +71,7 @@ final class LogSweeper {
   private void coverBatches(List<RecordBatch> batches) {
     rebuilding = false;
     batches.forEach(state::coverBatch);
-    store.checkpointer.requestCheckpoint(Checkpointer.Urgency.SOON);
+    store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
     store.checkpointer.startIfDue();
     continueRebuild();
   }

@@ -120,7 +120,7 @@ final class Scrubber {
               () -> FileVerifier.createChunkVerifier(directory, file),
               () -> {
                 state.needsAllClients = true;
-                store.checkpointer.requestCheckpoint(Checkpointer.Urgency.NOW);
+                store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
               }));
     }
     return targets;

@@ -235,7 +235,7 @@ final class SharedFileLog implements LogStore {
         fillCheckpointSequence = store.checkpointer.getNextSequence();
       }
       state.raiseStartOffset(startOffset);
-      store.checkpointer.requestCheckpoint(Checkpointer.Urgency.NOW);
+      store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
     }
   }
 

@@ -4,7 +4,7 @@ import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.StorageOptions;
-import io.chainlog.storage.engine.Checkpointer.Urgency;
+import io.chainlog.storage.engine.Checkpointer.Priority;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor;
@@ -93,7 +93,7 @@ public final class SharedFileStore implements NodeStore {
     boolean isFirst = this.listener == null;
     this.listener = listener;
     if (isFirst) {
-      checkpointer.requestCheckpoint(Urgency.NOW);
+      checkpointer.requestCheckpoint(Priority.NOW);
       checkpointer.startIfDue();
       scheduler.schedule(TICK_NANOS, this::handleTick);
       scheduleFileChecks();
@@ -114,7 +114,7 @@ public final class SharedFileStore implements NodeStore {
   public void setClusterId(long clusterId) {
     stream.appendRecord(RecordType.CLUSTER, 0, clusterId, 0);
     state.clusterId = clusterId;
-    checkpointer.requestCheckpoint(Urgency.SOON);
+    checkpointer.requestCheckpoint(Priority.SOON);
   }
 
   @Override
@@ -129,7 +129,7 @@ public final class SharedFileStore implements NodeStore {
       log = new SharedFileLog(this, state.openLog(logId));
       logs.put(logId, log);
       // If the stream file is lost, only a checkpoint can tell that the log existed.
-      checkpointer.requestCheckpoint(Urgency.SOON);
+      checkpointer.requestCheckpoint(Priority.SOON);
     }
     return log;
   }
@@ -141,7 +141,7 @@ public final class SharedFileStore implements NodeStore {
       stream.appendRecord(RecordType.DELETE, logId, 0, 0);
       log.markDeleted();
       state.deleteLog(logId);
-      checkpointer.requestCheckpoint(Urgency.SOON);
+      checkpointer.requestCheckpoint(Priority.SOON);
     }
   }
 

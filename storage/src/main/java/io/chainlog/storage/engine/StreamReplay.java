@@ -33,7 +33,7 @@ final class StreamReplay {
   }
 
   /** What the corruption so far means for one log. */
-  private static final class LogDoubt {
+  private static final class LogDamage {
     /** The damaged batches after the last known end offset. */
     int damagedBatchCount;
 
@@ -43,14 +43,14 @@ final class StreamReplay {
     /** Whether a marker or a truncation was lost, so that later records cannot be applied. */
     boolean stopped;
 
-    LogDoubt(boolean lostRecords) {
+    LogDamage(boolean lostRecords) {
       this.lostRecords = lostRecords;
     }
   }
 
   private final StorageDirectory directory;
   private final StoreState state;
-  private final TreeMap<Integer, LogDoubt> doubts = new TreeMap<>();
+  private final TreeMap<Integer, LogDamage> damageByLogId = new TreeMap<>();
 
   /** The events from the first damage that is not yet proven to be synced. */
   private final ArrayDeque<Event> heldEvents = new ArrayDeque<>();
@@ -82,8 +82,8 @@ final class StreamReplay {
       }
     }
     for (LogState log : state.logs.values()) {
-      LogDoubt doubt = getDoubt(log.logId);
-      log.damagedSuffix |= doubt.lostRecords || doubt.damagedBatchCount > 0;
+      LogDamage damage = getDamage(log.logId);
+      log.damagedSuffix |= damage.lostRecords || damage.damagedBatchCount > 0;
     }
   }
 
@@ -117,7 +117,7 @@ final class StreamReplay {
       }
       if (event.record == null) {
         lostRecords = true;
-        doubts.values().forEach(doubt -> doubt.lostRecords = true);
+        damageByLogId.values().forEach(damage -> damage.lostRecords = true);
       } else {
         event.dataFile.length = event.record.getEndPosition();
         applyRecord(event.dataFile, event.record);
@@ -131,15 +131,15 @@ final class StreamReplay {
       case CLUSTER -> state.clusterId = frame.argument();
       case DELETE -> {
         state.deleteLog(frame.logId());
-        doubts.put(frame.logId(), new LogDoubt(false));
+        damageByLogId.put(frame.logId(), new LogDamage(false));
       }
       case SYNCED, END -> {}
       default -> {
         LogState log = state.openLog(frame.logId());
-        LogDoubt doubt = getDoubt(frame.logId());
-        doubt.stopped |= doubt.lostRecords && !provesContinuity(log, record);
-        if (!doubt.stopped) {
-          applyLogRecord(log, doubt, dataFile, record);
+        LogDamage damage = getDamage(frame.logId());
+        damage.stopped |= damage.lostRecords && !provesContinuity(log, record);
+        if (!damage.stopped) {
+          applyLogRecord(log, damage, dataFile, record);
           log.evictCommittedBatches();
         }
       }
@@ -161,7 +161,7 @@ final class StreamReplay {
   }
 
   private static void applyLogRecord(
-      LogState log, LogDoubt doubt, DataFile dataFile, ScannedRecord record) {
+      LogState log, LogDamage damage, DataFile dataFile, ScannedRecord record) {
     Frame frame = record.frame();
     RecordBatch batch = record.batch();
     if (batch != null) {
@@ -180,22 +180,22 @@ final class StreamReplay {
       case REPAIRED -> log.damagedSuffix = false;
       default -> {
         // A commit offset after the known end covers at least one whole damaged batch.
-        if (frame.offset() > log.endOffset && doubt.damagedBatchCount > 0) {
-          doubt.damagedBatchCount--;
+        if (frame.offset() > log.endOffset && damage.damagedBatchCount > 0) {
+          damage.damagedBatchCount--;
         }
         log.commitTo(frame.offset());
         definesEnd |= frame.type() == RecordType.SKIP;
       }
     }
     if (definesEnd) {
-      doubt.damagedBatchCount = 0;
-      doubt.lostRecords = false;
+      damage.damagedBatchCount = 0;
+      damage.lostRecords = false;
     } else if (record.hasDamagedBatch()) {
-      doubt.damagedBatchCount++;
+      damage.damagedBatchCount++;
     }
   }
 
-  private LogDoubt getDoubt(int logId) {
-    return doubts.computeIfAbsent(logId, _ -> new LogDoubt(lostRecords));
+  private LogDamage getDamage(int logId) {
+    return damageByLogId.computeIfAbsent(logId, _ -> new LogDamage(lostRecords));
   }
 }
