@@ -45,6 +45,17 @@ final class AppendBuffer {
     freeBytes.release(byteCount);
   }
 
+  /** Returns early after the append timeout or an interrupt, whose status it keeps. */
+  void waitUntilEmpty() {
+    try {
+      if (waitForBytes(options.getBufferBytes())) {
+        releaseBytes(options.getBufferBytes());
+      }
+    } catch (ChainlogException interrupted) {
+      // The caller closes the client, which ends the appends.
+    }
+  }
+
   private boolean waitForBytes(int byteCount) {
     try {
       return freeBytes.tryAcquire(byteCount, options.getAppendTimeoutNanos(), TimeUnit.NANOSECONDS);

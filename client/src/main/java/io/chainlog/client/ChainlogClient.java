@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends under one client id, and reads. Thread-safe.
@@ -22,9 +23,11 @@ public final class ChainlogClient implements AutoCloseable {
   private final ClientHandle handle;
   private final String clientId;
   private final byte[] clientIdBytes;
-  private final Runnable closeAction;
 
-  ChainlogClient(ClientHandle handle, String clientId, Runnable closeAction) {
+  /** Null in a view. */
+  private final @Nullable Runnable closeAction;
+
+  ChainlogClient(ClientHandle handle, String clientId, @Nullable Runnable closeAction) {
     this.handle = handle;
     this.clientId = clientId;
     this.clientIdBytes = Arguments.encodeClientId(clientId);
@@ -42,7 +45,7 @@ public final class ChainlogClient implements AutoCloseable {
    * for a gateway. A view is cheap, and closing it has no effect.
    */
   public ChainlogClient withClientId(String otherClientId) {
-    return new ChainlogClient(handle, otherClientId, () -> {});
+    return new ChainlogClient(handle, otherClientId, null);
   }
 
   public String getClientId() {
@@ -191,12 +194,25 @@ public final class ChainlogClient implements AutoCloseable {
   }
 
   /**
-   * Closes the connections without waiting. Unfinished appends end as refused or unknown, and other
-   * operations and subscriptions fail.
+   * Waits for the results of unfinished appends, at most for the append timeout, and then closes as
+   * {@link #closeImmediately} does. On an event loop, or after an interrupt, it does not wait.
    */
   @Override
   public void close() {
-    closeAction.run();
+    if (closeAction != null && !handle.runtime().isEventLoopThread()) {
+      handle.buffer().waitUntilEmpty();
+    }
+    closeImmediately();
+  }
+
+  /**
+   * Closes the connections. Unfinished appends end as refused or unknown, and other operations and
+   * subscriptions fail.
+   */
+  public void closeImmediately() {
+    if (closeAction != null) {
+      closeAction.run();
+    }
   }
 
   private void submitAppend(

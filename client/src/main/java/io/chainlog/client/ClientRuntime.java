@@ -94,7 +94,9 @@ public final class ClientRuntime implements AutoCloseable {
     return transport.isEventLoopThread();
   }
 
-  /** Closes every client as {@link ChainlogClient#close} does, and stops the event loops. */
+  /**
+   * Closes every client as {@link ChainlogClient#closeImmediately} does, and stops the event loops.
+   */
   @Override
   public void close() {
     for (int loopIndex = 0; loopIndex < groups.size(); loopIndex++) {

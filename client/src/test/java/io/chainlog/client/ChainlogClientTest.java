@@ -114,12 +114,22 @@ class ChainlogClientTest {
     client.connectToHead(LOG).get();
     var sent = client.append(LOG, 1, new byte[1]);
     var unrouted = client.getLatestOffset(new LogName("absent", 0));
-    client.close();
+    client.closeImmediately();
 
     assertThat(sent.get().status()).isEqualTo(AppendResult.Status.UNKNOWN);
     assertThatThrownBy(unrouted::get).hasCauseInstanceOf(ChainlogException.class);
     assertThat(client.appendAndWait(LOG, new byte[1]).message()).contains("closed");
     assertThatThrownBy(() -> client.getLatestOffset(LOG).get()).hasMessageContaining("closed");
+  }
+
+  @Test
+  void sendsUnfinishedAppendsBeforeItCloses() {
+    CompletableFuture<AppendResult> result;
+    try (var client = ChainlogClient.connect(server.createOptions().build(), "truck")) {
+      result = client.append(LOG, 1, new byte[1]);
+    }
+
+    assertThat(result.join().isAcknowledged()).isTrue();
   }
 
   @Test

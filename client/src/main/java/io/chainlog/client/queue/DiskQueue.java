@@ -64,7 +64,7 @@ public final class DiskQueue implements Closeable {
       sender.startThread();
       return new DiskQueue(journal, sender);
     } catch (IOException | RuntimeException e) {
-      client.close();
+      client.closeImmediately();
       if (files != null) {
         files.close();
       }

@@ -95,7 +95,7 @@ final class QueueSender {
 
   void stopThread() {
     stopSending(new IOException("it is closed"));
-    client.close();
+    client.closeImmediately();
     try {
       if (!Thread.currentThread().equals(thread)) {
         thread.join();

@@ -53,7 +53,7 @@ public final class ClientGateway implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (client != null) {
-      client.close();
+      client.closeImmediately();
     }
   }
 }
