@@ -2,10 +2,7 @@ package io.chainlog.cli.data;
 
 import io.chainlog.cli.support.StandardOutput;
 import io.chainlog.client.LogEntry;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.StandardCharsets;
+import io.chainlog.http.api.PayloadEncoding;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
@@ -15,7 +12,6 @@ final class EntryPrinter {
   record Entry(long offset, String clientId, long requestId, long timestampMs, byte[] payload) {}
 
   private final JsonLineWriter writer;
-  private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
   EntryPrinter(StandardOutput output) {
     writer = new JsonLineWriter(output);
@@ -40,16 +36,7 @@ final class EntryPrinter {
               .writeStringProperty("client_id", entry.clientId())
               .writeNumberProperty("request_id", entry.requestId())
               .writeNumberProperty("timestamp", entry.timestampMs());
-          writePayload(json, entry.payload());
+          PayloadEncoding.AUTO.writePayload(json, entry.payload());
         });
-  }
-
-  private void writePayload(JsonGenerator json, byte[] payload) {
-    try {
-      String text = decoder.decode(ByteBuffer.wrap(payload)).toString();
-      json.writeStringProperty("payload", text);
-    } catch (CharacterCodingException _) {
-      json.writeBinaryProperty("payload_base64", payload);
-    }
   }
 }

@@ -10,7 +10,7 @@ import java.util.Base64;
 import tools.jackson.core.JsonGenerator;
 
 /** How an entry's payload is written in JSON. Neither form changes a byte. */
-enum PayloadEncoding {
+public enum PayloadEncoding {
   /** {@code payload} if it is UTF-8, otherwise {@code payload_base64}. */
   AUTO,
   BASE64;
@@ -31,7 +31,11 @@ enum PayloadEncoding {
     json.writeStringProperty("client_id", entry.getClientId());
     json.writeNumberProperty("request_id", entry.getRequestId());
     json.writeNumberProperty("timestamp", entry.getTimestampMs());
-    byte[] payload = entry.getPayload();
+    writePayload(json, entry.getPayload());
+  }
+
+  /** {@code json} must write bytes, not characters. */
+  public void writePayload(JsonGenerator json, byte[] payload) {
     if (this == AUTO
         && ByteBufUtil.isText(Unpooled.wrappedBuffer(payload), StandardCharsets.UTF_8)) {
       json.writeName("payload").writeUTF8String(payload, 0, payload.length);
