@@ -1,8 +1,10 @@
 # Design review
 
-A model that did not write the code made this review. It read all production code of `protocol`, `client`, `cluster`,
-`controller` and `replication`. The other modules were only searched for repeated plumbing, dead methods and safety
-options. Assumptions about Netty and Ratis were **not** checked against their source.
+Models that did not write the code made this review, in two passes. The first read all production code of `protocol`,
+`client`, `cluster`, `controller` and `replication`. The second read `node`, `http`, `cli`, `launcher`, `server` and
+`controller-server`; `transport` without its TLS context; `storage` without its `index` and `memory` packages; and the
+checker, run, fault and workload code of `bench`. The rest of `bench`, and `bench-kafka`, were only searched for repeated
+plumbing and dead methods. The assumptions about Ratis are in [controller-raft.md](controller-raft.md).
 
 An append can be followed from `AppendStream` to the tail and back with `docs/architecture.md`. Reading found no defect
 in the commit, lease, barrier or coverage rules.
@@ -29,7 +31,7 @@ a small explicit id under the same client id can be refused as expired.
 `UNKNOWN_TOPIC` is final. A node gave it from a table up to 3 s old, and only the Java client retried, for 150 ms. The
 node now waits until a majority has confirmed a poll sent after the request (`TableBarrier`), and answers `UNAVAILABLE`
 after 1 s. The client's special case is gone. A mistyped topic now takes a poll and a confirmation to fail.
-`UNKNOWN_LOG` is unchanged: a log id comes from a route, and the client retries it.
+`UNKNOWN_LOG` passes the same barrier, so no client needs an exception to `ErrorCode`.
 
 ### The preview of `accept-data-loss`
 
@@ -57,6 +59,37 @@ Resuming would assign those offsets again and break P3 silently.
 ### Keys and certificates
 
 They were renamed into place without a sync of the directory. That sync is added; no test cuts the power there.
+`certificate create` took a directory without `ca.crt` for an empty one and overwrote its key, and with a mistyped
+`--authority` it replaced a member directory's trust. It now refuses both.
+
+### Smaller defaults
+
+| Default | Harm | Now |
+| --- | --- | --- |
+| A client without trusted certificates sent its credential in plain text | Leak | It refuses to start |
+| New data and queue directories followed the umask | Other local users could read payloads | Mode 0700 |
+| `ChainlogClient.close` dropped unfinished appends | An asynchronous append in try-with-resources was lost unless its future was checked | It waits. `ClientRuntime.close` still does not, because that would need a shared counter on the append path |
+| A server that exited by itself was a warning in `bench` | A failed invariant passed the run | An error |
+| HTTP had 1,024 connections of its own beside the client limit | Together they could take all descriptors reserved for replication | One `ConnectionLimits` |
+| A gateway kept the state of every client id with automatic ids | Unbounded memory | Freed after one to two idle minutes; the next id starts at the clock, as after a restart |
+
+## Assumptions about Netty and Linux
+
+Netty 4.2.21 was read as source for `transport` and `buffer`, and as bytecode for the codec and epoll classes. Its TLS
+handler was not read.
+
+| Assumption | Source | Result |
+| --- | --- | --- |
+| `bytesBeforeWritable` gives the queued bytes to within the high water mark | `ChannelOutboundBuffer` | Holds: 0 while writable, else the bytes above the low mark |
+| `ManualIoEventLoop.run(0, ...)` blocks without a limit | Its Javadoc and `BlockingIoHandlerContext` | Holds |
+| `ByteToMessageDecoder` reads again while auto-read is off, so backpressure must override `channelReadComplete` | Its bytecode | Holds |
+| `TCP_NODELAY` is on without being set | `DefaultSocketChannelConfig`, `EpollSocketChannelConfig` | Holds |
+| `ByteBufUtil.isText` rejects overlong forms and surrogates | `ByteBufUtil.isUtf8` | Holds |
+| A new name needs a sync of its directory | fsync(2) | Was missed for a controller's new directory and the launcher's files |
+| A writeback error reaches only descriptors that were open | fsync(2) | Holds: `DiskDirectory` never evicts an unsynced file |
+| Direct I/O still needs a sync | open(2) | Holds |
+| Closing any descriptor of a file releases the process's lock on it | fcntl(2) | Was missed by the controller and the launcher: a refused second open in one process released the lock |
+| `TCP_USER_TIMEOUT` closes a connection with unacknowledged data | tcp(7) | Holds. It also closes one whose paused receiver has a zero window for 1.5 s, which costs a reconnect |
 
 ## Stalls of the controller thread at 1,000 nodes
 
@@ -76,15 +109,19 @@ The duplicate finder reported 217 pairs, 205 of them by shape alone, mostly fiel
 | --- | --- |
 | Address parsing in the client and the servers, with different grammars | Merged into `protocol.Addresses` |
 | The batch reader of two codecs | Merged into `Fields.readBatch` |
-| Four directory locks, five atomic file writes | Left. They differ in durability and permissions, and their only common module has no I/O. |
-| Two `EventLoopScheduler` classes, and the selection of epoll | Left. The client must not depend on the servers' `transport`. |
+| Four directory locks, four of five atomic file writes | Merged into the new module `platform`. The fault switches of `bench` keep a plain rename, because a sync would delay a fault. |
+| The selection of epoll | Merged into `platform.EventLoops` |
+| Two `EventLoopScheduler` classes | Left. A server stops at a task's exception, and a client must not. |
+| A payload as JSON, in `cli` and `http` | Merged into `PayloadEncoding` |
 | Jackson mappers | Left. Each has the strictness of its own format. |
-| Recursive deletion in `launcher` and `bench` | Left. |
+| Recursive deletion in `launcher`, `bench` and `node` | Merged into `platform.FileTrees` |
 
 ## Open findings
 
 - If no replica is complete and every live node is a holder, `accept-data-loss` needs a new node, and the fenced log may
   recruit the first ones as learners. The refusal now says to add a node.
-- A client retries `UNKNOWN_LOG` although `ErrorCode` marks it as not retryable.
-- A gateway keeps one `Producer` for every client id that has used an automatic id.
-- `LocalCluster.deleteCluster` and three setters of `LocalClusterOptions` have no caller.
+- `NodeServer` and `ControllerServer` each close a stack of resources, and both ends of the poll connection frame their
+  messages, in a few similar lines. Tests and warm-ups have several virtual clocks.
+- `checkpoint list` reads the whole topic of checkpoints. A registry of names would need a credential beyond a reader's
+  own prefix, or a new request that lists a log's client ids.
+- The rebuild of deduplication state after the loss of a whole hint file reports no progress.

@@ -44,6 +44,11 @@ epoch has lost its disk (3 of 40,000 seeds). The invariants still allow no loss.
   replies share a TCP connection, so that should not last in production; a proxy that forwards one
   direction would cause it. The fix would be a field in each poll with the age of the last reply. The
   temporary form of the fault still runs.
+- A model that did not write that change reviewed it, and found the narrowed check **less strict**. Its reason holds,
+  because a node's socket times out after 1.5 s without TCP acknowledgements, but no permanent fault then cut a node's
+  inbound traffic from clients, or left a head polling without replies for those 1.5 s. Both faults are back, with that
+  timeout modelled. The proxy remains uncovered, and `docs/guarantees.md` states it as an assumption. The longer isolation
+  from the controllers only added faults, and the wait below only excludes a second fault.
 - The availability check waits until planned stops have ended. With a restart as a second fault, a chain
   of two whose head reaches no node waits, as the coverage rule requires, and may be fenced again every
   2.5 s.
@@ -104,4 +109,5 @@ It runs in that form, and with grantors that restart.
 | 24 to 27: power loss, bit errors, damaged metadata, failed sync and full disk | `StorageScenarioTest` |
 | 28 to 30: reconnection of all nodes, slow member, missed notification | `AvailabilityScenarioTest` |
 
+A second model matched each of the 30 scenarios and the six counterexamples with at least one test, by the tests' names.
 Scenario 28 runs with 30 nodes and no clients. The simulator has no CPU cost, so it cannot show overload.

@@ -41,6 +41,10 @@ exits, and concurrent first runs would race for the file.
 With the cache, 300 nodes, 5 controllers and 64 logs were ready in 29.5 s (1 run, load average 60 at
 the start), and the largest node had 145 MiB resident.
 
+A second cache with only the classes of `latest` (24 MB) took that command from 0.63 to 0.74 s down to 0.56 to 0.61 s, in five
+alternating runs at a load average above 100. The servers' classes are loaded eagerly from the shared one. The gain does not
+pay for a second training run.
+
 ## Large inputs
 
 One run each, including JVM start, on 4 local nodes with every append synced on 3 of them.
@@ -53,10 +57,14 @@ One run each, including JVM start, on 4 local nodes with every append synced on 
 | `read --json` | 2.8 s | 2.4 s |
 | `log compare` | | 4.5 s |
 
+The worst gap was the repetition of an `append` whose lines are all in the log. With 2,000,000 lines of 16 bytes it ran at
+7,000 to 8,000 lines a second and failed at the command's timeout. Each duplicate cost a search of the hint files, 16 at a
+time, and a scan of a batch of thousands of entries. Four changes were measured only together, at 7.6 to 7.7 s for all lines:
+the last batches keep an index of their entries, a lookup first guesses that the series continues, the head looks ahead 256
+appends, and the client no longer sends lookups of its own (see [client-ordering.md](client-ordering.md)).
+
 ## Open
 
-- Repeating an `append` of 200,000 short lines that are all in the log took 7.2 s, a tenth of the
-  rate of new lines, because each is looked up on the head's disk.
 - Five seconds after their start, the 305 idle processes used 16 cores (load average 150), against a
   target of 2. In an idle cluster of 40 nodes, a node's core thread used 30 ms of CPU a second, in
   about 130 wake-ups, and its compiler threads 3 ms. This was not measured on a quiet machine.

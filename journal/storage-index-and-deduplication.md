@@ -63,3 +63,16 @@ a merge that drops a shared log tag; a deleted log that keeps its clients; and a
 
 Jazzer found nothing in 1,322,343 trim state pages (30 s) or in 104,303 edited directories (120 s). It cannot forge checksums, so the
 second run tests detection and recovery, not the decoders behind a valid checksum.
+
+## Damage to a hint file
+
+One flipped bit in any hint file dropped all of them. The node then read every log again, and none of its replicas could be head
+meanwhile. The options were compared by reasoning, not measured.
+
+| Option | Assessment |
+| --- | --- |
+| Record each file's offset ranges, and read only those | Damage hits a file in proportion to its size, and the largest file covers most of the data. |
+| Mirror the files | Doubles the writes of every merge. |
+| One parity page for 128 pages | Chosen. It adds 0.8% to a large file, and restores a page with a read of 512 KiB. |
+
+A deleted file, or two damaged pages of one group, still cause the full rebuild.
