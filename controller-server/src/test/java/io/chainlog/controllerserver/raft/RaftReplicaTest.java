@@ -128,6 +128,7 @@ class RaftReplicaTest {
       group.commitCommands(20);
       assertThat(group.getReplica(follower).commands).isEmpty();
 
+      Files.delete(root.resolve("foreign/ca.crt"));
       authority.writeMemberDirectory(root.resolve("foreign"), hosts, Duration.ofDays(1));
       group.assertNothingLost();
     }
