@@ -17,7 +17,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** The command line of the local processes of one role. */
-record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, String mainClass) {
+record JavaCommand(
+    List<String> wrappers, List<String> jvmOptions, String classPath, String mainClass) {
   /** Set by {@code bin/chainlog}: the class path without the benchmark's fault injector. */
   private static final String SERVER_CLASS_PATH_PROPERTY = "chainlog.server.classpath";
 
@@ -30,6 +31,9 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
 
   private static final int MAX_FULL_SIZE_NODE_COUNT = 8;
 
+  /** The processor time that an oversubscribed machine allows for one iteration of each node. */
+  private static final long MICROS_PER_NODE_ITERATION = 1000;
+
   static JavaCommand createNodeCommand(LocalClusterOptions options, int nodeCount) {
     int processorCount = Runtime.getRuntime().availableProcessors();
     // The JVM and the node size their thread pools by the processor count, so each node gets a
@@ -39,19 +43,33 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
     List<String> sizing = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + processorShare));
     boolean isOversubscribed = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
     sizing.addAll(readOptions(isOversubscribed ? "small-node" : "node"));
-    return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
+    List<String> wrappers = listWrappers(options);
+    if (isOversubscribed) {
+      sizing.add(
+          "-Dchainlog.shared.interval.micros="
+              + MICROS_PER_NODE_ITERATION * nodeCount / processorCount);
+      // Nodes that wait for a processor form larger batches. Clients and controllers gain nothing.
+      wrappers.addAll(List.of("nice", "-n", "19"));
+    }
+    return createCommand(wrappers, sizing, options.node(), "io.chainlog.server.NodeMain");
   }
 
   static JavaCommand createControllerCommand(LocalClusterOptions options) {
     return createCommand(
-        options.detached(),
+        listWrappers(options),
         readOptions("controller"),
         options.controller(),
         "io.chainlog.server.ControllerMain");
   }
 
+  /** Returns the programs that execute the JVM in their own process. */
+  private static List<String> listWrappers(LocalClusterOptions options) {
+    boolean startsSession = options.detached() && Files.isExecutable(SETSID);
+    return new ArrayList<>(startsSession ? List.of(SETSID.toString()) : List.of());
+  }
+
   private static JavaCommand createCommand(
-      boolean detached, List<String> sizing, ProcessOptions options, String defaultMainClass) {
+      List<String> wrappers, List<String> sizing, ProcessOptions options, String defaultMainClass) {
     List<String> jvmOptions = new ArrayList<>(readOptions("common"));
     jvmOptions.addAll(sizing);
     String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
@@ -64,7 +82,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
       classPath = System.getProperty(SERVER_CLASS_PATH_PROPERTY, classPath);
     }
     return new JavaCommand(
-        detached,
+        wrappers,
         jvmOptions,
         makeAbsolute(classPath),
         requireNonNullElse(options.mainClass(), defaultMainClass));
@@ -89,10 +107,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
   }
 
   List<String> createArguments(String launchToken, Path configurationFile) {
-    List<String> arguments = new ArrayList<>();
-    if (detached && Files.isExecutable(SETSID)) {
-      arguments.add(SETSID.toString());
-    }
+    List<String> arguments = new ArrayList<>(wrappers);
     arguments.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // First, because the JDK reads only the first 4 KiB of another process's command line.
     arguments.add("-Dchainlog.launch=" + launchToken);
