@@ -97,7 +97,10 @@ class Session:
     async def poll_routes(self, address: str) -> None:
         while True:
             connection = self.get_connection(address)
+            topic_exists = bool(self.routes)
             topic = await connection.send_request(RequestType.GET_TOPIC, encode_string(self.topic))
+            if topic_exists and topic.outcome == "UNKNOWN_TOPIC":
+                self.record_failure("protocol", f"{address} sent UNKNOWN_TOPIC for {self.topic}")
             for log, route in enumerate(topic.routes if topic.outcome == OK else []):
                 if route.addresses:
                     self.history.heads.add((log, route.epoch, route.addresses[0]))

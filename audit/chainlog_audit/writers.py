@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from .connection import Connection
 from .history import ACKNOWLEDGED, Entry, SubmissionOrder, create_entry
-from .session import LOG_COUNT, Session
+from .session import LOG_COUNT, TRIMMED_LOG, Session
 from .wire import Response
 
 WINDOW_SIZE = 64
@@ -28,13 +28,17 @@ def generate_request_ids(generator: random.Random, is_shuffled: bool) -> Iterato
 
 
 class PipelinedWriter:
-    """Follows the section "Appending" of the protocol page, and never abandons an append."""
+    """Follows the section "Appending" of the protocol page, and never abandons an append.
+
+    It also pipelines duplicates, which must not let their successors pass a dropped append.
+    """
 
     def __init__(self, session: Session, log: int, client_id: str) -> None:
         self._session = session
         self._order = SubmissionOrder(log, client_id, [])
         self._pending: deque[tuple[Entry, bytes]] = deque()
         self._responses: deque[asyncio.Future[Response]] = deque()
+        self._last_acknowledged: tuple[Entry, bytes] | None = None
         self._connection: Connection | None = None
         session.history.orders.append(self._order)
 
@@ -48,12 +52,17 @@ class PipelinedWriter:
                     entry = create_entry(self._order.client_id, next(request_ids), payload)
                     self._pending.append((entry, payload))
                     self._order.request_ids.append(entry.request_id)
+                    if self._last_acknowledged and generator.randrange(8) == 0:
+                        self._pending.append(self._last_acknowledged)
             self._send_pending()
 
     def _remove_acknowledged(self) -> None:
         while self._responses and self._responses[0].done():
             if self._responses.popleft().result().outcome == ACKNOWLEDGED:
-                self._pending.popleft()
+                acknowledged = self._pending.popleft()
+                # On the trimmed log, a duplicate could be refused as expired.
+                if self._order.log != TRIMMED_LOG:
+                    self._last_acknowledged = acknowledged
             else:
                 self._responses.clear()
 
