@@ -7,14 +7,18 @@ import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.ControllerCore;
 import io.chainlog.controller.ControllerEnvironment;
 import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.state.Command;
+import io.chainlog.controller.state.StateCodec;
 import io.chainlog.controllerserver.raft.RaftReplica;
 import io.chainlog.controllerserver.raft.ReplicatedState;
+import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.EventLoopScheduler;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +76,14 @@ final class CoreDriver implements ReplicatedState {
   }
 
   @Override
-  public void applyCommand(byte[] command) {
+  public void applyCommand(byte[] bytes) {
+    Command command;
+    try {
+      command = StateCodec.decodeCommand(bytes);
+    } catch (MalformedDataException exception) {
+      handleFailure(exception);
+      throw exception;
+    }
     scheduler.execute(
         () -> {
           core.applyCommand(command);
@@ -86,7 +97,8 @@ final class CoreDriver implements ReplicatedState {
 
   @Override
   public CompletableFuture<byte[]> createSnapshot() {
-    return CompletableFuture.supplyAsync(core::createSnapshot, scheduler);
+    return CompletableFuture.supplyAsync(core::copyState, scheduler)
+        .thenApplyAsync(StateCodec::encodeSnapshot);
   }
 
   @Override
@@ -155,6 +167,11 @@ final class CoreDriver implements ReplicatedState {
     @Override
     public List<ControllerStatus> getControllers() {
       return getControllerStatuses();
+    }
+
+    @Override
+    public void runInBackground(Runnable task) {
+      ForkJoinPool.commonPool().execute(() -> scheduler.runGuarded(task));
     }
 
     @Override

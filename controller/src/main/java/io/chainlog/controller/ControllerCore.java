@@ -8,6 +8,7 @@ import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.admin.RequestCounts;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
+import io.chainlog.controller.state.Snapshot;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.Scheduler;
 import java.util.function.Consumer;
@@ -57,7 +58,7 @@ public final class ControllerCore {
     }
   }
 
-  /** Calls {@code callback} exactly once, possibly before it returns. */
+  /** Calls {@code callback} exactly once, possibly before it returns or in the background. */
   public void handleAdmin(AdminRequest request, Consumer<AdminResponse> callback) {
     requestCounts.countAdminRequest();
     if (leadership == null) {
@@ -69,7 +70,10 @@ public final class ControllerCore {
 
   /** Applies the next committed entry of the consensus log. */
   public void applyCommand(byte[] bytes) {
-    Command command = StateCodec.decodeCommand(bytes);
+    applyCommand(StateCodec.decodeCommand(bytes));
+  }
+
+  public void applyCommand(Command command) {
     boolean hasChangedState = state.applyCommand(command);
     if (leadership != null) {
       leadership.handleCommit(command, hasChangedState);
@@ -102,7 +106,12 @@ public final class ControllerCore {
 
   /** Returns the state after all commands that were applied so far. */
   public byte[] createSnapshot() {
-    return StateCodec.encodeSnapshot(state.createSnapshot());
+    return StateCodec.encodeSnapshot(copyState());
+  }
+
+  /** Returns the content of {@link #createSnapshot}, which any thread may encode. */
+  public Snapshot copyState() {
+    return state.createSnapshot();
   }
 
   /** Replaces the state. Only a follower installs snapshots, so this ends any leadership. */

@@ -15,6 +15,11 @@ public interface ControllerEnvironment {
   /** Returns the group's members in a stable order, with the leader marked if one is known. */
   List<ControllerStatus> getControllers();
 
+  /** Runs a task that reads no mutable state of the core, on another thread if there is one. */
+  default void runInBackground(Runnable task) {
+    task.run();
+  }
+
   /** Returns a random value, from which the cluster id and the id of a leadership are made. */
   long generateRandomLong();
 }

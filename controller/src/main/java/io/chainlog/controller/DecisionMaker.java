@@ -32,6 +32,9 @@ final class DecisionMaker {
   private static final int TICKS_PER_SWEEP = 20;
   private static final int MAX_BALANCE_STEPS_PER_SWEEP = 2;
 
+  /** Commit offsets go out before the end of the sweep at this count, to keep commands small. */
+  private static final int OFFSET_BATCH_SIZE = 150;
+
   /** The number of chain configurations a second that retention may push to nodes, in total. */
   private static final long MAX_TRIM_PUSHES_PER_SECOND = 20_000;
 
@@ -92,7 +95,7 @@ final class DecisionMaker {
 
   Decision makeDecision(long nowMs) {
     var changes = new ArrayList<>(registry.takeRegistrations());
-    boolean recordsOffsets = hasSweepEnded;
+    boolean recordsOffsets = hasSweepEnded || commitOffsets.size() >= OFFSET_BATCH_SIZE;
     if (hasSweepEnded || !changedLogs.isEmpty()) {
       changes.addAll(planLogs(nowMs));
     }
@@ -117,6 +120,9 @@ final class DecisionMaker {
     }
     changedLogs.clear();
     sweptLogs.clear();
+    if (placement.isExhausted()) {
+      changedLogs.addAll(unsettledLogs);
+    }
     if (hasSweepEnded) {
       hasSweepEnded = false;
       balanceStepCount = 0;

@@ -140,11 +140,13 @@ final class Leadership {
     if (decisionMaker == null || nowMs - submitter.getCommitTimeMs() > MAJORITY_TIMEOUT_MS) {
       callback.accept(createUnavailable("the controller leader has not confirmed its majority"));
     } else if (request instanceof AdminRequest.GetStatus(long afterSequence)) {
-      var builder = new StatusBuilder(state, decisionMaker.getObserver(), nowMs);
-      callback.accept(
-          new AdminResponse.Status(
-              builder.buildStatus(
-                  environment.getControllers(), guard.getReason(), requestCounts, afterSequence)));
+      var builder =
+          new StatusBuilder(
+              state, decisionMaker.getObserver(), requestCounts, afterSequence, nowMs);
+      List<ControllerStatus> controllers = environment.getControllers();
+      String halt = guard.getReason();
+      environment.runInBackground(
+          () -> callback.accept(new AdminResponse.Status(builder.buildStatus(controllers, halt))));
     } else if (guard.isHalted()
         && request instanceof AdminRequest.AdoptNodeState(boolean preview)) {
       submitOutcome(guard.planAdoption(preview, nowMs), callback, nowMs);

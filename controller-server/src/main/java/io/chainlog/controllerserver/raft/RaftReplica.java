@@ -25,11 +25,13 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +57,11 @@ public final class RaftReplica implements Closeable {
   private final PeerMonitor monitor;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
+
+  /** A follower needs the members for every poll that it redirects. */
+  private volatile @Nullable CachedMembers cachedMembers;
+
+  private record CachedMembers(RaftConfiguration configuration, List<ControllerPeer> members) {}
 
   /** The dependencies of a replica. */
   public record Options(
@@ -207,7 +214,17 @@ public final class RaftReplica implements Closeable {
 
   /** Returns the voters in the order of their ids. Configured addresses override stored ones. */
   public List<ControllerPeer> getMembers() {
-    return division.getRaftConf().getCurrentPeers().stream()
+    RaftConfiguration configuration = division.getRaftConf();
+    CachedMembers cached = cachedMembers;
+    if (cached == null || !cached.configuration().equals(configuration)) {
+      cached = new CachedMembers(configuration, listMembers(configuration));
+      cachedMembers = cached;
+    }
+    return cached.members();
+  }
+
+  private List<ControllerPeer> listMembers(RaftConfiguration configuration) {
+    return configuration.getCurrentPeers().stream()
         .map(
             peer -> {
               String id = peer.getId().toString();

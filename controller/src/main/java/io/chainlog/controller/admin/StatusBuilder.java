@@ -9,34 +9,54 @@ import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.session.ClusterObserver;
+import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Builds the operator's view of the cluster. */
+/**
+ * Builds the operator's view of the cluster. The constructor takes immutable copies, so that {@link
+ * #buildStatus} can run on any thread.
+ */
 public final class StatusBuilder {
-  private final ClusterState state;
+  private final ClusterSettings settings;
+  private final long tableVersion;
+  private final List<Reconfiguration> reconfigurations;
+  private final ClusterStatus.Counters counters;
   private final List<NodeView> nodes;
   private final List<ChainView> views;
-  private final NodeLoads loads;
 
-  public StatusBuilder(ClusterState state, ClusterObserver observer, long nowMs) {
-    this.state = state;
+  public StatusBuilder(
+      ClusterState state,
+      ClusterObserver observer,
+      RequestCounts counts,
+      long afterSequence,
+      long nowMs) {
+    settings = state.getSettings();
+    tableVersion = state.getTableVersion();
+    reconfigurations = state.getReconfigurations(afterSequence);
+    counters =
+        new ClusterStatus.Counters(
+            counts.getPollCount(),
+            counts.getAdminRequestCount(),
+            state.getCommandCount(),
+            state.getReconfigurationCount(),
+            state.getRemovalCount());
     nodes = observer.viewNodes(nowMs);
     views = observer.viewChains(nowMs);
-    loads = observer.getLoads();
   }
 
-  public ClusterStatus buildStatus(
-      List<ControllerStatus> controllers, String halt, RequestCounts counts, long afterSequence) {
+  public ClusterStatus buildStatus(List<ControllerStatus> controllers, String halt) {
+    var loads = new NodeLoads(views.stream().map(ChainView::log).toList());
     List<LogStatus> logs = views.stream().map(StatusBuilder::buildLog).toList();
     Map<String, Long> replicaCounts =
         logs.stream()
@@ -44,26 +64,26 @@ public final class StatusBuilder {
             .collect(Collectors.groupingBy(LogStatus.Replica::node, Collectors.counting()));
 
     return new ClusterStatus(
-        state.getSettings().clusterId(),
-        state.getTableVersion(),
+        settings.clusterId(),
+        tableVersion,
         halt.isEmpty() && logs.stream().allMatch(log -> log.state() == LogStatus.State.WHOLE),
         halt,
-        state.getSettings().copyLimitBytesPerSecond(),
+        settings.copyLimitBytesPerSecond(),
         nodes.stream()
-            .map(node -> buildNode(node, replicaCounts.getOrDefault(node.getId(), 0L).intValue()))
+            .map(
+                node ->
+                    buildNode(
+                        node,
+                        replicaCounts.getOrDefault(node.getId(), 0L).intValue(),
+                        loads.countHeads(node.getId())))
             .toList(),
         controllers,
         logs,
-        state.getReconfigurations(afterSequence),
-        new ClusterStatus.Counters(
-            counts.getPollCount(),
-            counts.getAdminRequestCount(),
-            state.getCommandCount(),
-            state.getReconfigurationCount(),
-            state.getRemovalCount()));
+        reconfigurations,
+        counters);
   }
 
-  private NodeStatus buildNode(NodeView node, int replicaCount) {
+  private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {
     NodeDescriptor descriptor = node.node().descriptor();
     Poll poll = node.poll();
     return new NodeStatus(
@@ -75,7 +95,7 @@ public final class StatusBuilder {
         descriptor.rack(),
         poll == null ? -1 : node.silenceMs(),
         replicaCount,
-        loads.countHeads(node.getId()),
+        headCount,
         poll == null ? 0 : poll.replicas().stream().mapToLong(ReplicaReport::storedBytes).sum(),
         node.getFreeDiskBytes(),
         node.isDiskFull());

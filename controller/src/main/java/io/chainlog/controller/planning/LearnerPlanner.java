@@ -60,7 +60,7 @@ final class LearnerPlanner {
         chosen.add(learner.node());
       }
     }
-    for (; missingCount > 0; missingCount--) {
+    for (; missingCount > 0 && !placement.isExhausted(); missingCount--) {
       NodeView candidate = findCandidate(chosen);
       if (candidate == null) {
         break;

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas, heads and unfinished copies of each node, as they will be after planned moves. */
 public final class NodeLoads {
@@ -14,48 +15,52 @@ public final class NodeLoads {
   private final Map<String, Integer> headCounts = new HashMap<>();
   private final Map<String, Integer> copyCounts = new HashMap<>();
 
+  /** The counts to which those of this object are added, or null. */
+  private @Nullable NodeLoads base;
+
   public NodeLoads(List<LogRecord> logs) {
-    for (LogRecord log : logs) {
-      var nodeIds = new TreeSet<>(log.getMemberIds());
-      for (ChainMember member : log.chain().members()) {
-        if (member.state() == ChainMember.State.SYNCING) {
-          addCopy(member.identity().nodeId());
-        }
+    logs.forEach(log -> addLog(log, 1));
+  }
+
+  /** Adds the log's share, or with a {@code weight} of -1 subtracts it. */
+  public void addLog(LogRecord log, int weight) {
+    var nodeIds = new TreeSet<>(log.getMemberIds());
+    for (ChainMember member : log.chain().members()) {
+      if (member.state() == ChainMember.State.SYNCING) {
+        addCopies(member.identity().nodeId(), weight);
       }
-      for (NodeIdentity learner : log.chain().learners()) {
-        addCopy(learner.nodeId());
-        nodeIds.add(learner.nodeId());
-      }
-      if (log.move() != null) {
-        nodeIds.remove(log.move().sourceNode());
-        nodeIds.add(log.move().targetNode());
-      }
-      nodeIds.forEach(nodeId -> addReplicas(nodeId, 1));
-      if (!log.isFenced()) {
-        addHeads(log.getMemberIds().getFirst(), 1);
-      }
+    }
+    for (NodeIdentity learner : log.chain().learners()) {
+      addCopies(learner.nodeId(), weight);
+      nodeIds.add(learner.nodeId());
+    }
+    if (log.move() != null) {
+      nodeIds.remove(log.move().sourceNode());
+      nodeIds.add(log.move().targetNode());
+    }
+    nodeIds.forEach(nodeId -> addReplicas(nodeId, weight));
+    if (!log.isFenced()) {
+      addHeads(log.getMemberIds().getFirst(), weight);
     }
   }
 
-  /** Returns a copy that can count tentative choices. */
-  public NodeLoads copyLoads() {
-    var copy = new NodeLoads(List.of());
-    copy.replicaCounts.putAll(replicaCounts);
-    copy.headCounts.putAll(headCounts);
-    copy.copyCounts.putAll(copyCounts);
-    return copy;
+  /** Returns a view of these counts that can count tentative choices without changing them. */
+  public NodeLoads createOverlay() {
+    var overlay = new NodeLoads(List.of());
+    overlay.base = this;
+    return overlay;
   }
 
   public int countReplicas(String nodeId) {
-    return replicaCounts.getOrDefault(nodeId, 0);
+    return replicaCounts.getOrDefault(nodeId, 0) + (base == null ? 0 : base.countReplicas(nodeId));
   }
 
   public int countHeads(String nodeId) {
-    return headCounts.getOrDefault(nodeId, 0);
+    return headCounts.getOrDefault(nodeId, 0) + (base == null ? 0 : base.countHeads(nodeId));
   }
 
   int countCopies(String nodeId) {
-    return copyCounts.getOrDefault(nodeId, 0);
+    return copyCounts.getOrDefault(nodeId, 0) + (base == null ? 0 : base.countCopies(nodeId));
   }
 
   void addReplicas(String nodeId, int count) {
@@ -66,7 +71,7 @@ public final class NodeLoads {
     headCounts.merge(nodeId, count, Integer::sum);
   }
 
-  void addCopy(String nodeId) {
-    copyCounts.merge(nodeId, 1, Integer::sum);
+  void addCopies(String nodeId, int count) {
+    copyCounts.merge(nodeId, count, Integer::sum);
   }
 }

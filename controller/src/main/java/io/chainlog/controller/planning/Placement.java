@@ -18,12 +18,16 @@ public final class Placement {
   /** Copies for a drain or a rebalance wait while their target has this many. Repairs never do. */
   private static final int MAX_PLANNED_COPIES_PER_NODE = 2;
 
+  /** Bounds the time for which one round keeps polls waiting to a few milliseconds. */
+  private static final int MAX_RANKED_NODES_PER_ROUND = 6000;
+
   private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
   private @Nullable List<NodeView> nodes;
   private @Nullable NodeLoads loads;
+  private int rankedNodeCount;
 
   public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<NodeLoads> loadSupplier) {
     this.nodeSupplier = nodeSupplier;
@@ -112,8 +116,14 @@ public final class Placement {
       return null;
     }
     getLoads().addReplicas(best.getId(), 1);
-    getLoads().addCopy(best.getId());
+    getLoads().addCopies(best.getId(), 1);
+    rankedNodeCount += getNodes().size();
     return best.node();
+  }
+
+  /** Returns whether further choices of learners must wait for the next round. */
+  public boolean isExhausted() {
+    return rankedNodeCount >= MAX_RANKED_NODES_PER_ROUND;
   }
 
   boolean hasCopyCapacity(String nodeId) {

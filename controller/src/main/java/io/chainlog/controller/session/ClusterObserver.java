@@ -19,7 +19,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state, the polls and the leader's timers into views for decisions. */
 public final class ClusterObserver {
@@ -33,29 +32,30 @@ public final class ClusterObserver {
   /** By log id. */
   private final List<LogTimers> logTimers = new ArrayList<>();
 
-  /** Null after a log has changed. */
-  private @Nullable NodeLoads loads;
+  private final NodeLoads loads;
 
   private boolean massSilence;
 
   public ClusterObserver(ClusterState state, NodeRegistry registry, long nowMs) {
     this.state = state;
     this.registry = registry;
+    loads = new NodeLoads(state.getLogs());
     state.getLogs().forEach(log -> logTimers.add(new LogTimers(log, nowMs)));
   }
 
   public void handleLogChange(Change.PutLog change, long nowMs) {
-    loads = null;
+    loads.addLog(change.log(), 1);
     int logId = change.log().chain().logId();
     if (logId == logTimers.size()) {
       logTimers.add(new LogTimers(change.log(), nowMs));
       return;
     }
-    List<NodeIdentity> previousMembers = logTimers.get(logId).getLog().getMemberIdentities();
+    LogRecord previous = logTimers.get(logId).getLog();
+    loads.addLog(previous, -1);
     logTimers.get(logId).recordChange(change, nowMs);
     Change.Cause cause = change.cause();
     if (cause != null && cause.kind() == Reconfiguration.Kind.FAILURE) {
-      for (NodeIdentity member : previousMembers) {
+      for (NodeIdentity member : previous.getMemberIdentities()) {
         if (change.log().chain().findMemberIndex(member) < 0
             && cause.failedNodes().contains(member.nodeId())) {
           backoff.recordRemoval(member.nodeId(), nowMs);
@@ -177,13 +177,6 @@ public final class ClusterObserver {
   }
 
   public Placement createPlacement(long nowMs) {
-    return new Placement(() -> viewNodes(nowMs), () -> getLoads().copyLoads());
-  }
-
-  public NodeLoads getLoads() {
-    if (loads == null) {
-      loads = new NodeLoads(state.getLogs());
-    }
-    return loads;
+    return new Placement(() -> viewNodes(nowMs), loads::createOverlay);
   }
 }

@@ -4,11 +4,13 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.PollConnection;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.EpochRecord;
+import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -103,6 +105,9 @@ public final class NodeRegistry {
     NodeIdentity identity = poll.node().identity();
     NodeRecord node = state.findNode(identity.nodeId());
     boolean isRegistered = node != null && node.getIdentity().equals(identity);
+    // A new leader would otherwise plan every log once for each member, in its first 100 ms.
+    boolean needsNoDecision =
+        isRegistered && !sessions.containsKey(identity.nodeId()) && isSteady(poll);
     NodeSession session =
         isRegistered
             ? sessions.computeIfAbsent(identity.nodeId(), _ -> new NodeSession(poll, nowMs))
@@ -110,7 +115,7 @@ public final class NodeRegistry {
     if (session.isOutdated(connection, poll)) {
       return;
     }
-    session.recordPoll(connection, poll, nowMs, changedLogs);
+    session.recordPoll(connection, poll, nowMs, needsNoDecision ? _ -> {} : changedLogs);
     session.awaitConfirmation(nextSequence);
     if (node == null
         || (isRegistered
@@ -123,6 +128,21 @@ public final class NodeRegistry {
     } else {
       session.sendAcknowledgement(state);
     }
+  }
+
+  /** Returns whether the poll shows only members that work in active epochs of full chains. */
+  private boolean isSteady(Poll poll) {
+    for (ReplicaReport report : poll.replicas()) {
+      LogRecord log = state.getLog(report.logId());
+      if (!log.isActive()
+          || log.chain().members().size() < state.getTopicOfLog(log).value().chainLength()
+          || report.epoch() != log.chain().epoch()
+          || report.status() != ReplicaReport.Status.ACTIVE
+          || !report.suspicions().isEmpty()) {
+        return false;
+      }
+    }
+    return !poll.stopping() && !poll.diskFull();
   }
 
   private boolean canTakeOver(NodeSession unregistered, NodeRecord node, long nowMs) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What the leader knows about one process from its polls. */
 final class NodeSession {
   private static final int MAX_UNCONFIRMED_POLLS = 32;
+  private static final long RESEND_TIMEOUT_MS = 150;
 
   /** A poll that arrived before the command with {@code commandSequence} was submitted. */
   private record UnconfirmedPoll(long commandSequence, long pollSequence) {}
@@ -33,6 +34,9 @@ final class NodeSession {
 
   /** The table version that the node has once all sent replies have arrived. */
   private long sentVersion;
+
+  /** When {@code sentVersion} was last taken from a poll. */
+  private long versionTimeMs;
 
   NodeSession(Poll firstPoll, long nowMs) {
     poll = firstPoll;
@@ -53,10 +57,16 @@ final class NodeSession {
     boolean hasChanged =
         wasSilent || next.stopping() != poll.stopping() || next.diskFull() != poll.diskFull();
     liveSinceMs = wasSilent ? nowMs : liveSinceMs;
+    // A poll that crossed an update names the old version. In a backlog, many of them do.
+    if (!usesConnection(source)
+        || next.tableVersion() >= sentVersion
+        || nowMs - versionTimeMs >= RESEND_TIMEOUT_MS) {
+      sentVersion = next.tableVersion();
+      versionTimeMs = nowMs;
+    }
     connection = source;
     poll = next;
     pollTimeMs = nowMs;
-    sentVersion = next.tableVersion();
     Map<Integer, ReplicaTracker> previous = replicas;
     replicas = LinkedHashMap.newLinkedHashMap(next.replicas().size());
     for (ReplicaReport report : next.replicas()) {
