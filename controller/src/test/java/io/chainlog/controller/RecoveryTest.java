@@ -134,6 +134,7 @@ class RecoveryTest {
     loseAllButShortMiddle();
     List.of(head, spare).forEach(ModelNode::killProcess);
     cluster.sendAdmin(ACCEPT_LOSS);
+    assertThat(cluster.getLog().otherReplicas()).isEmpty();
     tail.startProcess();
     assertWaiting("delete-replica");
     cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));

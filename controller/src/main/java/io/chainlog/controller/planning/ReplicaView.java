@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param report from the latest poll of the registered incarnation, or null if that has none
  * @param avoided whether this process recently stalled on this log, or caused its fence
- * @param discarded whether it holds entries that an accepted data loss gave up
+ * @param discarded whether it is live and holds entries that an accepted data loss gave up
  */
 public record ReplicaView(
     NodeView node,

@@ -159,7 +159,9 @@ public final class ClusterObserver {
                   ? new ReplicaView.Durations(0, 0, 0, learnerMs)
                   : tracker.getDurations(learnerMs),
               timers.isAvoided(node.getIdentity(), nowMs),
-              tracker != null && log.hasDiscarded(tracker.getReport().durablePosition())));
+              node.isLive()
+                  && tracker != null
+                  && log.hasDiscarded(tracker.getReport().durablePosition())));
     }
     return new ChainView(
         log,
