@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,7 @@ class ControllerScaleBenchmark {
   private static final int LOG_COUNT = Integer.getInteger("logs", 1024);
   private static final int LOST_POLLER_COUNT = POLLER_COUNT * 3 / 100;
   private static final int FAILOVER_COUNT = Integer.getInteger("failovers", 2);
+  private static final int WARM_UP_PHASE_COUNT = Integer.getInteger("warmups", 1);
   private static final Duration PHASE_DURATION =
       Duration.ofSeconds(Integer.getInteger("seconds", 8));
 
@@ -57,6 +59,7 @@ class ControllerScaleBenchmark {
   private final Set<String> deadIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastAnswerNanos = new AtomicLong();
   private final AtomicLong longestGapNanos = new AtomicLong();
+  private final Histogram decisionTimesMicros = new SynchronizedHistogram(3);
   private volatile Histogram latenciesMicros = new ConcurrentHistogram(3);
 
   private interface Fault {
@@ -94,7 +97,9 @@ class ControllerScaleBenchmark {
         .isInstanceOf(AdminResponse.Result.class);
     waitForStatus(ClusterStatus::whole);
 
-    runPhase("warm-up", () -> {});
+    for (int count = 0; count < WARM_UP_PHASE_COUNT; count++) {
+      runPhase("warm-up", () -> {});
+    }
     runPhase("steady", () -> {});
     var shuffled = new ArrayList<>(nodes);
     Collections.shuffle(shuffled, new Random(1));
@@ -102,6 +107,7 @@ class ControllerScaleBenchmark {
       String leaderId = findLeaderId();
       runPhase("leader killed", () -> processes.get(leaderId).destroyForcibly().waitFor());
       startController(leaderId);
+      runPhase("its restart", () -> {});
       List<SimulatedNode> lost =
           shuffled.subList(round * LOST_POLLER_COUNT, (round + 1) * LOST_POLLER_COUNT);
       long lossTimeMs = System.currentTimeMillis();
@@ -152,6 +158,11 @@ class ControllerScaleBenchmark {
     System.out.printf(
         "  last change in ms=%s, receiving nodes=%d, most joins on one=%d%n",
         lastTimesMs, joinCounts.size(), Collections.max(joinCounts.values()));
+    System.out.printf(
+        "  failure report to new epoch in ms: p50=%.1f max=%.1f%n",
+        decisionTimesMicros.getValueAtPercentile(50) / 1e3,
+        decisionTimesMicros.getMaxValue() / 1e3);
+    decisionTimesMicros.reset();
   }
 
   private void startNodes() throws IOException {
@@ -160,7 +171,8 @@ class ControllerScaleBenchmark {
             peers.stream().map(ControllerPeer::pollAddress).toList(),
             new Sockets(SecurityContext.loadContext(SecurityConfig.LOOPBACK_ONLY)),
             deadIds,
-            this::recordPoll);
+            this::recordPoll,
+            nanos -> decisionTimesMicros.recordValue(Math.max(0, nanos / 1000)));
     for (int index = 0; index < POLLER_COUNT; index++) {
       nodes.add(new SimulatedNode(index, shared, loops.next()));
       nodes.getLast().startPolling();

@@ -23,14 +23,15 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.dataformat.smile.SmileMapper;
 
 /**
- * A {@link SyntheticNode} on real sockets. It polls as a real node does, every 90 ms or, while it
- * knows no leader, every controller every 45 ms.
+ * A {@link SyntheticNode} on real sockets. It polls every 90 ms or, while it knows no leader, every
+ * controller every 45 ms, which is the highest rate of a real node.
  */
 final class SimulatedNode {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
@@ -41,7 +42,11 @@ final class SimulatedNode {
 
   /** What all nodes share. {@code deadIds} stands in for the nodes' connections to each other. */
   record SharedState(
-      List<String> controllerAddresses, Sockets sockets, Set<String> deadIds, Recorder recorder) {}
+      List<String> controllerAddresses,
+      Sockets sockets,
+      Set<String> deadIds,
+      Recorder recorder,
+      LongConsumer decisionRecorder) {}
 
   interface Recorder {
     /** Gets each poll that the leader accepted, timed from its intended send time. */
@@ -58,6 +63,9 @@ final class SimulatedNode {
   private long tickCount;
   private long nextTickNanos;
   private boolean stopped;
+
+  /** When the node first reported a suspicion that no new chain has answered yet, or 0. */
+  private long reportNanos;
 
   SimulatedNode(int index, SharedState shared, EventLoop loop) {
     this.shared = shared;
@@ -100,6 +108,10 @@ final class SimulatedNode {
     Poll poll = node.createPoll(System.currentTimeMillis());
     byte[] body = ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll));
     if (leader != null) {
+      if (reportNanos == 0
+          && poll.replicas().stream().anyMatch(report -> !report.suspicions().isEmpty())) {
+        reportNanos = System.nanoTime();
+      }
       leader.unanswered.add(new SentPoll(poll.sequence(), intendedNanos));
       leader.sendFrame(body);
       return;
@@ -185,6 +197,10 @@ final class SimulatedNode {
         shared.recorder().recordPoll(arrivalNanos - unanswered.remove().intendedNanos());
       }
       if (node.applyReply(accepted)) {
+        if (reportNanos != 0) {
+          shared.decisionRecorder().accept(arrivalNanos - reportNanos);
+          reportNanos = 0;
+        }
         sendPoll(System.nanoTime());
       }
     }

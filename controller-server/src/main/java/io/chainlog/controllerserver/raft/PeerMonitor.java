@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.ratis.server.DivisionInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +23,10 @@ final class PeerMonitor implements AutoCloseable {
   private static final String STOP_MESSAGE =
       "Raft has stopped: this controller was replaced, or its disk has failed";
 
-  /** A query at this interval finds half-open connections and keeps an election's code compiled. */
-  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PROBE_INTERVAL_MS = 1000;
+
+  /** While the group works, only every so many probes are sent. Each costs about 5 ms of CPU. */
+  private static final int IDLE_PROBE_DIVISOR = 5;
 
   private final LocalVoter voter;
   private final List<String> configuredIds;
@@ -34,6 +37,7 @@ final class PeerMonitor implements AutoCloseable {
       Thread.ofPlatform().name("raft-monitor").daemon().unstarted(this::runMonitor);
   private volatile String waitReason = "no peer has been queried yet";
   private volatile boolean closed;
+  private long probeCount;
   private long probeNanos = System.nanoTime();
 
   PeerMonitor(
@@ -87,12 +91,24 @@ final class PeerMonitor implements AutoCloseable {
     }
   }
 
+  /** Queries all peers, which finds half-open connections and keeps those of an election open. */
   private void probeChannels() throws IOException {
-    if (System.nanoTime() - probeNanos >= PROBE_INTERVAL_NANOS) {
-      probeNanos = System.nanoTime();
+    if (System.nanoTime() - probeNanos < TimeUnit.MILLISECONDS.toNanos(PROBE_INTERVAL_MS)) {
+      return;
+    }
+    probeNanos = System.nanoTime();
+    if (probeCount++ % IDLE_PROBE_DIVISOR == 0 || isPeerMissing()) {
       PeerStatus self = voter.createStatus();
       var _ = client.sendQueries(new StatusQuery(self, false, 0), self.membership().listIds());
     }
+  }
+
+  /** Returns whether no leader is known, or this one has a silent follower. */
+  private boolean isPeerMissing() {
+    DivisionInfo info = voter.getDivision().getInfo();
+    return info.getLeaderId() == null
+        || info.getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+            .anyMatch(follower -> follower.getLastRpcElapsedTimeMs() >= PROBE_INTERVAL_MS);
   }
 
   private void checkRaftRunning() throws IOException {

@@ -14,6 +14,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -21,6 +22,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the events of Ratis on to a {@link ReplicatedState}, and stores its snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
@@ -29,6 +31,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
   /** The last applied member list. Every term starts with one. */
   private volatile LogEntryProto configurationEntry = LogEntryProto.getDefaultInstance();
+
+  private volatile boolean hasSnapshot;
 
   RatisStateMachine(ReplicatedState state) {
     this.state = state;
@@ -45,6 +49,7 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Ratis pauses the state machine to install a snapshot, and then reinitializes it. */
   @Override
   public void pause() {
+    hasSnapshot = true;
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -58,6 +63,12 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public StateMachineStorage getStateMachineStorage() {
     return snapshots;
+  }
+
+  /** Ratis asks for this at every append, and lists the directory for as long as there is none. */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return hasSnapshot ? super.getLatestSnapshot() : null;
   }
 
   @Override
@@ -91,6 +102,7 @@ final class RatisStateMachine extends BaseStateMachine {
     MD5Hash digest = snapshot.writeSnapshot(file);
     snapshots.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file, digest), lastApplied));
+    hasSnapshot = true;
     return lastApplied.getIndex();
   }
 
@@ -117,6 +129,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private void loadLatestSnapshot() throws IOException {
     SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
     if (latest != null) {
+      hasSnapshot = true;
       Snapshot snapshot = Snapshot.readSnapshot(latest.getFile().getPath());
       configurationEntry = snapshot.configurationEntry();
       state.restoreSnapshot(snapshot.coreState().toByteArray());

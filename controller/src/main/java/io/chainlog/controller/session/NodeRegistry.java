@@ -62,9 +62,11 @@ public final class NodeRegistry {
   public @Nullable String findRejection(Poll poll, long nowMs) {
     NodeIdentity identity = poll.node().identity();
     String nodeId = identity.nodeId();
-    if (nodeId.isEmpty()
-        || nodeId.length() > MAX_NODE_ID_LENGTH
-        || nodeId.chars().anyMatch(Character::isISOControl)) {
+    NodeRecord node = state.findNode(nodeId);
+    if (node == null
+        && (nodeId.isEmpty()
+            || nodeId.length() > MAX_NODE_ID_LENGTH
+            || nodeId.chars().anyMatch(Character::isISOControl))) {
       return "node id must have 1 to %d characters and no control character"
           .formatted(MAX_NODE_ID_LENGTH);
     }
@@ -73,7 +75,6 @@ public final class NodeRegistry {
       return "the data directory of node %s belongs to cluster %016x, not to cluster %016x"
           .formatted(nodeId, poll.clusterId(), clusterId);
     }
-    NodeRecord node = state.findNode(nodeId);
     if (node != null
         && node.presence() == NodeRecord.Presence.REMOVED
         && EpochRecord.isSameStorage(node.getIdentity(), identity)) {
