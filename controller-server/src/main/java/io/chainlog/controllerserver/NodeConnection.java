@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -14,13 +15,16 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
 
 /** A connection from a node. It runs on the core's thread, so a poll needs no thread switch. */
 final class NodeConnection extends ChannelInboundHandlerAdapter implements PollConnection {
   private final Channel channel;
   private final CoreDriver driver;
   private long answeredSequence;
+  private @Nullable Poll queuedPoll;
 
   private NodeConnection(Channel channel, CoreDriver driver) {
     this.channel = channel;
@@ -57,15 +61,27 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private void handleFrame(ByteBuf input, int frameBytes) {
     byte[] body = ByteBufUtil.getBytes(input.readSlice(frameBytes).skipBytes(Integer.BYTES));
     switch (ControlCodec.decodeMessage(body)) {
-      case ControlMessage.PollRequest(var poll) -> {
-        answeredSequence = poll.sequence();
-        driver.handlePoll(this, poll);
-      }
+      case ControlMessage.PollRequest(var poll) -> queuePoll(poll);
       case ControlMessage.AdminRequest(long correlationId, String json) ->
           handleAdmin(correlationId, json);
       case ControlMessage other ->
           throw new MalformedDataException("unexpected " + other.getClass().getSimpleName());
     }
+  }
+
+  /** A poll holds a node's whole state, so of a backlog only the last one needs an answer. */
+  private void queuePoll(Poll poll) {
+    if (queuedPoll == null) {
+      channel.eventLoop().execute(this::handleQueuedPoll);
+    }
+    queuedPoll = poll;
+  }
+
+  private void handleQueuedPoll() {
+    Poll poll = Objects.requireNonNull(queuedPoll);
+    queuedPoll = null;
+    answeredSequence = poll.sequence();
+    driver.handlePoll(this, poll);
   }
 
   private void handleAdmin(long correlationId, String json) {

@@ -30,11 +30,12 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.dataformat.smile.SmileMapper;
 
 /**
- * A {@link SyntheticNode} on real sockets. It polls every 90 ms or, while it knows no leader, every
- * controller every 45 ms, which is the highest rate of a real node.
+ * A {@link SyntheticNode} on real sockets. As a real node does, it polls every 90 ms or, while it
+ * knows no leader, probes every controller at an interval that grows from 45 to 350 ms.
  */
 final class SimulatedNode {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+  private static final int MAX_PROBE_INTERVAL_TICKS = 7;
   private static final int MIN_UPDATE_FRAME_BYTES = 300;
   private static final ByteBuf UPDATE_FIELD =
       Unpooled.copiedBuffer("update", StandardCharsets.UTF_8);
@@ -61,6 +62,8 @@ final class SimulatedNode {
   private final Map<String, Link> links = new HashMap<>();
   private Link leader;
   private long tickCount;
+  private long searchTickCount;
+  private long nextProbeTick;
   private long nextTickNanos;
   private boolean stopped;
 
@@ -96,7 +99,14 @@ final class SimulatedNode {
     if (stopped) {
       return;
     }
-    if (leader == null || ++tickCount % 2 == 0) {
+    if (leader != null) {
+      searchTickCount = 0;
+      nextProbeTick = 0;
+      if (++tickCount % 2 == 0) {
+        sendPoll(nextTickNanos);
+      }
+    } else if (searchTickCount++ >= nextProbeTick) {
+      nextProbeTick += Math.clamp(searchTickCount / 4, 1, MAX_PROBE_INTERVAL_TICKS);
       sendPoll(nextTickNanos);
     }
     nextTickNanos += TICK_NANOS;
