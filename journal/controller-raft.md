@@ -21,6 +21,37 @@ are in `RaftSettings`; each finding below comes from its source, and the tests i
 | A leader that lost its majority waits 10 s to campaign; a dead follower is retried every 1 to 5 s; a 60 s pause closes the server; a failed bind ends the JVM. | 1 s; 100 ms; never; an exception that names the address. |
 | A promoted listener cannot vote until the leader changes. | A replacement is added as a voter. |
 
+## A group that never committed again
+
+On real machines, two of three controllers lost power repeatedly. Both then stayed at "copying the Raft log", the third
+stayed leader without a commit, and all appends stopped. Three things combined:
+
+1. **Half-open channels.** Ratis sets no gRPC keepalive. A timed-out append only raises an error count, and the stream
+   and its channel stay, so the leader wrote into dead connections. The followers' new connections to it worked, which
+   is why their filters opened.
+2. **No check of the majority.** `LeaderStateImpl` calls `checkLeadership` only when its event queue has been empty for
+   1.5 s. Every sync of the leader's own log is an event, and the core writes a no-op every 150 ms. The earlier tests
+   stopped submitting commands when they cut a leader off, and so never saw this.
+3. **The startup filter** rightly keeps followers with shorter logs from campaigning.
+
+| Option | Assessment |
+| --- | --- |
+| gRPC keepalive | Ratis does not expose the client's channel builder, and a server's pings close only the server's end. |
+| Stop the no-ops while none commits | Restores the check of Ratis, which counts any reply, also from a follower that never accepts an entry. |
+| Step down after 2 s without a commit (`CommitWatchdog`) | Chosen, because it needs no cause. Not enough alone: the next term uses the same channels. |
+| Replace a channel when a call on it times out (`PeerChannels`) | Chosen. Status queries are the probes, so they now run to their deadline, and in every role. |
+
+`LivenessTest` makes connections half-open with a TCP proxy. Five of its six cases time out on the old code. The sixth
+covers an appender that throws and passed before, too: the guess that Ratis then commits by a stale match index was
+wrong. Reading the source for other causes found these, none of which was reproduced:
+
+| Finding | Response |
+| --- | --- |
+| An appender that throws is replaced by one for a joining member, whose higher term the leader ignores. | `FilteredLogAppender` retries, or ends the term. |
+| The status query lowered a follower's indexes while the appender raised them, which can make the appender throw. | The appender's thread does it. |
+| With `append-entries.compose`, a batch that starts at the same index as a pending one is acknowledged and dropped, even if it is longer. | Off; a lock orders the appends. |
+| Resent entries are acknowledged before their first sync has ended. | The reply's match index is capped at the synced index. |
+
 ## Election timeout
 
 A Ratis follower sleeps for a whole random timeout before it looks, so it notices a lost leader after one to two timeouts.

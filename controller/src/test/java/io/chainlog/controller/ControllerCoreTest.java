@@ -12,6 +12,7 @@ import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Registration, confirmations and the replicated state. */
@@ -134,5 +135,27 @@ class ControllerCoreTest {
     assertThatThrownBy(() -> cluster.core.restoreSnapshot(snapshot))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("format version 9");
+  }
+
+  @Test
+  void resendsUpdateOnlyAfterTimeout() {
+    var model = ModelCluster.startCluster(3, 1, 0);
+    ModelNode node = model.getMember(0);
+    node.cutOffFromController = true;
+    node.tableVersion = 0;
+    var updateCount = new AtomicInteger();
+    PollConnection connection =
+        reply -> {
+          if (reply instanceof PollReply.Accepted accepted && accepted.update() != null) {
+            updateCount.incrementAndGet();
+          }
+        };
+    for (int index = 0; index < 5; index++) {
+      model.core.handlePoll(connection, node.createPoll());
+    }
+    assertThat(updateCount).hasValue(1);
+    model.runFor(200);
+    model.core.handlePoll(connection, node.createPoll());
+    assertThat(updateCount).hasValue(2);
   }
 }
