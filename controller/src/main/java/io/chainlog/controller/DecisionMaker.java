@@ -5,6 +5,7 @@ import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.LogPlanner;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.session.NodeRegistry;
 import io.chainlog.controller.state.Change;
@@ -57,11 +58,15 @@ final class DecisionMaker {
   private int balanceStepCount;
   private long nextTrimTimeMs;
 
+  /** The counts that a failure leaves are temporary, and its clients are already reconnecting. */
+  private long nextBalanceTimeMs;
+
   DecisionMaker(ClusterState state, long nowMs) {
     this.state = state;
     registry = new NodeRegistry(state, nowMs, changedLogs::add);
     observer = new ClusterObserver(state, registry, nowMs);
     nextTrimTimeMs = nowMs;
+    nextBalanceTimeMs = nowMs;
   }
 
   NodeRegistry getRegistry() {
@@ -90,6 +95,9 @@ final class DecisionMaker {
     } else if (change instanceof Change.PutLog put) {
       observer.handleLogChange(put, nowMs);
       changedLogs.add(put.log().chain().logId());
+      if (put.cause() != null && !put.cause().failedNodes().isEmpty()) {
+        nextBalanceTimeMs = nowMs + Timeouts.BALANCE_MS;
+      }
     }
   }
 
@@ -166,7 +174,9 @@ final class DecisionMaker {
       trimmableLogs.add(logId);
     }
     Change.PutLog step =
-        balanceStepCount < MAX_BALANCE_STEPS_PER_SWEEP ? Balancer.planStep(view, placement) : null;
+        balanceStepCount < MAX_BALANCE_STEPS_PER_SWEEP && nowMs >= nextBalanceTimeMs
+            ? Balancer.planStep(view, placement)
+            : null;
     balanceStepCount += step == null ? 0 : 1;
     return step;
   }

@@ -77,6 +77,20 @@ class OperationsTest {
   }
 
   @Test
+  void movesNoHeadSoonAfterAFailure() {
+    var cluster = ModelCluster.startCluster(6, 64, 1 << 20);
+    cluster.runFor(30_000);
+    int changeCount = cluster.getChanges().size();
+
+    cluster.getMember(0).killProcess();
+    cluster.runFor(9000);
+
+    assertThat(cluster.getChanges().subList(changeCount, cluster.getChanges().size()))
+        .isNotEmpty()
+        .noneMatch(change -> change.toString().contains("balance:"));
+  }
+
+  @Test
   void movesReplicasToNewNodeOnlyOnCommand() {
     var cluster = ModelCluster.startCluster(3, 8, 1L << 30);
     ModelNode added = cluster.addNode();

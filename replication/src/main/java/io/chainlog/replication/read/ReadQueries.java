@@ -14,7 +14,9 @@ import java.util.List;
  * Answers reads and queries. Every answer that depends on the end of the log passes the barrier.
  */
 final class ReadQueries {
-  private static final int MAX_READ_BYTES = 4 << 20;
+  /** An interleaved log costs a disk request for each batch, and other reads wait behind them. */
+  private static final int MAX_READ_BYTES = 1 << 20;
+
   private static final int MAX_DISK_QUERY_COUNT = 4096;
 
   private final ReplicaContext replica;
