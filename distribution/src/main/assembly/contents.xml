@@ -25,7 +25,10 @@
     <fileSet>
       <directory>${project.basedir}/../server/src/main/resources/jvm</directory>
       <outputDirectory>conf/jvm</outputDirectory>
-      <excludes><exclude>small-node.options</exclude></excludes>
+      <excludes>
+        <exclude>small-node.options</exclude>
+        <exclude>few-processors.options</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

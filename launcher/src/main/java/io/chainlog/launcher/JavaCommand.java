@@ -42,7 +42,8 @@ record JavaCommand(
         Math.clamp(2L * processorCount / nodeCount, 2, Math.max(2, processorCount));
     List<String> sizing = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + processorShare));
     boolean isOversubscribed = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
-    sizing.addAll(readOptions(isOversubscribed ? "small-node" : "node"));
+    sizing.addAll(
+        isOversubscribed ? readOptions("small-node") : readRoleOptions("node", nodeCount));
     List<String> wrappers = listWrappers(options);
     if (isOversubscribed) {
       sizing.add(
@@ -54,10 +55,10 @@ record JavaCommand(
     return createCommand(wrappers, sizing, options.node(), "io.chainlog.server.NodeMain");
   }
 
-  static JavaCommand createControllerCommand(LocalClusterOptions options) {
+  static JavaCommand createControllerCommand(LocalClusterOptions options, int nodeCount) {
     return createCommand(
         listWrappers(options),
-        readOptions("controller"),
+        readRoleOptions("controller", nodeCount),
         options.controller(),
         "io.chainlog.server.ControllerMain");
   }
@@ -86,6 +87,15 @@ record JavaCommand(
         jvmOptions,
         makeAbsolute(classPath),
         requireNonNullElse(options.mainClass(), defaultMainClass));
+  }
+
+  private static List<String> readRoleOptions(String role, int nodeCount) {
+    var options = new ArrayList<>(readOptions(role));
+    if (nodeCount > Runtime.getRuntime().availableProcessors()
+        && nodeCount <= MAX_FULL_SIZE_NODE_COUNT) {
+      options.addAll(readOptions("few-processors"));
+    }
+    return options;
   }
 
   private static List<String> readOptions(String name) {

@@ -36,7 +36,8 @@ public final class LocalCluster implements AutoCloseable {
     this.layout = layout;
     this.security = new LocalSecurity(options.directory());
     Path directory = options.directory();
-    JavaCommand controllerCommand = JavaCommand.createControllerCommand(options);
+    JavaCommand controllerCommand =
+        JavaCommand.createControllerCommand(options, layout.nodeCount());
     JavaCommand nodeCommand = JavaCommand.createNodeCommand(options, layout.nodeCount());
     controllers =
         IntStream.range(0, layout.controllerCount())
