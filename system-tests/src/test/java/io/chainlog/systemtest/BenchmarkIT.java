@@ -6,7 +6,9 @@ import io.chainlog.systemtest.support.Cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,14 +19,26 @@ import tools.jackson.databind.json.JsonMapper;
 final class BenchmarkIT {
   @TempDir Path directory;
 
+  /**
+   * A fault that destroys data waits for whole chains, so a slow machine fires fewer faults in one
+   * run. It then continues with further seeds, all of which must pass.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void keepsEveryPromiseUnderSeededFaults(int seed) throws IOException {
+  @Timeout(value = 15, unit = TimeUnit.MINUTES)
+  void keepsEveryPromiseUnderSeededFaults(int firstSeed) throws IOException {
     Cli cli = Cli.createCli(directory);
     Files.copy(
         cli.installation().resolve("workloads/random-faults.json"),
         directory.resolve("faults.json"));
 
+    for (int seed = firstSeed, faultCount = 0; faultCount < 10; seed += 2) {
+      faultCount += runFaults(cli, seed);
+    }
+  }
+
+  /** Returns the number of faults that fired. */
+  private int runFaults(Cli cli, int seed) throws IOException {
     cli.runCommand(
             "bench --workload faults.json --seed %d --report report.json --keep-logs logs"
                 .formatted(seed))
@@ -32,7 +46,7 @@ final class BenchmarkIT {
 
     JsonNode report = JsonMapper.shared().readTree(directory.resolve("report.json"));
     assertThat(report.get("violations")).isEmpty();
-    assertThat(report.get("faults").size()).isGreaterThanOrEqualTo(10);
+    assertThat(report.get("faults")).isNotEmpty();
     assertThat(report.get("phases"))
         .isNotEmpty()
         .allSatisfy(
@@ -40,6 +54,7 @@ final class BenchmarkIT {
               assertThat(phase.get("acknowledged_per_s").asDouble()).isPositive();
               assertThat(phase.get("unacknowledged").asLong()).isZero();
             });
+    return report.get("faults").size();
   }
 
   @Test
