@@ -17,8 +17,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** The command line of the local processes of one role. */
-record JavaCommand(
-    List<String> wrappers, List<String> jvmOptions, String classPath, String mainClass) {
+record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, String mainClass) {
   /** Set by {@code bin/chainlog}: the class path without the benchmark's fault injector. */
   private static final String SERVER_CLASS_PATH_PROPERTY = "chainlog.server.classpath";
 
@@ -44,33 +43,24 @@ record JavaCommand(
     boolean isOversubscribed = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
     sizing.addAll(
         isOversubscribed ? readOptions("small-node") : readRoleOptions("node", nodeCount));
-    List<String> wrappers = listWrappers(options);
     if (isOversubscribed) {
       sizing.add(
           "-Dchainlog.shared.interval.micros="
               + MICROS_PER_NODE_ITERATION * nodeCount / processorCount);
-      // Nodes that wait for a processor form larger batches. Clients and controllers gain nothing.
-      wrappers.addAll(List.of("nice", "-n", "19"));
     }
-    return createCommand(wrappers, sizing, options.node(), "io.chainlog.server.NodeMain");
+    return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
   }
 
   static JavaCommand createControllerCommand(LocalClusterOptions options, int nodeCount) {
     return createCommand(
-        listWrappers(options),
+        options.detached(),
         readRoleOptions("controller", nodeCount),
         options.controller(),
         "io.chainlog.server.ControllerMain");
   }
 
-  /** Returns the programs that execute the JVM in their own process. */
-  private static List<String> listWrappers(LocalClusterOptions options) {
-    boolean startsSession = options.detached() && Files.isExecutable(SETSID);
-    return new ArrayList<>(startsSession ? List.of(SETSID.toString()) : List.of());
-  }
-
   private static JavaCommand createCommand(
-      List<String> wrappers, List<String> sizing, ProcessOptions options, String defaultMainClass) {
+      boolean detached, List<String> sizing, ProcessOptions options, String defaultMainClass) {
     List<String> jvmOptions = new ArrayList<>(readOptions("common"));
     jvmOptions.addAll(sizing);
     String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
@@ -83,7 +73,7 @@ record JavaCommand(
       classPath = System.getProperty(SERVER_CLASS_PATH_PROPERTY, classPath);
     }
     return new JavaCommand(
-        wrappers,
+        detached,
         jvmOptions,
         makeAbsolute(classPath),
         requireNonNullElse(options.mainClass(), defaultMainClass));
@@ -117,7 +107,10 @@ record JavaCommand(
   }
 
   List<String> createArguments(String launchToken, Path configurationFile) {
-    List<String> arguments = new ArrayList<>(wrappers);
+    List<String> arguments = new ArrayList<>();
+    if (detached && Files.isExecutable(SETSID)) {
+      arguments.add(SETSID.toString());
+    }
     arguments.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // First, because the JDK reads only the first 4 KiB of another process's command line.
     arguments.add("-Dchainlog.launch=" + launchToken);

@@ -97,7 +97,7 @@ final class LocalProcessTest {
     Files.createDirectories(directory.resolve("node-0"));
     var command =
         new JavaCommand(
-            List.of(), List.of(), System.getProperty("java.class.path"), IdleMain.class.getName());
+            false, List.of(), System.getProperty("java.class.path"), IdleMain.class.getName());
     return new LocalProcess("node-0", directory, 1, command);
   }
 }
