@@ -76,5 +76,5 @@ fails host name verification. The others were file modes, samples and missing ex
 
 Both miss the 30 ms of a planned stop by far. These nodes had 2 cores and 43 replicas each, and ran at up to 100% CPU. A
 restart took 2 to 4 s, which is over the 1.5 s after which a spare is recruited, so each restart also started copies, and
-those led to 35 removals for stalled disks. `cluster rebalance` then moved only empty logs to the new node, because it
-counts replicas and prefers small ones.
+those led to 35 removals for stalled disks. `cluster rebalance` then moved only empty logs to the new node: it balances
+replica counts, not bytes or load.
