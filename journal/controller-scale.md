@@ -9,8 +9,11 @@ time instead ([controller-raft.md](controller-raft.md)).
 
 ```sh
 ./mvnw -pl controller-server -am test -Dtest=ControllerScaleBenchmark -Dsurefire.failIfNoSpecifiedTests=false \
-  -Dseconds=5 "-Djvm=-XX:+UseZGC -Xms256m -Xmx512m"
+  -Dseconds=5 -Dwarmups=2 -Dfailovers=1 \
+  "-Djvm=$(grep -hv '^#' server/src/main/resources/jvm/{common,controller}.options | xargs)"
 ```
+
+## First round
 
 All runs were on one 32-core machine with one virtual disk, **shared with other builds and tests at a load average of 36
 to 60**. Each row is one run with phases of 5 s, so small differences mean nothing.
@@ -21,7 +24,7 @@ to 60**. Each row is one run with phases of 5 s, so small differences mean nothi
 | Updates pushed only to the nodes that act on them | 18 | 96 | 31 | 1.8 |
 | Sockets on the core's thread | 7.7 | 108 | 43 | 0.9 |
 | `LeaderWatch`; ZGC | 8.6 | 95, 100 | 116, 80 | 1.3 |
-| `LeaderWatch`; Serial GC on 2 processors, as shipped | 14 | 382, 243 | 78, 1,327 | 1.3 |
+| `LeaderWatch`; Serial GC on 2 processors | 14 | 382, 243 | 78, 1,327 | 1.3 |
 
 **The target is met only in the steady state, and not in every run. It is missed during both faults.** In the last row's
 second round the pollers got a third of their answers, the leader marked live nodes as down, and the chains were not whole
@@ -31,7 +34,7 @@ the controller: a poll that names an old table version gets the update again, so
 In the other rounds of this table the last failed member was removed 0.2 to 0.9 s after the loss, no live member was removed,
 all chains had a replacement after 1.7 to 2.5 s, and the 93 or 94 replacements went to as many different nodes.
 
-## What was tried
+### What was tried
 
 - **Encoding each update once.** The leader sent the same update to 1,000 nodes and encoded it 1,000 times. With a cache, the
   last removal came after 564 ms instead of 1,535 ms (one run each).
@@ -41,7 +44,54 @@ all chains had a replacement after 1.7 to 2.5 s, and the 93 or 94 replacements w
   as the poll itself, so there is one thread. Handshakes now run on it; that was not measured.
 - **Warm-up.** A follower has never run the leader's code. `CoreWarmUp` runs it on a synthetic cluster at startup, for a few
   seconds of CPU. Its gain was not measured by itself. A new leader's compiler threads still use up to a core for seconds.
-- **Garbage collector.** Serial GC paused for up to 82 ms here. ZGC is the better choice at this size, and the default stays
+- **Garbage collector.** Serial GC paused for up to 82 ms here. ZGC is the better choice at this size, and the default stayed
   Serial GC because ZGC was not measured on small or idle clusters.
 - **A wrong measurement.** The first pollers matched replies to polls in order, and reported a steady p50 of 4 s, because a
   reply with an update may be an answer or a push. Responses now name the poll that they answer.
+
+## Second round
+
+The controllers and pollers had 24 of the 32 cores, apart from unrelated builds on the other 8 and on the same disk. Each
+row is one run with phases of 4 or 5 s, and the runs were not alternated. [docs/controllers.md](../docs/controllers.md)
+has the final figures. **The target is still missed during both faults.**
+
+| Poll p99 in ms at 1,000 nodes | Steady | Leader killed | 30 nodes lost | Collector pauses, p50 / max |
+| --- | --- | --- | --- | --- |
+| Before, Serial GC | 13 | 200 | 144 | - / 76 |
+| Before, ZGC | 9.5, 19 | 228, 96 | 115, 110 | |
+| The changes below, ZGC | 9.6, 30 | 125, 73 | 89, 120 | |
+| The same, Serial GC with a young generation of 64 MiB | 12 | 109 | 101 | 11 / 75 |
+| The same, G1 with a pause goal of 5 ms | 19 | 144 | 152 | 5.8 / 25 |
+| The same, ZGC and only the C1 compiler | 359 | 1,552 | 779 | |
+
+The changes were made together, and none has a gain that stands out from the noise:
+
+- Status, snapshots and the decoding of commands moved to other threads.
+- Node loads are updated with each change instead of being recounted, and one round ranks at most 6,000 spares.
+- Commit offsets go out 150 at a time, and a new leader does not plan a log for a first poll that shows it steady.
+- A poll that crossed an update does not get it again for 150 ms.
+
+**The limit is the cost of a poll, and not the stalls that were suspected.** The core's thread spends about 65 µs on a
+poll, so 11,000 a second keep it 70% busy. In a CPU profile at 300 nodes, 40% of its time is in system calls (29% in the
+send alone, which on loopback includes the delivery), 21% in Jackson's decoding and 11% in the tick. A new leader must
+answer 1,000 waiting polls with partly compiled code, and 30 lost nodes mean an update of about 90 chains for every node.
+Each is 50 to 100 ms of work, against 30% of spare capacity. Reaching 10 ms needs several socket threads, which cost twice
+the CPU in the first round, or a hand-written codec and updates that carry only a node's own chains. Neither was built.
+
+**The failed round** of the first table was probably a congestion collapse. Two more runs never became whole: one with
+only C1, and one on 8 busy cores. The pollers sent to all five controllers every 45 ms while they had no answer, and each
+queued poll was answered. Now they back off as real nodes do, and the leader answers only the last poll of a backlog.
+The four runs since have passed; the two overloaded ones were not repeated.
+
+**Collector.** ZGC gave no better p99, because the queue and not the pauses sets it. At 300 nodes and with
+`MaxTenuringThreshold=1`, Serial GC and G1 both pause 4 ms at the median, and 45 and 38 ms at most, startup included.
+G1 was chosen for its shorter worst pause at 1,000 nodes, and because it needs no full collection.
+
+**CPU at 300 nodes.** The five processes use 0.61 cores after 2 minutes: 0.25 for polls, 0.16 for the compilers and 0.20
+for Raft. Before, Raft took 0.37 after half a minute; the same moment now gives 0.25. Its code runs 7 times a second, so
+it is compiled only after minutes. Probing the channels every 5 s instead of every second, and not listing the snapshot
+directory at every append, made that gain together. `CompileThresholdScaling=0.2` lowered Raft to 0.18 within 40 s, but
+the compilers then took 0.4 to 1.9 cores for longer, so it is not used.
+
+**The first decision of a leader** takes 11 to 14 ms from the report to the pushed epoch, where a few were expected. The
+time was not broken down. Ratis is not part of the warm-up, and is the first suspect.
