@@ -100,6 +100,20 @@ class ControllerCoreTest {
   }
 
   @Test
+  void acceptsNodeThatRestartsJustBeforeLeaderPause() {
+    // After a power loss the previous process is silent, but its connection stays open.
+    node.paused = true;
+    var restarted = new ModelNode(cluster, node.id);
+    restarted.startProcess();
+    cluster.runFor(50);
+    cluster.scheduler.skipTime(2500);
+    cluster.runFor(110);
+    cluster.scheduler.skipTime(2500);
+    cluster.runFor(1000);
+    assertThat(restarted.rejection).isNull();
+  }
+
+  @Test
   void rejectsNodeOfAnotherCluster() {
     ModelNode foreign = cluster.addNode();
     foreign.clusterId = 42;

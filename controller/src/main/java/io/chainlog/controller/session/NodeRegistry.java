@@ -86,7 +86,7 @@ public final class NodeRegistry {
     if (unregistered != null
         && owner != null
         && nowMs - owner.getPollTimeMs() < Timeouts.LIVE_MS
-        && owner.getPollTimeMs()
+        && owner.getPollArrivalMs()
                 - Math.max(unregistered.getFirstPollTimeMs(), owner.getLiveSinceMs())
             >= DUPLICATE_POLLING_MS) {
       return "node id %s is in use by the running process at %s"

@@ -29,6 +29,10 @@ final class NodeSession {
   private Poll poll;
   private @Nullable PollConnection connection;
   private long pollTimeMs;
+
+  /** When the last poll arrived. Unlike {@code pollTimeMs}, a leader's pause never moves it. */
+  private long pollArrivalMs;
+
   private long liveSinceMs;
   private long confirmedSequence;
 
@@ -42,6 +46,7 @@ final class NodeSession {
     poll = firstPoll;
     firstPollTimeMs = nowMs;
     pollTimeMs = nowMs;
+    pollArrivalMs = nowMs;
     liveSinceMs = nowMs;
   }
 
@@ -66,6 +71,7 @@ final class NodeSession {
     }
     connection = source;
     poll = next;
+    pollArrivalMs = nowMs;
     pollTimeMs = nowMs;
     Map<Integer, ReplicaTracker> previous = replicas;
     replicas = LinkedHashMap.newLinkedHashMap(next.replicas().size());
@@ -145,6 +151,10 @@ final class NodeSession {
 
   long getPollTimeMs() {
     return pollTimeMs;
+  }
+
+  long getPollArrivalMs() {
+    return pollArrivalMs;
   }
 
   long getFirstPollTimeMs() {
