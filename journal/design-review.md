@@ -125,3 +125,11 @@ The duplicate finder reported 217 pairs, 205 of them by shape alone, mostly fiel
 - `checkpoint list` reads the whole topic of checkpoints. A registry of names would need a credential beyond a reader's
   own prefix, or a new request that lists a log's client ids.
 - The rebuild of deduplication state after the loss of a whole hint file reports no progress.
+
+## Tests on two cores
+
+The fault runs of `BenchmarkIT` failed on two shared cores, with no violation. Each of five nodes touched a 1 GiB heap, warmed up and
+ran the optimizing compiler, so restarts took over 20 s, and a run took 225 s or exceeded its 240 s. With
+`few-processors.options` a run takes about 100 s. One seed then still fired 9 faults in its minute where the test required 10,
+so the test now runs further seeds until 10 have fired. A model that did not write this change found it as strict: the same
+seeds run first, and every assertion stays.

@@ -55,34 +55,34 @@ epoch has lost its disk (3 of 40,000 seeds). The invariants still allow no loss.
 
 ## Planted bugs
 
-Output of `simulator/planted-bugs/check`, with 53 scenario tests and 4,000 seeds. The row of
-`copy-without-epoch-check` is from a later run with one more scenario test.
+Output of `simulator/planted-bugs/check` at commit 471ba00, with the scenario tests and 4,000 seeds.
 
 | Planted bug | Failed scenario tests | First failed seed |
 | --- | --- | --- |
-| `acknowledge-before-sync` | 53 | 0, P5 |
-| `admit-without-controller-majority` | 1 | 302, P5 |
-| `append-expired-request` | 0 | 4, P2 |
+| `acknowledge-before-sync` | 61 | 0, P5 |
+| `admit-without-controller-majority` | 1 | 73, P5 |
+| `append-expired-request` | 0 | 11, P2 |
 | `choose-reference-by-length` | 1 | none |
-| `commit-before-marker` | 10 | 0, P5 |
-| `commit-on-tail-sync-alone` | 53 | 0, P5 |
-| `copy-without-epoch-check` | 1 | none |
-| `cover-only-the-last-epoch` | 1 | 138, P8 |
+| `commit-before-marker` | 9 | 2, P5 |
+| `commit-on-tail-sync-alone` | 61 | 0, P5 |
+| `copy-without-epoch-check` | 1 | 3045, P3 |
+| `cover-only-the-last-epoch` | 1 | 337, P8 |
 | `deduplicate-by-high-water-mark` | 2 | 0, P1 |
-| `deduplicate-committed-entries-only` | 16 | 0, P2 |
-| `ignore-clock-drift` | 1 | 404, P6 |
-| `ignore-predecessor` | 0 | 164, P7 |
+| `deduplicate-committed-entries-only` | 17 | 0, P2 |
+| `ignore-clock-drift` | 1 | 346, P6 |
+| `ignore-dropped-append` | 2 | 47, P7 |
+| `ignore-predecessor` | 2 | none |
 | `report-unknown-as-refused` | 1 | 7, P5 |
-| `reuse-earlier-barrier-round` | 2 | 124, P4 |
-| `serve-reads-while-syncing` | 0 | 0, P8 |
-| `shrink-to-one-member` | 7 | 11, P5 |
-| `skip-batch-checksum` | 2 | 15, P3 |
-| `skip-directory-sync` | 1 | 685, recovery |
-| `skip-file-sync` | 8 | 5, recovery |
-| `skip-lease-wait` | 1 | 44, P6 |
+| `reuse-earlier-barrier-round` | 2 | 104, P4 |
+| `serve-reads-while-syncing` | 0 | 24, P8 |
+| `shrink-to-one-member` | 7 | 3, P5 |
+| `skip-batch-checksum` | 2 | 20, P3 |
+| `skip-directory-sync` | 1 | 2878, recovery |
+| `skip-file-sync` | 8 | 0, recovery |
 | `skip-lease-wait-after-recovery` | 1 | none |
+| `skip-lease-wait` | 1 | 267, P6 |
 | `skip-read-barrier` | 4 | 14, P4 |
-| `trust-one-restarted-disk` | 6 | 642, P8 |
+| `trust-one-restarted-disk` | 6 | 337, P8 |
 
 Three were not caught at first:
 
