@@ -2,6 +2,9 @@
 
 **Problem.** The targets at 150,000 appends/s are 44 µs of server CPU per append and a p99 of 5 ms. Both are missed.
 
+The sections up to "What failed" were measured before [a defect of the class cache](jit-and-class-cache.md) was found, so the
+serial collector's figures in them are those of unoptimized code. "Second round" has the present choices.
+
 All figures come from a 32-vCPU AMD EPYC VM with one virtual ext4 disk, and `steady.json`'s cluster and clients, with
 every member syncing and the generators on the same VM. The VM was otherwise idle unless marked. Each figure is **one**
 window of 3 or 4 s, and windows of one run follow each other while the JIT still compiles, so differences under about
@@ -81,4 +84,66 @@ had more generator threads than the sweeps, and are slower and costlier than the
 | `FALLOC_FL_WRITE_ZEROES`, to get the 0.33 ms of an overwrite | not supported by this disk |
 | One client loop in place of two | 69 against 78 µs, but the loop saturates: p99 108 to 274 ms |
 
-Not tried: more than two client loops, replies from the tail, G1, and coalescing deliveries across syncs.
+## Second round
+
+An otherwise idle VM of the same kind. *Instrumented* figures come from a throwaway build with stage timers and settings that
+change during a run. Each is one window of 2.5 s **without the history check**. Steal time was 0.1 to 6 cores and moved p50 from
+6 to 14 ms by itself, more than most settings, so only windows with less than 1.5 cores of steal are quoted.
+
+### Where an append's time goes
+
+Instrumented means at 150,000/s with G1, in ms. "Core" and "client" are the pacing intervals in µs.
+
+| Stage | Core 500, client 500 | Unpaced | Core 250, client 500, short slice | Core unpaced, seal at once, short slice |
+| --- | --- | --- | --- | --- |
+| Read to core | 0.36 | 0.14 | 0.24 | 0.19 |
+| First entry to seal: the head's running sync | 0.92 | 0.91 | 0.84 | 0.04 |
+| Seal to commit | 4.78 | 3.70 | 3.74 | 4.00 |
+| Commit to client loop, and its sends | 0.55 | 0.29 | 0.53 | 0.58 |
+| One round of the writer; its write and sync | 1.53; 1.12 | 1.31; 1.12 | 1.31; 1.05 | 1.44; 1.24 |
+| Append p50; p99 | 6.8; 13.2 | 5.3; 15.7 | 5.7; 11.6 | 5.4; 14.5 |
+| CPU µs per append | 69 | 82 | 74 | 83 |
+
+Seal to commit is the slowest member's running round, its next round, and three hops. The rounds are slow because the virtual
+disk serves one request at a time: one writer syncs 8 KiB in 0.27 ms, and six writers of 96 KiB take 1.07 ms each, or 0.75 ms
+if they overwrite. No setting comes near a p99 of 5 ms. The third column was chosen for its p99, at 5 µs more CPU.
+
+### Changes
+
+| Change | Why | Evidence for it alone |
+| --- | --- | --- |
+| G1, tenuring threshold 1 | Serial paused 8 to 72 ms, and under overload nodes fell silent for 0.5 s, probably in full collections | Instrumented: pauses of 5 to 16 ms, 69 µs, p99 13 ms. ZGC: 72 µs, p99 15 ms |
+| The cache grows eightfold for a late reader | A reader 200 ms late caused 21,000 disk reads/s and never caught up | Delivery p99 at 250,000/s: 7 to 13 s in instrumented runs without it; 0.2, 0.5 and 3.0 s with it. Not alternated |
+| 100 µs time slice for the core and storage threads | Six writers spent 0.8 cores in run queues | Instrumented: 0.4 cores, p50 7.8 to 7.5 ms |
+| Write buffer in a huge page | Fewer segments for each write | C program, six writers of 512 KiB, one run: 1,185 against 1,342 MB/s, with another preallocation |
+| Client loops by processor count | Two loops held 74,000 to 83,000/s on one log, on a shared VM | Seven hold 200,000/s. Six nodes keep two each: four gave p50 5.4 against 6.4 ms, but 88 against 77 µs |
+| A batch's offsets in fields | One cache miss less in each search | Not measured |
+
+Together they were confirmed against `61a10db` with the class cache's defect turned off, alternating, with the full check, on a
+busy host. `9da6344` also has other changes of the same hour.
+
+| 150,000/s for 5 s | p50 ms | p99 ms | CPU µs per append |
+| --- | --- | --- | --- |
+| Before | 16.0, 11.1, 14.5 | 95, 52, 75 | 69, 71, 69 |
+| `9da6344` | 23.8, 9.7, 8.1 | 256, 28, 19 | 73, 74, 76 |
+
+The first run of `9da6344` lost 185 s of CPU time to the host, and the others 72 and 36 s; the runs before lost 80 to 100 s each.
+So the latency gain is likely and not proven, and it costs 5 µs.
+
+### What failed, or was not built
+
+| Attempt | Result |
+| --- | --- |
+| Pinning each loop to a processor | 80 against 86 µs, p99 21 against 17 ms |
+| Sealing a batch at once | The wait moves to the next stage: 0.3 ms gained for 9 µs |
+| Short slices for client loops and generators too | p99 17 to 18 against 13 ms |
+| Intervals of 1 ms at 250,000/s | p99 82 to 96 against 118 to 709 ms, but always in a later, warmer window. Not adopted; worth an alternating run |
+| Parallel or G1 collector, or a 4 GiB heap, in the generator | No gain |
+| Preallocating a whole file at once (C program) | 1.28 against 1.07 ms a sync |
+
+At 250,000/s the loops and generators spend 9 to 10 cores in run queues, although they run on only about 21 of 32. At the start
+of a cold run, a core thread spent up to 320 of 400 ms in a run queue, which explains the removals in a run's first seconds.
+
+Not built: replies from the tail, which would save one hop of about 0.3 ms; recycled files in the node, which only a log with
+retention could use; acknowledgements that bypass Netty's pipeline, which is a sixth of their cost. Buffered against direct I/O was
+measured only [in the storage benchmark](storage-layout.md), and none of these settings was compared on separate machines.
