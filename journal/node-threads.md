@@ -134,9 +134,9 @@ So the latency gain is likely and not proven, and it costs 5 µs.
 
 | Attempt | Result |
 | --- | --- |
-| Pinning each loop to a processor | 80 against 86 µs, p99 21 against 17 ms |
+| Pinning each loop to a processor (before the class cache's fix) | 80 against 86 µs, p99 21 against 17 ms |
 | Sealing a batch at once | The wait moves to the next stage: 0.3 ms gained for 9 µs |
-| Short slices for client loops and generators too | p99 17 to 18 against 13 ms |
+| Short slices for client loops and generators too (likewise) | p99 17 to 18 against 13 ms |
 | Intervals of 1 ms at 250,000/s | p99 82 to 96 against 118 to 709 ms, but always in a later, warmer window. Not adopted; worth an alternating run |
 | Parallel or G1 collector, or a 4 GiB heap, in the generator | No gain |
 | Preallocating a whole file at once (C program) | 1.28 against 1.07 ms a sync |
