@@ -17,6 +17,10 @@ controller's side, and [client-failover.md](client-failover.md) the client's.
 Silence is counted in the observer's own 25 ms ticks, so a node that was paused accuses nobody. A pause is then found after 100 to
 125 ms. A disk counts as stalled only if the observer's own disk has completed a sync during the stall.
 
+I believed that this made a pause of all nodes harmless, and 5 of 11 runs then removed a member as `DISK_STALLED`. Its sync had
+spanned the pause, and it sent a heartbeat before it saw the completion. A node now leaves its own pauses out of the delay
+that it reports.
+
 An idle chain sends heartbeats every 200 ms instead, with a lease that covers the gap. A request, a record or one unanswered
 heartbeat restores the full rate. The price is up to 200 ms more for a fault that precedes the first append after 2 s of silence.
 

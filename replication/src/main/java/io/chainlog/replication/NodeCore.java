@@ -208,7 +208,9 @@ public final class NodeCore {
     tableBarrier.handleTick();
     finishShutdownIfSafe();
     boolean idle = !stopping && replicas.values().stream().allMatch(Replica::isIdle);
-    scheduler.schedule(idle ? IDLE_TICK_NANOS : NodeContext.TICK_NANOS, this::handleTick);
+    long delayNanos = idle ? IDLE_TICK_NANOS : NodeContext.TICK_NANOS;
+    context.getHealth().expectTick(delayNanos);
+    scheduler.schedule(delayNanos, this::handleTick);
   }
 
   private void finishShutdownIfSafe() {

@@ -63,7 +63,8 @@ public final class HeartbeatRounds {
     long sequence = sendTimes.recordSend(node.getNowNanos());
     int leaseMs = head.equals(node.getIdentity()) ? computeLeaseMs() : 0;
     requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)] = leaseMs;
-    int syncDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(node.getStore().getSyncDelayNanos());
+    long syncDelayNanos = node.getHealth().discountPause(node.getStore().getSyncDelayNanos());
+    int syncDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(syncDelayNanos);
     sendToMembers(
         new PeerMessage.Heartbeat(
             logId, epoch, sequence, leaseMs, syncDelayMs, node.getStore().isDiskFull()));

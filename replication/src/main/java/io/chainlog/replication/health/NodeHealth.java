@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 /** What a node has observed of its own disk, the network and its peers, across all logs. */
 public final class NodeHealth {
   private static final long RECENT_CONTACT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private static final class PeerContact {
     final NodeIdentity identity;
@@ -26,15 +27,39 @@ public final class NodeHealth {
   private final AdaptiveTimeout diskTimeout;
   private final Map<String, PeerContact> contacts = new HashMap<>();
   private long lastSyncNanos;
+  private long nextTickNanos;
+  private long pauseEndNanos;
+  private long pauseDurationNanos;
 
   public NodeHealth(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.lastSyncNanos = scheduler.getMonotonicNanos();
+    this.nextTickNanos = lastSyncNanos;
+    this.pauseEndNanos = lastSyncNanos;
     this.silenceTimeout = new AdaptiveTimeout(75, 2000, 3, lastSyncNanos);
     this.diskTimeout = new AdaptiveTimeout(80, 3000, 4, lastSyncNanos);
   }
 
+  /** The next tick is due after {@code delayNanos}. If it is much later, this node was paused. */
+  public void expectTick(long delayNanos) {
+    nextTickNanos = scheduler.getMonotonicNanos() + delayNanos;
+  }
+
+  /**
+   * Returns the part of a sync's delay during which this node ran. Otherwise, after a pause of all
+   * nodes, the last one to see its sync complete would look like the only stalled disk.
+   */
+  public long discountPause(long syncDelayNanos) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    detectPause(nowNanos);
+    long sincePauseNanos = nowNanos - pauseEndNanos;
+    return syncDelayNanos <= sincePauseNanos
+        ? syncDelayNanos
+        : Math.max(sincePauseNanos, syncDelayNanos - pauseDurationNanos);
+  }
+
   public void handleTick() {
+    detectPause(scheduler.getMonotonicNanos());
     silenceTimeout.handleTick(scheduler.getMonotonicNanos());
     diskTimeout.handleTick(scheduler.getMonotonicNanos());
   }
@@ -83,6 +108,14 @@ public final class NodeHealth {
     boolean syncedDuringStall = scheduler.getMonotonicNanos() - lastSyncNanos < peerDelayNanos / 4;
     return ownDelayNanos < peerDelayNanos / 4
         && peerDelayNanos > (syncedDuringStall ? timeoutNanos : 4 * timeoutNanos);
+  }
+
+  private void detectPause(long nowNanos) {
+    if (nowNanos - nextTickNanos > MIN_PAUSE_NANOS) {
+      pauseDurationNanos = nowNanos - nextTickNanos;
+      pauseEndNanos = nowNanos;
+      nextTickNanos = nowNanos;
+    }
   }
 
   private PeerContact getContact(NodeIdentity peer) {

@@ -12,6 +12,7 @@ import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.Network;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Faults after which the right member, or none, must be removed. */
@@ -55,6 +56,27 @@ class AvailabilityScenarioTest extends Scenario {
 
     // The full rate would be 480 rounds to each of two members.
     assertThat(heartbeats.size()).isBetween(100, 300);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void removesNobodyWhoseSyncSpannedAPauseOfAllMembers() {
+    startChain(3);
+    runFor(WARM_UP_MS);
+    appendEntries(3);
+    nodeB.stallDisk();
+    sendAppend(nodeA, createRequestId());
+    runFor(20);
+    List<SimulatedNode> members = getMembers();
+
+    members.forEach(SimulatedNode::pauseProcess);
+    runFor(1_000);
+    members.forEach(SimulatedNode::resumeProcess);
+    runFor(20);
+    nodeB.restoreDisk();
+    runFor(500);
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+    assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)
