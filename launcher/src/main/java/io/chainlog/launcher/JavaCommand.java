@@ -30,9 +30,6 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
 
   private static final int MAX_FULL_SIZE_NODE_COUNT = 8;
 
-  /** The processor time that an oversubscribed machine allows for one iteration of each node. */
-  private static final long MICROS_PER_NODE_ITERATION = 1000;
-
   static JavaCommand createNodeCommand(LocalClusterOptions options, int nodeCount) {
     int processorCount = Runtime.getRuntime().availableProcessors();
     // The JVM and the node size their thread pools by the processor count, so each node gets a
@@ -43,11 +40,6 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
     boolean isOversubscribed = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
     sizing.addAll(
         isOversubscribed ? readOptions("small-node") : readRoleOptions("node", nodeCount));
-    if (isOversubscribed) {
-      sizing.add(
-          "-Dchainlog.shared.interval.micros="
-              + MICROS_PER_NODE_ITERATION * nodeCount / processorCount);
-    }
     return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
   }
 

@@ -16,13 +16,6 @@ final class LoopPacer {
 
   private static final long THRESHOLD_ENTRY_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
 
-  /**
-   * Paces at any load. A launcher of more nodes than processors sets it: it adds latency at every
-   * hop, and makes 300 nodes fit on one machine. See {@code journal/many-processes.md}.
-   */
-  private static final long SHARED_INTERVAL_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("chainlog.shared.interval.micros", 0));
-
   private final long intervalNanos;
   private long windowStartNanos = System.nanoTime();
   private long windowEntryCount;
@@ -30,7 +23,7 @@ final class LoopPacer {
   private boolean loaded;
 
   LoopPacer(long intervalNanos) {
-    this.intervalNanos = Math.max(intervalNanos, SHARED_INTERVAL_NANOS);
+    this.intervalNanos = intervalNanos;
   }
 
   void recordEntries(int entryCount) {
@@ -47,7 +40,7 @@ final class LoopPacer {
       windowEntryCount = 0;
     }
     long pauseNanos = iterationStartNanos + intervalNanos - nowNanos;
-    if ((loaded || SHARED_INTERVAL_NANOS > 0) && pauseNanos > MIN_PAUSE_NANOS) {
+    if (loaded && pauseNanos > MIN_PAUSE_NANOS) {
       LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);
       nowNanos = System.nanoTime();
     }
