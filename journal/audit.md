@@ -1,6 +1,6 @@
 # Audit
 
-A model that wrote none of the audited code did this audit; no human reviewed it. The recorder and checker are in
+Models that wrote none of the audited code, except for the fix in finding 4, did this audit; no human reviewed it. The recorder and checker are in
 [`audit/`](../audit/README.md). Its native client was written from `docs/wire-protocol.md`, except for the admin JSON.
 
 ## Promises and checks
@@ -13,8 +13,9 @@ A model that wrote none of the audited code did this audit; no human reviewed it
 | P4: reads are current and committed | Latest offsets, empty reads, out-of-range refusals, lookups and highest ids, sent to all nodes, cover whatever was acknowledged before they started. Everything read is in the final log. |
 | P5: no false acknowledgement | No new append is acknowledged with one node left, or from 3.2 s after the controller majority is lost. A request that was only refused is not stored. |
 | P6: one head | In each epoch one node is named as head and admits appends. Epochs never decrease along a log. |
-| P7: a client's order is kept | Pipelined native writers, HTTP batches and `chainlog append` get ascending offsets, with no predecessor missing. |
+| P7: a client's order is kept | Pipelined native writers, HTTP batches and `chainlog append` get ascending offsets, with no predecessor missing. The native writers also pipeline duplicates. |
 | P8: an old or empty disk catches up first | P1 to P4 hold on damaged nodes, and three members return the whole log at the end. |
+| `UNKNOWN_TOPIC` and `UNKNOWN_LOG` are final | No node sends either for a topic that exists, even just after its start. |
 | Recovery needs no operator | Within 45 s of each scenario all chains are whole and acknowledge appends. No process exits by itself. |
 
 ## Runs
@@ -38,6 +39,22 @@ and controllers, each also with all of them killed, a lost controller majority, 
 The checker can fail: a build without the read barrier and without deduplication of one id in 97 gave 28 violations of P4,
 8 of P2 and 7 of P7 in 20 s of pauses. The slowest recovery took 38 s, 22 s of it a controller's start on the busy machine.
 
+### The final code
+
+On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode beside `bench` under the
+[random faults](../docs/real-machines.md#random-faults) of 11 separate machines, with power loss, one-way partitions and slow disks.
+
+| Commit | Mode, seed | Scenarios or faults | Acknowledgements | Entries read | Epochs | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4664fc3 | `record`, 11 | 45 | 566,798 | 2,742,973 | 169 | 0 |
+| 75e8608 | `record`, 12 | 40 | 396,476 | 1,991,053 | 123 | 0 |
+| 072d22b | `local`, 31 | 32, all kinds | 97,091 | 585,990 | 291 | 0 |
+| 072d22b | `local`, 32 | 28, all kinds, 5 controllers | 82,482 | 565,412 | 203 | 0 |
+| 072d22b | `local`, 33 | 32, all kinds | 84,415 | 674,582 | 270 | 0 |
+| 072d22b | `local`, 34 | 40, all kinds, 5 controllers | 129,596 | 863,482 | 342 | 0 |
+| 072d22b | `record`, 13 | 133 | 746,036 | 4,260,507 | 423 | 0 |
+| 072d22b | `record`, 14 | 76 | 551,870 | 3,311,620 | 248 | 0 |
+
 ## Findings
 
 1. **P7 was violated after trimming. Fixed.** The head admitted an append whose predecessor had expired, reasoning that
@@ -48,16 +65,23 @@ The checker can fail: a build without the read barrier and without deduplication
    had: the audit's ordered writers use increasing ids on the trimmed log. The head now answers `PREDECESSOR_MISSING`;
    the test is `refusesAppendWhosePredecessorHasExpired`.
 2. `docs/wire-protocol.md` sufficed for a client that worked on its first run. It does not specify the JSON of `Admin`,
-   which was taken from `AdminRequest.java`.
+   which was taken from `AdminRequest.java`. The page now specifies it.
+3. **P7 was violated when an append was repeated after `UNKNOWN`. Fixed in `0f98900`.** 18 of 200,000 simulator seeds
+   showed it; see [client-ordering.md](client-ordering.md). The recorded clients never abandon an append, so no run above
+   could. The auditing model read the fix and found every retryable refusal of an append recorded as a drop.
+4. **A restarted node could be told to exit as a duplicate of itself. Fixed in `072d22b`.** 5 of 1,000,000 seeds showed
+   it; see [simulation.md](simulation.md). The auditing model wrote this four-line fix and its test, and the model that
+   owns the controller's rules applied it.
 
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.
 
 ## Not checked
 
-- Power loss, partitions, and full or slow disks: a killed process keeps its page cache. `record` mode is for those.
+- Full disks, and the timing of P5 in `record` mode. `PREDECESSOR_MISSING` is rare in these runs, so the rule of finding 3
+  rests on the simulator.
 - Overlap of leases (P6) and a controller's votes (P8), which a client cannot observe.
-- Load above about 1,000 new appends/s, logs above 60,000 entries, and payloads above 9 KB.
+- Load above about 1,000 new appends/s from the recorder, logs above 275,000 entries, and payloads above 9 KB.
 - TLS and credentials, retention by size or age, timestamp queries, HTTP `follow`, the client's disk queue, reader
   checkpoints, and the operator's recovery commands.
 - The Raft startup code and most of the planner were exercised but not read.

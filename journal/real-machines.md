@@ -15,12 +15,13 @@ appends/s, and their hosts are shared.
 | --- | --- | --- | --- | --- |
 | 1594b70 | 3, 6 | 48 | 809,808 | No violation, nothing unacknowledged |
 | soon after 1594b70 | 3, 6 | 137 | 1,318,335 | No violation, but **143,741 unacknowledged**: two restarted controllers never caught up |
-| 4664fc3 | 5, 6 | 48 | 1,075,195 | No violation, nothing unacknowledged |
+| 4664fc3 | 5, 6 | 45 | 1,075,195 | No violation, nothing unacknowledged |
+| 75e8608 | 5, 6 | 40 | 750,057 | The same |
 
 The second run found a defect that loopback cannot show. After a power loss nothing closes the peer's connections, and
 the leader kept its half-open gRPC channels for ever. `699334a` replaces a silent channel; see
 [controller-raft.md](controller-raft.md). The third run came before that fix and passed, which shows how little one run
-of 48 faults proves.
+of 45 faults proves.
 
 ## Scale
 
@@ -61,6 +62,25 @@ were given to the 8-core machines. A production cluster cannot rely on that afte
 With over 256 machines, the tunnel delays the first packet to a peer that has been idle for 30 s. In the full-size run,
 each node therefore opened a connection to each controller every 12 to 20 s, and each load machine to the members of
 the five busiest logs.
+
+## Failover and replacement
+
+Earlier rounds of the failover table had the same shape. The worst waits of two rounds on 98bdb0c were 112 ms for a stopped
+head, 82 ms for a crashed middle, 334 ms for a crashed head and 1,057 ms with the controller leader. One round on 8d06b06 gave
+224, 92, 287 and 578 ms.
+
+Waits just above 1 s suggested an overflow of the new head's accept queue. The nodes' kernels counted none. The load
+machine's tunnel interface had dropped 2,863 packets, and its kernel had repeated 3,128 connection requests.
+
+A copy without a limit ran at 260 MB/s for its first 6 GB on 98bdb0c and at about 60 MB/s for the rest; that run's latencies
+were not kept. On 2-core nodes (d3a0b2d), the start of a copy stalled the head long enough to get it removed.
+
+## Soak
+
+The workload's description said that it stores 17 GB, which is three copies of the appends. Former replicas and the
+snapshots for `rollback` need more, and a 25 GB disk was full after 1,486 s. The product behaved as documented. But `bench`
+printed `PASSED` with 1,996,254 appends unacknowledged, because its exit status covers only violations and errors: a test
+of availability must also read `unacknowledged` and `warnings`.
 
 ## Deployment from the documents
 

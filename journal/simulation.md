@@ -33,6 +33,39 @@ The first race cannot be closed: the members of a new epoch can lose their disks
 The simulated operator therefore runs `accept-data-loss` if status names it and every member of that
 epoch has lost its disk (3 of 40,000 seeds). The invariants still allow no loss.
 
+## Large runs
+
+On 8-core AMD EPYC virtual machines, a seed takes 17 ms of one core.
+
+| Commit | First seed | Seeds | Failed | Cause |
+| --- | --- | --- | --- | --- |
+| 4664fc3 | 2,000,000 | 200,000 | 18 | P7, after an append with an unknown outcome was repeated; see [client-ordering.md](client-ordering.md) |
+| 0f98900 | 2,000,000 | 70,000 | 0 | |
+| 83d0fab | 2,070,000 | 300,000 | 1 | After `accept-data-loss`, status listed a destroyed node as `DIVERGED` from its stale report. No data was affected. |
+| 75e8608 | 3,000,000 | 1,000,000 | 5 | A leader discounts its own pause by moving each node's last poll forward. A dead process then seemed to poll, and its successor was told to exit as a duplicate. The test is `acceptsNodeThatRestartsJustBeforeLeaderPause`. |
+| **072d22b** | 4,000,000 | **1,000,000** | **0** | |
+
+At these rates, CI's 4,000 seeds would miss each of the three defects in most runs.
+
+The last run had 8.7 billion events, 75 simulated days, 104 million committed entries and 7.7 million epochs.
+
+| Rare state | Seeds that reached it |
+| --- | --- |
+| A fenced epoch, with a head chosen from recovery reports | 550,099 |
+| A log assembled from a reference replica | 175,393 |
+| A single restarted member | 172,199 |
+| A `SYNCING` member as the only survivor | 59,444 |
+| A synced suffix truncated; a marker truncated | 51,933; 15,834 |
+| An entry committed in a later epoch | 490,350 |
+| A crash during a disk write; during recovery | 150,229; 56,488 |
+| A damaged suffix; an unreadable directory | 31,547; 14 |
+| A disk wiped; rolled back | 202,703; 132,579 |
+| A stop after a failed sync; a refusal for a full disk | 132,246; 60,312 |
+| A node declared lost; all members of an epoch lost | 137,530; 126 |
+| A stale controller leader; a restored snapshot | 194,143; 281,698 |
+| `REQUEST_ID_REUSED`; `REQUEST_EXPIRED`; `PREDECESSOR_MISSING` | 256,057; 125,182; 594,406 |
+| An unknown outcome; a trimmed offset; copied trim state | 74,585; 39,627; 86,848 |
+
 ## Checks that were wrong, or were narrowed
 
 - A node with an empty directory cannot create a store on a disk with no free byte. That is allowed
