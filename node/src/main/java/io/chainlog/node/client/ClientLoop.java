@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class ClientLoop {
   private final BlockingDeque<RequestChunk> freeChunks = new LinkedBlockingDeque<>();
   private final Queue<RequestChunk> submittedChunks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger submittedCount = new AtomicInteger();
+  private final BlockingQueue<ResponseChunk> pendingResponses = new LinkedBlockingQueue<>();
+  private final List<ResponseChunk> drainedResponses = new ArrayList<>();
+  private final Runnable responseEncoder = this::encodeResponses;
   private final Set<RequestDecoder> decoders = new HashSet<>();
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
   private final ResponseBudget responseBudget = new ResponseBudget();
@@ -78,7 +83,8 @@ final class ClientLoop {
     ResponseChunk responses = coreResponses;
     if (responses != null) {
       coreResponses = null;
-      loop.execute(responses::encodeResponses);
+      pendingResponses.add(responses);
+      loop.execute(responseEncoder);
     }
   }
 
@@ -124,8 +130,20 @@ final class ClientLoop {
     return largeFrameBudget;
   }
 
+  /**
+   * Encodes all that the core has sent so far. A loop limits the time of its tasks and not that of
+   * its reads, so with one task for each chunk the backlog of an overloaded loop would have no
+   * bound.
+   */
+  private void encodeResponses() {
+    pendingResponses.drainTo(drainedResponses);
+    drainedResponses.forEach(ResponseChunk::encodeResponses);
+    drainedResponses.clear();
+  }
+
   private void flushIteration() {
     submitRequests();
+    encodeResponses();
     flushChannels();
   }
 
