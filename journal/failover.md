@@ -74,8 +74,10 @@ idle node, two or three runs each:
 | Huge pages, after the warm-up, whose compilations left 200 MiB of freed native memory | 78, 94 |
 | The same with `-XX:TrimNativeHeapInterval=1000` (chosen) | 31, 56 |
 | The same with glibc's `hugetlb=1` and one arena, in place of trimming | 29, 29 |
+| As released: G1 with a 1 GiB heap, and trimming | 62, 64 |
+| As released, with glibc's setting; without pretouching; without the class cache | 51, 43; 47, 44; 48, 44 |
 
-The glibc setting was not chosen, because one arena would serialize the TLS library's allocations. What remains is about 90 MiB of
+The glibc setting was not chosen, because one arena would serialize the TLS library's allocations. What remains is about 180 MiB of
 small pages, 61 of them the class cache. A head also closes its client sockets first, at about 30 µs each, so with thousands of
 clients its silence is noticed before its connections close.
 
