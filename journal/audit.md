@@ -54,6 +54,9 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | 072d22b | `local`, 34 | 40, all kinds, 5 controllers | 129,596 | 863,482 | 342 | 0 |
 | 072d22b | `record`, 13 | 133 | 746,036 | 4,260,507 | 423 | 0 |
 | 072d22b | `record`, 14 | 76 | 551,870 | 3,311,620 | 248 | 0 |
+| 62609d5 | `local`, 35 | 29, all kinds | 92,778 | 580,050 | 237 | 0 |
+| 62609d5 | `local`, 36 | 35, all kinds, 5 controllers | 109,550 | 654,161 | 275 | 0 |
+| 62609d5 | `record`, 15 | 30, with pauses of all nodes | 163,315 | 884,512 | 95 | 0 |
 
 ## Findings
 

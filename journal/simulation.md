@@ -44,10 +44,11 @@ On 8-core AMD EPYC virtual machines, a seed takes 17 ms of one core.
 | 83d0fab | 2,070,000 | 300,000 | 1 | After `accept-data-loss`, status listed a destroyed node as `DIVERGED` from its stale report. No data was affected. |
 | 75e8608 | 3,000,000 | 1,000,000 | 5 | A leader discounts its own pause by moving each node's last poll forward. A dead process then seemed to poll, and its successor was told to exit as a duplicate. The test is `acceptsNodeThatRestartsJustBeforeLeaderPause`. |
 | **072d22b** | 4,000,000 | **1,000,000** | **0** | |
+| 62609d5 | 5,000,000 | 210,000 | 0 | |
 
 At these rates, CI's 4,000 seeds would miss each of the three defects in most runs.
 
-The last run had 8.7 billion events, 75 simulated days, 104 million committed entries and 7.7 million epochs.
+The run on 072d22b had 8.7 billion events, 75 simulated days, 104 million committed entries and 7.7 million epochs.
 
 | Rare state | Seeds that reached it |
 | --- | --- |
