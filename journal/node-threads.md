@@ -147,3 +147,9 @@ of a cold run, a core thread spent up to 320 of 400 ms in a run queue, which exp
 Not built: replies from the tail, which would save one hop of about 0.3 ms; recycled files in the node, which only a log with
 retention could use; acknowledgements that bypass Netty's pipeline, which is a sixth of their cost. Buffered against direct I/O was
 measured only [in the storage benchmark](storage-layout.md), and none of these settings was compared on separate machines.
+
+## Bounding the client loop's responses
+
+A client loop now encodes all pending responses in each iteration ([many-processes.md](many-processes.md)). In three alternating
+runs of `average.json`, p99 was 26, 16 and 15 ms before and 19, 17 and 16 ms after, at 71 to 74 µs an append: no change.
+Its effect under overload was not measured.
