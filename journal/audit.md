@@ -57,6 +57,7 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | 62609d5 | `local`, 35 | 29, all kinds | 92,778 | 580,050 | 237 | 0 |
 | 62609d5 | `local`, 36 | 35, all kinds, 5 controllers | 109,550 | 654,161 | 275 | 0 |
 | 62609d5 | `record`, 15 | 30, with pauses of all nodes | 163,315 | 884,512 | 95 | 0 |
+| 18f02b2 (code of 9334b79) | `local`, 91 | 48, all kinds, on the shared 32-core VM | 162,490 | 950,245 | 387 | 0 |
 
 ## Findings
 
