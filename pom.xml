@@ -10,6 +10,7 @@
 
   <modules>
     <module>platform</module>
+    <module>linux</module>
     <module>protocol</module>
     <module>client</module>
     <module>cluster</module>

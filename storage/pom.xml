@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-linux</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
       <artifactId>chainlog-platform</artifactId>
       <version>${project.version}</version>
     </dependency>

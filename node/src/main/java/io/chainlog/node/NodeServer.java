@@ -2,6 +2,7 @@ package io.chainlog.node;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
+import io.chainlog.linux.TimeSlice;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;

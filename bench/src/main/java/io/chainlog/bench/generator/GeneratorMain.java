@@ -5,7 +5,7 @@ import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.traffic.TrafficPlan;
 import io.chainlog.bench.workload.WorkloadParser;
-import io.chainlog.transport.DescriptorTable;
+import io.chainlog.linux.DescriptorTable;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintStream;

@@ -3,7 +3,7 @@ package io.chainlog.bench.generator;
 import com.sun.management.OperatingSystemMXBean;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.Workload;
-import io.chainlog.transport.DescriptorTable;
+import io.chainlog.linux.DescriptorTable;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 

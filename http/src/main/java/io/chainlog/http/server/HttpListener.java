@@ -1,8 +1,8 @@
 package io.chainlog.http.server;
 
+import io.chainlog.linux.DescriptorTable;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.ConnectionLimits;
-import io.chainlog.transport.DescriptorTable;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;

@@ -1,10 +1,10 @@
 package io.chainlog.node.client;
 
+import io.chainlog.linux.DescriptorTable;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.transport.ConnectionLimits;
-import io.chainlog.transport.DescriptorTable;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;

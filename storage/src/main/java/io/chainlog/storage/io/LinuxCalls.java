@@ -1,5 +1,6 @@
 package io.chainlog.storage.io;
 
+import static io.chainlog.linux.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -7,27 +8,25 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** Linux system calls that the JDK does not expose. Each only affects speed, and may fail. */
-@SuppressWarnings("restricted")
 final class LinuxCalls {
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private static final int O_WRONLY = 1;
   private static final int MADV_COLLAPSE = 25;
   private static final MethodHandle OPEN =
-      findFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+      linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle FALLOCATE =
-      findFunction(
+      linkFunction(
           "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle CLOSE =
-      findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+      linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle MADVISE =
-      findFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+      linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
   private LinuxCalls() {}
 
@@ -57,10 +56,5 @@ final class LinuxCalls {
     } catch (Throwable e) {
       throw new LinkageError("cannot call madvise", e);
     }
-  }
-
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

@@ -1,4 +1,4 @@
-package io.chainlog.transport;
+package io.chainlog.linux;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

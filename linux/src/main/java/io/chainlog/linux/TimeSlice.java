@@ -1,4 +1,4 @@
-package io.chainlog.node;
+package io.chainlog.linux;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -15,8 +15,7 @@ import java.util.Map;
  * Asks Linux 6.12 or later for a short time slice. A thread that has one preempts others when it
  * wakes, and gets no larger share of the processor. It needs no privilege.
  */
-@SuppressWarnings("restricted")
-final class TimeSlice {
+public final class TimeSlice {
   private static final long SHORT_SLICE_NANOS = 100_000;
 
   /** By architecture. The number of {@code sched_getattr} is one higher. */
@@ -32,15 +31,14 @@ final class TimeSlice {
   private TimeSlice() {}
 
   /** Applies to the calling thread and those that it starts later. A refusal only costs speed. */
-  static void requestShortSlice() {
+  public static void requestShortSlice() {
     Long setCall = SCHED_SETATTR.get(System.getProperty("os.arch"));
     if (setCall == null || !"Linux".equals(System.getProperty("os.name"))) {
       return;
     }
-    Linker linker = Linker.nativeLinker();
     MethodHandle syscall =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("syscall"),
+        NativeFunctions.linkFunction(
+            "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
     try (Arena arena = Arena.ofConfined()) {

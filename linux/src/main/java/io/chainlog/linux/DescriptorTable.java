@@ -1,4 +1,4 @@
-package io.chainlog.transport;
+package io.chainlog.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -30,15 +30,13 @@ public final class DescriptorTable {
    * several of them while its clients connect.
    */
   public static void reserveCapacity() {
-    Linker linker = Linker.nativeLinker();
     MethodHandle fcntl =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("fcntl"),
+        NativeFunctions.linkFunction(
+            "fcntl",
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
             Linker.Option.firstVariadicArg(2));
     MethodHandle close =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("close"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+        NativeFunctions.linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     int highestDescriptor = (int) Math.min(getLimit(), MAX_RESERVED_COUNT) - 1;
     try {
       int duplicate = (int) fcntl.invokeExact(STANDARD_ERROR, F_DUPFD, highestDescriptor);
