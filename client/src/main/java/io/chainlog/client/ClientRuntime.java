@@ -8,7 +8,9 @@ import io.chainlog.client.netty.NettyTransport;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -20,6 +22,7 @@ public final class ClientRuntime implements AutoCloseable {
   private final NettyTransport transport;
   private final List<ClientGroup> groups = new ArrayList<>();
   private final AtomicInteger createdClientCount = new AtomicInteger();
+  private final Set<AppendBuffer> openBuffers = ConcurrentHashMap.newKeySet();
 
   private ClientRuntime(ClientOptions options) {
     this.options = options;
@@ -72,8 +75,10 @@ public final class ClientRuntime implements AutoCloseable {
             getEventLoop(loopIndex),
             groups.get(loopIndex).createClient(clientId, credential),
             new AppendBuffer(options));
-    Runnable closeAction = ownsRuntime ? this::close : handle::close;
-    return new ChainlogClient(handle, clientId, closeAction);
+    Runnable closeAction = ownsRuntime ? this::closeImmediately : () -> closeClient(handle);
+    var client = new ChainlogClient(handle, clientId, closeAction);
+    openBuffers.add(handle.buffer());
+    return client;
   }
 
   public EventLoop getEventLoop(int loopIndex) {
@@ -94,15 +99,28 @@ public final class ClientRuntime implements AutoCloseable {
     return transport.isEventLoopThread();
   }
 
+  /** Closes every client as {@link ChainlogClient#close} does, and stops the event loops. */
+  @Override
+  public void close() {
+    if (!isEventLoopThread()) {
+      openBuffers.forEach(AppendBuffer::waitUntilEmpty);
+    }
+    closeImmediately();
+  }
+
   /**
    * Closes every client as {@link ChainlogClient#closeImmediately} does, and stops the event loops.
    */
-  @Override
-  public void close() {
+  public void closeImmediately() {
     for (int loopIndex = 0; loopIndex < groups.size(); loopIndex++) {
       new EventLoopScheduler(getEventLoop(loopIndex)).schedule(0, groups.get(loopIndex)::close);
     }
     transport.close();
+  }
+
+  private void closeClient(ClientHandle handle) {
+    openBuffers.remove(handle.buffer());
+    handle.close();
   }
 
   /** Whoever sees a credential can use it, so none is sent without TLS. */

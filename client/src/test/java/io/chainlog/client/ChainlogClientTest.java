@@ -133,6 +133,19 @@ class ChainlogClientTest {
   }
 
   @Test
+  void sendsUnfinishedAppendsOfAllClientsBeforeTheRuntimeCloses() {
+    List<CompletableFuture<AppendResult>> results;
+    try (var runtime = ClientRuntime.start(server.createOptions().setThreadCount(2).build())) {
+      results =
+          List.of(
+              runtime.createClient("truck").append(LOG, 1, new byte[1]),
+              runtime.createClient("scanner").append(LOG, 1, new byte[1]));
+    }
+
+    assertThat(results).allMatch(result -> result.join().isAcknowledged());
+  }
+
+  @Test
   void rejectsABlockingCallOnTheEventLoop() {
     try (var client = ChainlogClient.connect(server.createOptions().build(), "truck")) {
       var call = client.getEventLoop().submit(() -> client.appendAndWait(LOG, new byte[1]));

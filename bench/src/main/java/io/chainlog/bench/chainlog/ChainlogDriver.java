@@ -104,7 +104,7 @@ public final class ChainlogDriver implements Driver {
 
   @Override
   public void close() {
-    runtime.close();
+    runtime.closeImmediately();
   }
 
   private LogName getLogName(int log) {

@@ -102,7 +102,8 @@ public final class NodeWarmUp implements SubscriptionListener {
     }
     waitUntil("the nodes poll", () -> controller.getPolls().size() == nodeIds.size());
     controller.publishChain(nodeIds, List.of());
-    try (ClientRuntime runtime = ClientRuntime.start(cluster.createClientOptions())) {
+    ClientRuntime runtime = ClientRuntime.start(cluster.createClientOptions());
+    try {
       for (int index = 0; index < CLIENT_COUNT; index++) {
         clients.add(runtime.createClient("client-" + index));
       }
@@ -114,6 +115,8 @@ public final class NodeWarmUp implements SubscriptionListener {
         replaceHead(controller);
       }
       waitUntil("all entries are delivered", () -> deliveredCount.get() == appendedCount);
+    } finally {
+      runtime.closeImmediately();
     }
     return deliveredCount.get();
   }

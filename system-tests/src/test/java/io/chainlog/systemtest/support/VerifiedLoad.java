@@ -119,7 +119,7 @@ public final class VerifiedLoad implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
-    runtime.close();
+    runtime.closeImmediately();
   }
 
   private void waitForAcknowledgements(int count) {
