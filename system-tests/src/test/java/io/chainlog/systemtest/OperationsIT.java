@@ -86,7 +86,7 @@ final class OperationsIT {
 
   @Test
   void advancesCheckpointOnlyOnConfirmation() {
-    cli.runCommand("topic create checkpoints --logs 1").assertSuccess();
+    cli.runCommand("topic create checkpoints --logs 2").assertSuccess();
     cli.runCommand("append --log 1", createInput(3)).assertSuccess();
 
     assertThat(cli.runCommand("read --log 1 --checkpoint billing").getLines()).hasSize(3);

@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
@@ -16,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
  * and the controllers never see them. Nothing is saved unless the application asks. Thread-safe.
  *
  * <p>The checkpoint {@code NAME} of log {@code TOPIC/INDEX} is the entry with the highest request
- * id of the client id {@code NAME:TOPIC:INDEX}, in the log to which that id maps as a key. Its
- * payload is the next offset in decimal. Of concurrent writers, the last one wins.
+ * id of the client id {@code NAME:TOPIC:INDEX}, in the log above 0 to which that id maps as a key.
+ * Its payload is the next offset in decimal. Of concurrent writers, the last one wins.
+ *
+ * <p>Log 0 is the registry: each client id appends one empty entry to it before its first save, so
+ * a listing does not grow with the number of saves. In a topic of one log the saves are the
+ * registry.
  */
 public final class CheckpointStore {
   public static final String DEFAULT_TOPIC = "checkpoints";
@@ -35,6 +39,7 @@ public final class CheckpointStore {
 
   private final ChainlogClient client;
   private final String checkpointTopic;
+  private final LogName registryLog;
 
   /** The checkpoints that have a save in progress, by client id. Guarded by itself. */
   private final Map<String, SaveQueue> saveQueues = new HashMap<>();
@@ -55,6 +60,7 @@ public final class CheckpointStore {
   public CheckpointStore(ChainlogClient client, String checkpointTopic) {
     this.client = client;
     this.checkpointTopic = checkpointTopic;
+    this.registryLog = new LogName(checkpointTopic, 0);
   }
 
   /**
@@ -102,19 +108,13 @@ public final class CheckpointStore {
                 client.getOffsetRange(log).thenApply(range -> new CheckpointStatus(offset, range)));
   }
 
-  /** Returns every saved checkpoint, by name and log. It reads the whole checkpoint topic. */
+  /** Returns every saved checkpoint, by name and log. */
   public CompletableFuture<List<CheckpointId>> listCheckpoints() {
     Set<String> clientIds = ConcurrentHashMap.newKeySet();
     return client
-        .getRoutes(checkpointTopic)
+        .getOffsetRange(registryLog)
         .thenCompose(
-            routes ->
-                CompletableFuture.allOf(
-                    IntStream.range(0, routes.size())
-                        .mapToObj(
-                            index ->
-                                collectClientIds(new LogName(checkpointTopic, index), clientIds))
-                        .toArray(CompletableFuture[]::new)))
+            range -> collectClientIds(range.startOffset(), range.latestOffset(), clientIds))
         .thenApply(
             unused ->
                 clientIds.stream()
@@ -126,25 +126,17 @@ public final class CheckpointStore {
                     .toList());
   }
 
-  private CompletableFuture<Void> collectClientIds(LogName log, Set<String> clientIds) {
-    return client
-        .getOffsetRange(log)
-        .thenCompose(
-            range -> collectClientIds(log, range.startOffset(), range.latestOffset(), clientIds));
-  }
-
   private CompletableFuture<Void> collectClientIds(
-      LogName log, long fromOffset, long endOffset, Set<String> clientIds) {
+      long fromOffset, long endOffset, Set<String> clientIds) {
     if (fromOffset >= endOffset) {
       return CompletableFuture.completedFuture(null);
     }
     return client
-        .read(log, fromOffset, ENTRIES_PER_READ)
+        .read(registryLog, fromOffset, ENTRIES_PER_READ)
         .thenCompose(
             result -> {
               result.entries().forEach(entry -> clientIds.add(entry.getClientId()));
-              return collectClientIds(
-                  log, fromOffset + result.entries().size(), endOffset, clientIds);
+              return collectClientIds(fromOffset + result.entries().size(), endOffset, clientIds);
             });
   }
 
@@ -157,10 +149,13 @@ public final class CheckpointStore {
         .getRoutes(checkpointTopic)
         .thenApply(
             routes ->
-                checkpointLogs.computeIfAbsent(
-                    clientId,
-                    key ->
-                        new LogName(checkpointTopic, KeyHash.selectLogIndex(key, routes.size()))));
+                checkpointLogs.computeIfAbsent(clientId, key -> selectLog(key, routes.size())));
+  }
+
+  private LogName selectLog(String clientId, int logCount) {
+    return logCount == 1
+        ? registryLog
+        : new LogName(checkpointTopic, 1 + KeyHash.selectLogIndex(clientId, logCount - 1));
   }
 
   private CompletableFuture<OptionalLong> readOffset(
@@ -215,13 +210,23 @@ public final class CheckpointStore {
       LogName checkpointLog, String clientId, byte[] payload) {
     return client
         .getHighestRequestId(checkpointLog, clientId)
-        .thenCompose(
-            highestId ->
-                client.withClientId(clientId).append(checkpointLog, highestId + 1, payload))
+        .thenCompose(highestId -> appendEntry(checkpointLog, clientId, highestId + 1, payload))
         .thenCompose(
             result ->
                 result.errorCode() == ErrorCode.REQUEST_ID_REUSED
                     ? appendCheckpoint(checkpointLog, clientId, payload)
                     : CompletableFuture.completedFuture(result.getOffsetOrThrow()));
+  }
+
+  private CompletableFuture<AppendResult> appendEntry(
+      LogName checkpointLog, String clientId, long requestId, byte[] payload) {
+    ChainlogClient writer = client.withClientId(clientId);
+    if (requestId > 0 || checkpointLog.equals(registryLog)) {
+      return writer.append(checkpointLog, requestId, payload);
+    }
+    return writer
+        .append(registryLog, 0, new byte[0])
+        .thenApply(AppendResult::getOffsetOrThrow)
+        .thenCompose(unused -> writer.append(checkpointLog, requestId, payload));
   }
 }

@@ -71,6 +71,28 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void registersACheckpointOnceForAnyNumberOfSaves() throws Exception {
+    for (int offset = 0; offset < 20; offset++) {
+      store.saveOffset("billing", LOG, offset).get();
+      otherStore.saveOffset("billing", LOG, offset).get();
+    }
+
+    var registryLog = new LogName(CheckpointStore.DEFAULT_TOPIC, 0);
+    assertThat(client.getLatestOffset(registryLog).get()).isEqualTo(1);
+  }
+
+  @Test
+  void savesAndListsInATopicOfOneLog() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLogStore = new CheckpointStore(client, "single");
+    singleLogStore.saveOffset("billing", LOG, 7).get();
+
+    assertThat(singleLogStore.loadOffset("billing", LOG).get()).hasValue(7);
+    assertThat(singleLogStore.listCheckpoints().get())
+        .containsExactly(new CheckpointId("billing", LOG));
+  }
+
+  @Test
   void mergesRapidSavesAndKeepsTheLast() throws Exception {
     server.changeCluster(FakeCluster::stallChain);
     var saves =
@@ -80,7 +102,8 @@ class CheckpointStoreTest {
 
     assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(999);
     assertThat(server.<Long>inspectCluster(fake -> fake.countRequests(Request.Append.class)))
-        .isEqualTo(2);
+        .as("the registration and two saves")
+        .isEqualTo(3);
   }
 
   @Test
