@@ -211,6 +211,9 @@ public final class FaultInjector implements AutoCloseable {
     while (true) {
       List<TargetProcess> targets =
           TargetResolver.resolveTargets(fault.targets(), processes, monitor.getState(), random);
+      if (fault.action().endsProcess()) {
+        targets = TargetResolver.replaceTargets(targets, workload.neverRestartedIds(), processes);
+      }
       if (!targets.isEmpty() || fault.targets().isEmpty()) {
         return targets;
       }

@@ -44,6 +44,25 @@ final class TargetResolver {
     return List.copyOf(resolver.chosen);
   }
 
+  /** Replaces each of {@code exemptIds} by another running process of its role, if one is left. */
+  static List<TargetProcess> replaceTargets(
+      List<TargetProcess> targets, List<String> exemptIds, List<TargetProcess> processes) {
+    var result = new LinkedHashSet<>(targets);
+    for (TargetProcess target : targets) {
+      if (exemptIds.contains(target.getId())) {
+        result.remove(target);
+        processes.stream()
+            .filter(
+                other ->
+                    other.isController() == target.isController() && other.findPid().isPresent())
+            .filter(other -> !exemptIds.contains(other.getId()) && !result.contains(other))
+            .findFirst()
+            .ifPresent(result::add);
+      }
+    }
+    return List.copyOf(result);
+  }
+
   private List<TargetProcess> resolveTarget(FaultTarget target, long majorityCount) {
     ClusterState.Chain chain =
         state

@@ -68,6 +68,9 @@ public final class AppendStatistics {
         if ((fault.affectedLogs().isEmpty() || fault.affectedLogs().contains(log))
             && !fault.isDelayedByNextFault(intendedNanos, resultNanos)) {
           measurements.getAffectedAppends(fault.faultIndex()).recordNanos(latencyNanos);
+          if (log == 0) {
+            measurements.getBusiestLogAppends(fault.faultIndex()).recordNanos(latencyNanos);
+          }
         }
       }
     }

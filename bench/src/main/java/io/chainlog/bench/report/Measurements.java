@@ -21,6 +21,9 @@ public final class Measurements implements Serializable {
   /** By fault index, the appends to the logs whose chain held a target. */
   public TreeMap<Integer, Latencies> affectedAppends = new TreeMap<>();
 
+  /** By fault index, those of {@link #affectedAppends} that went to log 0. */
+  public TreeMap<Integer, Latencies> busiestLogAppends = new TreeMap<>();
+
   /** By phase index and log. */
   public TreeMap<Integer, Map<Integer, Latencies>> logAppends = new TreeMap<>();
 
@@ -40,6 +43,10 @@ public final class Measurements implements Serializable {
     return affectedAppends.computeIfAbsent(faultIndex, _ -> Latencies.createHistogram());
   }
 
+  public Latencies getBusiestLogAppends(int faultIndex) {
+    return busiestLogAppends.computeIfAbsent(faultIndex, _ -> Latencies.createHistogram());
+  }
+
   public Latencies getLogAppends(int phaseIndex, int log) {
     return logAppends
         .computeIfAbsent(phaseIndex, _ -> new TreeMap<>())
@@ -53,6 +60,8 @@ public final class Measurements implements Serializable {
     other.faults.forEach((index, interval) -> getFault(index).addInterval(interval));
     other.affectedAppends.forEach(
         (index, appends) -> getAffectedAppends(index).addSamples(appends));
+    other.busiestLogAppends.forEach(
+        (index, appends) -> getBusiestLogAppends(index).addSamples(appends));
     other.logAppends.forEach(
         (index, logs) ->
             logs.forEach((log, appends) -> getLogAppends(index, log).addSamples(appends)));

@@ -61,7 +61,9 @@ public record Report(
       double firedAtS,
       List<String> processes,
       double affectedAppendMaxMs,
-      double deliveryMaxMs) {}
+      double busiestLogAppendMaxMs,
+      double deliveryMaxMs,
+      double generatorDelayMaxMs) {}
 
   /** Latencies are those of the operations that were due in this second. */
   public record Second(
@@ -76,8 +78,4 @@ public record Report(
       double deliveryMaxMs,
       double generatorDelayMaxMs,
       long clientResends) {}
-
-  public boolean hasPassed() {
-    return completed && violations.isEmpty();
-  }
 }

@@ -140,15 +140,6 @@ public final class ReportBuilder {
     Fault fault = workload.faults().get(outcome.faultIndex());
     Interval interval = total.getFault(outcome.faultIndex());
     Percentiles affected = total.getAffectedAppends(outcome.faultIndex()).getPercentiles();
-    // Deliveries are measured by second, so this covers the whole seconds that the interval
-    // touches.
-    double deliveryMaxMs =
-        total.seconds.entrySet().stream()
-            .filter(entry -> (entry.getKey() + 1) * 1e9 > (double) outcome.firedNanos())
-            .filter(entry -> entry.getKey() < Math.rint(outcome.intervalEndNanos() / 1e9))
-            .mapToDouble(entry -> entry.getValue().deliveries.getPercentiles().max())
-            .max()
-            .orElse(0);
     return new Report.Fault(
         fault.action().getKey(),
         fault.formatTargets(),
@@ -161,7 +152,19 @@ public final class ReportBuilder {
         roundFigure(outcome.firedNanos() / 1e9),
         outcome.processes(),
         affected.max(),
-        deliveryMaxMs);
+        total.getBusiestLogAppends(outcome.faultIndex()).getPercentiles().max(),
+        findMaxMs(outcome, second -> second.deliveries),
+        findMaxMs(outcome, second -> second.generatorDelays));
+  }
+
+  /** For latencies that are measured by second: covers each second that the interval touches. */
+  private double findMaxMs(FaultOutcome outcome, Function<Interval, Latencies> getter) {
+    return total.seconds.entrySet().stream()
+        .filter(entry -> (entry.getKey() + 1) * 1e9 > (double) outcome.firedNanos())
+        .filter(entry -> entry.getKey() < Math.rint(outcome.intervalEndNanos() / 1e9))
+        .mapToDouble(entry -> getter.apply(entry.getValue()).getPercentiles().max())
+        .max()
+        .orElse(0);
   }
 
   private static Report.Second createSecond(int second, Interval interval) {

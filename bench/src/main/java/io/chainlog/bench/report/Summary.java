@@ -117,10 +117,18 @@ public final class Summary {
         checked.readBackEntries());
     addLine(
         "%s: %d violations, %d errors, %d unacknowledged",
-        report.hasPassed() ? "PASSED" : "FAILED",
+        getVerdict(report),
         report.violations().size(),
         report.errors().size(),
         report.unacknowledged());
+  }
+
+  /** An unacknowledged append breaks no promise, so it does not fail the run. */
+  private static String getVerdict(Report report) {
+    if (!report.completed() || !report.violations().isEmpty()) {
+      return "FAILED";
+    }
+    return report.unacknowledged() > 0 ? "DEGRADED" : "PASSED";
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A validated workload file. {@code docs/benchmark.md} describes each key.
  *
  * @param faults in order of time, including those drawn for {@code random_faults}
+ * @param neverRestartedIds the processes that no fault ends, so that a slow leak shows in them
  */
 public record Workload(
     String name,
@@ -21,6 +22,7 @@ public record Workload(
     Readers readers,
     List<Phase> phases,
     List<Fault> faults,
+    List<String> neverRestartedIds,
     double drainTimeoutS) {
 
   public record ClusterSize(int nodes, int controllers, int logs, int chainLength) {}

@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -97,6 +99,7 @@ public final class WorkloadParser {
         root.readObject("readers", WorkloadParser::readReaders),
         phases,
         new FaultParser(cluster, durationS).readFaults(root, seed),
+        readProcessIds(root, "never_restarted", cluster),
         root.getNumber("drain_timeout_s", 30, 0, MAX_SECONDS));
   }
 
@@ -105,6 +108,18 @@ public final class WorkloadParser {
     fields.require(
         "name", name.matches("\\P{Cntrl}{1,100}"), "1 to 100 characters without control codes");
     return name;
+  }
+
+  private static List<String> readProcessIds(JsonFields fields, String key, ClusterSize cluster) {
+    var knownIds = new HashSet<String>();
+    IntStream.range(0, cluster.nodes()).forEach(index -> knownIds.add("node-" + index));
+    IntStream.range(0, cluster.controllers()).forEach(index -> knownIds.add("controller-" + index));
+    List<String> ids = fields.getStrings(key, List.of());
+    fields.require(
+        key,
+        knownIds.containsAll(ids),
+        "ids of the cluster's processes, such as node-0 or controller-0");
+    return ids;
   }
 
   private static ClusterSize readCluster(JsonFields fields) {

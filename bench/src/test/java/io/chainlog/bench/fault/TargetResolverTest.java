@@ -45,10 +45,7 @@ class TargetResolverTest {
     "chain:0 node:random, ''"
   })
   void resolvesSelectorsToRunningProcesses(String selectors, String expectedIds) {
-    List<TargetProcess> processes =
-        Stream.of("c0", "c1", "c2", "n0", "n1", "n2", "spare", "dead")
-            .<TargetProcess>map(NamedProcess::new)
-            .toList();
+    List<TargetProcess> processes = createProcesses("c0 c1 c2 n0 n1 n2 spare dead");
     List<FaultTarget> targets =
         Arrays.stream(selectors.split(" ")).map(text -> FaultTarget.parseTarget(text, 2)).toList();
 
@@ -56,6 +53,21 @@ class TargetResolverTest {
         .extracting(TargetProcess::getId)
         .containsExactlyInAnyOrderElementsOf(
             Arrays.stream(expectedIds.split(" ")).filter(id -> !id.isEmpty()).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n1, n1", "n0, n1", "c0 c1, c1 c2", "n0 n1 c0 c1 c2, n1 c1 c2"})
+  void replacesExemptProcessesByOthersOfTheirRole(String targetIds, String expectedIds) {
+    assertThat(
+            TargetResolver.replaceTargets(
+                createProcesses(targetIds),
+                List.of("n0", "c0"),
+                createProcesses("c0 c1 c2 dead n0 n1")))
+        .isEqualTo(createProcesses(expectedIds));
+  }
+
+  private static List<TargetProcess> createProcesses(String ids) {
+    return Stream.of(ids.split(" ")).<TargetProcess>map(NamedProcess::new).toList();
   }
 
   private record NamedProcess(String getId) implements TargetProcess {

@@ -52,9 +52,11 @@ class ReportBuilderTest {
     assertThat(report.faults().getFirst().appendMaxMs()).isCloseTo(5000, withinPercentage(1));
     assertThat(report.faults().getFirst().affectedAppendP99Ms())
         .isCloseTo(100, withinPercentage(1));
+    assertThat(report.faults().getFirst().busiestLogAppendMaxMs())
+        .isCloseTo(100, withinPercentage(1));
     assertThat(report.timeline()).extracting(Report.Second::offered).containsExactly(1L, 2L);
     assertThat(Summary.formatSummary(report))
-        .endsWith("PASSED: 0 violations, 0 errors, 1 unacknowledged\n");
+        .endsWith("DEGRADED: 0 violations, 0 errors, 1 unacknowledged\n");
   }
 
   @Test
@@ -64,6 +66,7 @@ class ReportBuilderTest {
         ReportBuilder.buildReport(List.of(createResult(0, empty), createResult(1, empty)));
     JsonNode json = JsonMapper.shared().readTree(ReportFiles.formatJsonLine(report));
 
+    assertThat(Summary.formatSummary(report)).contains("PASSED");
     assertThat(json.get("violations").isArray()).isTrue();
     assertThat(json.at("/phases/0").propertyNames())
         .contains(
