@@ -11,6 +11,7 @@ import java.util.List;
  * @param tableVersion the version of the node's copy of the table, or 0
  * @param stopping whether the process waits to leave its chains so that it can exit
  * @param majorityContact whether a recent poll was confirmed, without which a head admits nothing
+ * @param extraDelayMs how much later than usual the next poll may follow, because the node is idle
  * @param replicas a report for every replica on the node's disk
  */
 public record Poll(
@@ -22,4 +23,5 @@ public record Poll(
     boolean diskFull,
     boolean majorityContact,
     long freeDiskBytes,
+    int extraDelayMs,
     List<ReplicaReport> replicas) {}

@@ -11,7 +11,6 @@ import io.chainlog.controller.PollConnection;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -59,8 +58,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   }
 
   private void handleFrame(ByteBuf input, int frameBytes) {
-    byte[] body = ByteBufUtil.getBytes(input.readSlice(frameBytes).skipBytes(Integer.BYTES));
-    switch (ControlCodec.decodeMessage(body)) {
+    switch (ControlCodec.decodeMessage(input, frameBytes)) {
       case ControlMessage.PollRequest(var poll) -> queuePoll(poll);
       case ControlMessage.AdminRequest(long correlationId, String json) ->
           handleAdmin(correlationId, json);
@@ -111,8 +109,6 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   }
 
   private void writeMessage(ControlMessage message) {
-    byte[] body = ControlCodec.encodeMessage(message);
-    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + body.length);
-    var _ = channel.writeAndFlush(frame.writeInt(body.length).writeBytes(body));
+    var _ = channel.writeAndFlush(ControlCodec.encodeMessage(message, channel.alloc().ioBuffer()));
   }
 }

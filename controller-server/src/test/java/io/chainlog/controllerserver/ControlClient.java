@@ -6,6 +6,9 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.transport.HostPort;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -49,7 +52,8 @@ final class ControlClient implements AutoCloseable {
   }
 
   void sendMessage(ControlMessage message) throws IOException {
-    sendFrame(ControlCodec.encodeMessage(message));
+    ByteBuf frame = ControlCodec.encodeMessage(message, Unpooled.buffer());
+    sendFrame(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES)));
   }
 
   void sendFrame(byte[] body) throws IOException {
@@ -59,7 +63,9 @@ final class ControlClient implements AutoCloseable {
   }
 
   ControlMessage receiveMessage() throws IOException {
-    return ControlCodec.decodeMessage(input.readNBytes(input.readInt()));
+    byte[] body = input.readNBytes(input.readInt());
+    ByteBuf frame = Unpooled.buffer().writeInt(body.length).writeBytes(body);
+    return ControlCodec.decodeMessage(frame, frame.readableBytes());
   }
 
   @Override

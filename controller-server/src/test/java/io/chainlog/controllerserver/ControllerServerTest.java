@@ -133,7 +133,7 @@ class ControllerServerTest {
     try (var client = new ControlClient(address)) {
       client.sendMessage(
           new ControlMessage.PollRequest(
-              new Poll(0, NODE, 1, 0, false, false, true, 1L << 40, List.of())));
+              new Poll(0, NODE, 1, 0, false, false, true, 1L << 40, 0, List.of())));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -9,25 +9,17 @@ import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.dataformat.smile.SmileMapper;
 
 /**
  * A {@link SyntheticNode} on real sockets. As a real node does, it polls every 90 ms or, while it
@@ -36,10 +28,6 @@ import tools.jackson.dataformat.smile.SmileMapper;
 final class SimulatedNode {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
   private static final int MAX_PROBE_INTERVAL_TICKS = 7;
-  private static final int MIN_UPDATE_FRAME_BYTES = 300;
-  private static final ByteBuf UPDATE_FIELD =
-      Unpooled.copiedBuffer("update", StandardCharsets.UTF_8);
-  private static final Map<Long, PollReply> REPLIES_BY_CHECKSUM = new ConcurrentHashMap<>();
 
   /** What all nodes share. {@code deadIds} stands in for the nodes' connections to each other. */
   record SharedState(
@@ -116,46 +104,21 @@ final class SimulatedNode {
   private void sendPoll(long intendedNanos) {
     // Every log grows as under 1,000 appends a second.
     Poll poll = node.createPoll(System.currentTimeMillis());
-    byte[] body = ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll));
     if (leader != null) {
       if (reportNanos == 0
           && poll.replicas().stream().anyMatch(report -> !report.suspicions().isEmpty())) {
         reportNanos = System.nanoTime();
       }
       leader.unanswered.add(new SentPoll(poll.sequence(), intendedNanos));
-      leader.sendFrame(body);
+      leader.writePoll(poll);
       return;
     }
     for (String address : shared.controllerAddresses()) {
       if (!links.containsKey(address)) {
         new Link(address);
       } else {
-        links.get(address).sendFrame(body);
+        links.get(address).writePoll(poll);
       }
-    }
-  }
-
-  /**
-   * Decodes each table update once for all nodes, which would otherwise queue for the CPU. Of the
-   * fields before the update, which differ between nodes, only the first is used here.
-   */
-  private static ControlMessage.PollResponse decodeResponse(ByteBuf frame) {
-    byte[] body = ByteBufUtil.getBytes(frame);
-    if (body.length < MIN_UPDATE_FRAME_BYTES) {
-      return (ControlMessage.PollResponse) ControlCodec.decodeMessage(body);
-    }
-    int updateIndex = ByteBufUtil.indexOf(UPDATE_FIELD, frame) - frame.readerIndex();
-    var checksum = new CRC32C();
-    checksum.update(body, updateIndex, body.length - updateIndex);
-    PollReply reply =
-        REPLIES_BY_CHECKSUM.computeIfAbsent(
-            checksum.getValue(),
-            _ -> ((ControlMessage.PollResponse) ControlCodec.decodeMessage(body)).reply());
-    try (JsonParser parser = SmileMapper.shared().createParser(body, 1, body.length - 1)) {
-      while (parser.currentToken() != JsonToken.VALUE_NUMBER_INT) {
-        parser.nextToken();
-      }
-      return new ControlMessage.PollResponse(parser.getLongValue(), reply);
     }
   }
 
@@ -184,18 +147,19 @@ final class SimulatedNode {
               });
     }
 
-    void sendFrame(byte[] body) {
+    void writePoll(Poll poll) {
       if (!channel.isActive()) {
         return;
       }
       var _ =
-          channel.writeAndFlush(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
+          channel.writeAndFlush(
+              ControlCodec.encodeMessage(
+                  new ControlMessage.PollRequest(poll), channel.alloc().buffer()));
     }
 
     private void handleFrame(ByteBuf input, int frameBytes) {
       long arrivalNanos = System.nanoTime();
-      ControlMessage.PollResponse response =
-          decodeResponse(input.readSlice(frameBytes).skipBytes(Integer.BYTES));
+      var response = (ControlMessage.PollResponse) ControlCodec.decodeMessage(input, frameBytes);
       if (!(response.reply() instanceof PollReply.Accepted accepted)) {
         unanswered.clear();
         forgetLeader();

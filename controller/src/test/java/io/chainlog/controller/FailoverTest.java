@@ -56,6 +56,29 @@ class FailoverTest {
   }
 
   @Test
+  void keepsIdleNodesLiveBetweenTheirPolls() {
+    cluster.nodes.forEach(FailoverTest::announceIdleInterval);
+    for (int step = 0; step < 300; step++) {
+      cluster.runFor(10);
+      assertThat(cluster.getStatus().whole()).isTrue();
+    }
+  }
+
+  @Test
+  void removesPausedIdleHeadAndNotItsOnlyReporter() {
+    tail.cutOffFromController = true;
+    announceIdleInterval(head);
+    head.paused = true;
+    cluster.waitUntil(1000, () -> !cluster.getChanges().isEmpty());
+    assertThat(cluster.getChanges().getFirst().removed()).containsExactly(head.id);
+  }
+
+  private static void announceIdleInterval(ModelNode node) {
+    node.extraDelayMs = 500;
+    node.sendPoll();
+  }
+
+  @Test
   void handsOverStoppingHead() {
     head.stopping = true;
     head.sendPoll();

@@ -60,6 +60,7 @@ final class ModelNode implements PollConnection {
   boolean diskStalled;
   boolean cutOffFromController;
   long copyBytesPerSecond = 1L << 30;
+  int extraDelayMs;
   long clusterId;
   long tableVersion;
   long sequence;
@@ -166,7 +167,7 @@ final class ModelNode implements PollConnection {
     faultDurationsMs.keySet().retainAll(faultyPeers);
     faultyPeers.forEach(peerId -> faultDurationsMs.merge(peerId, STEP_MS, Long::sum));
     msSincePoll += STEP_MS;
-    if (isPollDue || msSincePoll >= 100) {
+    if (isPollDue || msSincePoll >= 100 + extraDelayMs) {
       sendPoll();
     }
   }
@@ -289,6 +290,7 @@ final class ModelNode implements PollConnection {
         diskFull,
         majorityContact,
         1L << 50,
+        extraDelayMs,
         reports);
   }
 }

@@ -5,8 +5,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
-import io.chainlog.cluster.control.ControlCodec;
-import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.control.PollSender;
 import io.chainlog.node.peer.PeerAcceptor;
@@ -49,7 +47,6 @@ final class NodeDriver implements NodeEnvironment {
 
   /** Binds both ports before the first poll advertises them. */
   void startDriver() throws IOException {
-    loadControlCodec();
     runtime.coreLoop().execute(core::startNode);
     new PeerAcceptor(runtime, this::handlePeerMessage, core::handlePeerDisconnect).startListening();
     clientListener.startListening();
@@ -100,11 +97,5 @@ final class NodeDriver implements NodeEnvironment {
   private void handlePollReply(String controllerAddress, PollReply reply) {
     core.handlePollReply(controllerAddress, reply);
     runtime.clusterId().set(store.getClusterId());
-  }
-
-  /** The codec's first use loads classes for longer than the core may pause. */
-  private void loadControlCodec() {
-    var poll = new Poll(0, descriptor, 0, 0, false, false, false, 0, List.of());
-    ControlCodec.decodeMessage(ControlCodec.encodeMessage(new ControlMessage.PollRequest(poll)));
   }
 }

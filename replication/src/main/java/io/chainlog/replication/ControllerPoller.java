@@ -13,6 +13,9 @@ import java.util.function.LongFunction;
  * Polls the controller leader, finds a new one, and tracks contact with a majority (P5). An
  * overloaded leader looks like a lost one, so a search must add little load: controllers that may
  * lead get the usual polls, and all others are probed at a falling rate.
+ *
+ * <p>An idle node announces a longer interval in its poll. It waits that long only if the answer
+ * brings a new confirmation, so a lost leader or majority restores the usual rate.
  */
 final class ControllerPoller {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
@@ -20,6 +23,15 @@ final class ControllerPoller {
 
   /** Shorter than the silence after which a new leader gives a node no role. */
   private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
+  /**
+   * The newest confirmed poll of an idle node is up to two intervals old, and a controller election
+   * must still fit in {@link #MAJORITY_TIMEOUT_NANOS}.
+   */
+  private static final int IDLE_EXTRA_DELAY_MS = 400;
+
+  private static final long IDLE_INTERVAL_NANOS =
+      POLL_INTERVAL_NANOS + TimeUnit.MILLISECONDS.toNanos(IDLE_EXTRA_DELAY_MS);
 
   private static final long URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
@@ -45,6 +57,17 @@ final class ControllerPoller {
   /** The time at which the poll {@code confirmedSequence} was sent. */
   private long confirmedNanos;
 
+  /** The start of the leader's timeout: {@code confirmedNanos}, without the idle intervals. */
+  private long leaderContactNanos;
+
+  private boolean idle;
+
+  /** What the last poll announced. */
+  private int extraDelayMs;
+
+  /** Whether the node is in the longer interval that it announced. */
+  private boolean inIdleInterval;
+
   private boolean urgentPollScheduled;
 
   ControllerPoller(
@@ -59,10 +82,15 @@ final class ControllerPoller {
     this.pollFactory = pollFactory;
     this.lastPollNanos = scheduler.getMonotonicNanos() - POLL_INTERVAL_NANOS;
     this.confirmedNanos = scheduler.getMonotonicNanos() - 2 * MAJORITY_TIMEOUT_NANOS;
+    this.leaderContactNanos = confirmedNanos;
   }
 
   long getLastSequence() {
     return sendTimes.getLastSequence();
+  }
+
+  int getExtraDelayMs() {
+    return extraDelayMs;
   }
 
   String getLeaderAddress() {
@@ -76,13 +104,17 @@ final class ControllerPoller {
 
   /** A deposed leader may still answer, so only confirmations show that it leads. */
   boolean isLeaderKnown() {
-    return leaderConnected && scheduler.getMonotonicNanos() - confirmedNanos < LEADER_TIMEOUT_NANOS;
+    return leaderConnected
+        && (inIdleInterval
+            || scheduler.getMonotonicNanos() - leaderContactNanos < LEADER_TIMEOUT_NANOS);
   }
 
-  void handleTick() {
+  void handleTick(boolean isNodeIdle) {
+    idle = isNodeIdle;
     long nowNanos = scheduler.getMonotonicNanos();
     updateSearch(nowNanos);
-    if (nowNanos - lastPollNanos >= POLL_INTERVAL_NANOS || isProbeDue(nowNanos)) {
+    long intervalNanos = idle && inIdleInterval ? IDLE_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
+    if (nowNanos - lastPollNanos >= intervalNanos || isProbeDue(nowNanos)) {
       sendPoll();
     }
   }
@@ -108,6 +140,8 @@ final class ControllerPoller {
       confirmedNanos = sendTimes.getSendNanos(sequence);
       leaderAddress = address;
       leaderConnected = true;
+      advanceLeaderContact(confirmedNanos);
+      inIdleInterval = extraDelayMs > 0 && isLeaderKnown();
     }
     addCandidate(address);
   }
@@ -117,6 +151,7 @@ final class ControllerPoller {
     candidateNanos.remove(address);
     if (leaderConnected && address.equals(leaderAddress)) {
       leaderConnected = false;
+      inIdleInterval = false;
       requestUrgentPoll();
     }
   }
@@ -131,6 +166,12 @@ final class ControllerPoller {
   void handleLeaderHint(String address) {
     if (!address.isEmpty()) {
       addCandidate(address);
+    }
+  }
+
+  private void advanceLeaderContact(long nanos) {
+    if (nanos - leaderContactNanos > 0) {
+      leaderContactNanos = nanos;
     }
   }
 
@@ -158,6 +199,10 @@ final class ControllerPoller {
 
   private void sendPoll() {
     long nowNanos = scheduler.getMonotonicNanos();
+    if (inIdleInterval) {
+      inIdleInterval = false;
+      advanceLeaderContact(nowNanos - POLL_INTERVAL_NANOS);
+    }
     updateSearch(nowNanos);
     var addresses = new LinkedHashSet<>(candidateNanos.keySet());
     if (leaderConnected) {
@@ -169,6 +214,7 @@ final class ControllerPoller {
     }
     if (!addresses.isEmpty()) {
       lastPollNanos = nowNanos;
+      extraDelayMs = idle && !searching ? IDLE_EXTRA_DELAY_MS : 0;
       Poll poll = pollFactory.apply(sendTimes.recordSend(nowNanos));
       addresses.forEach(address -> environment.sendPoll(address, poll));
     }

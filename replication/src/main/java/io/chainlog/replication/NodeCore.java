@@ -187,6 +187,7 @@ public final class NodeCore {
         store.isDiskFull(),
         poller.hasMajorityContact(),
         store.getFreeDiskBytes(),
+        poller.getExtraDelayMs(),
         createReports());
   }
 
@@ -204,10 +205,10 @@ public final class NodeCore {
     context.getHealth().handleTick();
     context.getBulkPacer().handleTick();
     replicas.values().forEach(Replica::handleTick);
-    poller.handleTick();
+    boolean idle = !stopping && replicas.values().stream().allMatch(Replica::isIdle);
+    poller.handleTick(idle && !tableBarrier.hasWaiters());
     tableBarrier.handleTick();
     finishShutdownIfSafe();
-    boolean idle = !stopping && replicas.values().stream().allMatch(Replica::isIdle);
     long delayNanos = idle ? IDLE_TICK_NANOS : NodeContext.TICK_NANOS;
     context.getHealth().expectTick(delayNanos);
     scheduler.schedule(delayNanos, this::handleTick);

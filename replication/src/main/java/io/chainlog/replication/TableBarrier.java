@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Delays an answer until a controller majority has confirmed a poll that was sent after the request
  * arrived. The chain table then holds every change that committed before the request. It sends no
- * poll of its own, so clients put no load on the controllers.
+ * poll of its own, so clients cannot raise the poll rate above that of a busy node.
  */
 final class TableBarrier {
   private static final int MAX_WAITER_COUNT = 1024;
@@ -36,6 +36,10 @@ final class TableBarrier {
             scheduler.getMonotonicNanos(),
             successAction,
             failureAction));
+  }
+
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
   }
 
   /** The table must already have the version of the reply that confirmed {@code pollSequence}. */

@@ -52,6 +52,32 @@ class ControllerPollerTest {
   private final ControllerPoller poller =
       new ControllerPoller(List.of("a", "b", "c"), environment, environment, _ -> null);
 
+  private boolean idle;
+
+  @Test
+  void announcesAndUsesLongerIntervalWhileIdle() {
+    idle = true;
+    runTicks(1000, this::confirmPreviousPoll);
+
+    assertThat(runTicks(5000, this::confirmPreviousPoll)).containsOnly("b").hasSize(10);
+    assertThat(poller.getExtraDelayMs()).isEqualTo(400);
+    assertThat(poller.hasMajorityContact()).isTrue();
+
+    idle = false;
+    assertThat(runTicks(1000, this::confirmPreviousPoll)).containsOnly("b").hasSize(10);
+    assertThat(poller.getExtraDelayMs()).isZero();
+  }
+
+  @Test
+  void findsTheSuccessorOfASilentLeaderWhileIdle() {
+    idle = true;
+    runTicks(2000, this::confirmPreviousPoll);
+
+    runTicks(900, confirmAt("c"));
+
+    assertThat(poller.getLeaderAddress()).isEqualTo("c");
+  }
+
   @Test
   void pollsOnlyAConfirmedLeader() {
     runTicks(1000, confirmAt("b"));
@@ -91,6 +117,13 @@ class ControllerPollerTest {
     assertThat(poller.getLeaderAddress()).isEqualTo("d");
   }
 
+  /** A real leader confirms a poll no sooner than in its answer to the next one. */
+  private void confirmPreviousPoll(String address) {
+    if (address.equals("b")) {
+      poller.handleConfirmation(address, poller.getLastSequence() - 1);
+    }
+  }
+
   private Consumer<String> confirmAt(String leaderAddress) {
     return address -> {
       if (address.equals(leaderAddress)) {
@@ -105,7 +138,7 @@ class ControllerPollerTest {
     long endNanos = environment.nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMs);
     while (environment.nowNanos < endNanos) {
       environment.nowNanos += NodeContext.TICK_NANOS;
-      poller.handleTick();
+      poller.handleTick(idle);
       environment.polledAddresses.forEach(pollHandler);
       addresses.addAll(environment.polledAddresses);
       environment.polledAddresses.clear();

@@ -1,103 +1,125 @@
 package io.chainlog.cluster.control;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.Nulls;
+import static io.chainlog.protocol.Fields.readString;
+import static io.chainlog.protocol.Fields.writeString;
+
 import io.chainlog.cluster.PollReply;
-import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.control.ControlMessage.AdminRedirect;
+import io.chainlog.cluster.control.ControlMessage.AdminRequest;
+import io.chainlog.cluster.control.ControlMessage.AdminResponse;
+import io.chainlog.cluster.control.ControlMessage.PollRequest;
+import io.chainlog.cluster.control.ControlMessage.PollResponse;
+import io.chainlog.protocol.Fields;
+import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;
-import java.io.ByteArrayOutputStream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.ObjectMapper;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.ObjectWriter;
-import tools.jackson.dataformat.smile.SmileMapper;
-import tools.jackson.dataformat.smile.SmileWriteFeature;
+import io.netty.buffer.ByteBuf;
 
 /**
- * The format of {@link ControlMessage}. On a socket, each frame body follows its length as a 4-byte
- * big-endian integer.
+ * The frames of {@link ControlMessage}. Fields are big-endian and in the order of the record's
+ * components. A list or a string starts with its count, and an optional field with a boolean.
  *
- * <pre>frame body := version:u8 message:Smile</pre>
+ * <pre>frame := length:i32 version:u8 type:u8 fields</pre>
  *
- * Smile is binary JSON. Fields go by name and a reader skips those that it does not know, so a
- * release can add one without a new version.
+ * A reader skips the bytes after the fields that it knows, so a release can append fields to a
+ * frame without a new version.
  */
 public final class ControlCodec {
-  /** The largest frame body. The whole table of 1,000 nodes and 1,024 logs is about 0.4 MiB. */
+  /** The whole table of 1,000 nodes and 1,024 logs is about 0.4 MiB. */
   public static final int MAX_FRAME_BYTES = 32 << 20;
 
-  private static final int FORMAT_VERSION = 1;
-  private static final ObjectMapper MAPPER =
-      createBuilder()
-          .addModule(TableUpdateModule.createModule(createBuilder().build()))
-          .addMixIn(ControlMessage.class, ControlMessageTypes.class)
-          .addMixIn(PollReply.class, PollReplyTypes.class)
-          .withConfigOverride(
-              TableUpdate.class,
-              override -> override.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.SET)))
-          .build();
-  private static final ObjectWriter WRITER = MAPPER.writerFor(ControlMessage.class);
-  private static final ObjectReader READER = MAPPER.readerFor(ControlMessage.class);
+  private static final int FORMAT_VERSION = 2;
+
+  private static final int POLL = 1;
+  private static final int ACCEPTED = 2;
+  private static final int NOT_LEADER = 3;
+  private static final int REJECTED = 4;
+  private static final int ADMIN_REQUEST = 5;
+  private static final int ADMIN_RESPONSE = 6;
+  private static final int ADMIN_REDIRECT = 7;
 
   private ControlCodec() {}
 
-  /** Returns the frame body of {@code message}, without the length. */
-  public static byte[] encodeMessage(ControlMessage message) {
-    var output = new ByteArrayOutputStream(256);
-    output.write(FORMAT_VERSION);
-    WRITER.writeValue(output, message);
-    return output.toByteArray();
+  /** Appends one whole frame to {@code output}, and returns {@code output}. */
+  public static ByteBuf encodeMessage(ControlMessage message, ByteBuf output) {
+    int frameIndex = output.writerIndex();
+    output.writeInt(0).writeByte(FORMAT_VERSION);
+    switch (message) {
+      case PollRequest request -> PollCodec.writePoll(output.writeByte(POLL), request.poll());
+      case PollResponse response -> writeResponse(output, response);
+      case AdminRequest(long correlationId, String json) ->
+          writeString(output.writeByte(ADMIN_REQUEST).writeLong(correlationId), json);
+      case AdminResponse(long correlationId, String json) ->
+          writeString(output.writeByte(ADMIN_RESPONSE).writeLong(correlationId), json);
+      case AdminRedirect(long correlationId, String leaderAddress) ->
+          writeString(output.writeByte(ADMIN_REDIRECT).writeLong(correlationId), leaderAddress);
+    }
+    FrameFormat.finishFrame(output, frameIndex);
+    return output;
   }
 
   /**
-   * Parses a frame body.
+   * Consumes one frame.
    *
-   * @throws MalformedDataException if it is not one whole message of a known version
+   * @param frameBytes the result of {@link FrameFormat#findFrameBytes}
+   * @throws MalformedDataException if it is not a whole message of a known version
    */
-  public static ControlMessage decodeMessage(byte[] frameBody) {
-    if (frameBody.length == 0 || frameBody.length > MAX_FRAME_BYTES) {
+  public static ControlMessage decodeMessage(ByteBuf input, int frameBytes) {
+    return Fields.readFrame(input, frameBytes, ControlCodec::readMessage);
+  }
+
+  private static void writeResponse(ByteBuf output, PollResponse response) {
+    long sequence = response.answeredSequence();
+    switch (response.reply()) {
+      case PollReply.Accepted accepted -> {
+        output
+            .writeByte(ACCEPTED)
+            .writeLong(sequence)
+            .writeLong(accepted.clusterId())
+            .writeLong(accepted.incarnation())
+            .writeLong(accepted.confirmedSequence())
+            .writeBoolean(accepted.update() != null);
+        if (accepted.update() != null) {
+          TableUpdateCodec.writeUpdate(output, accepted.update());
+        }
+      }
+      case PollReply.NotLeader(String leaderAddress) ->
+          writeString(output.writeByte(NOT_LEADER).writeLong(sequence), leaderAddress);
+      case PollReply.Rejected(long incarnation, String reason) ->
+          writeString(
+              output.writeByte(REJECTED).writeLong(sequence).writeLong(incarnation), reason);
+    }
+  }
+
+  private static ControlMessage readMessage(ByteBuf frame) {
+    int version = frame.readUnsignedByte();
+    if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
-          "control frame length=%d is outside 1..%d".formatted(frameBody.length, MAX_FRAME_BYTES));
+          "control frame version=%d, expected %d".formatted(version, FORMAT_VERSION));
     }
-    if (frameBody[0] != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "control frame version=%d, expected %d".formatted(frameBody[0], FORMAT_VERSION));
-    }
-    ControlMessage message;
-    try {
-      message = READER.readValue(frameBody, 1, frameBody.length - 1);
-    } catch (JacksonException e) {
-      throw new MalformedDataException("malformed control message: " + e.getOriginalMessage());
-    }
-    if (message == null) {
-      throw new MalformedDataException("malformed control message: null");
-    }
+    int type = frame.readUnsignedByte();
+    ControlMessage message =
+        switch (type) {
+          case POLL -> new PollRequest(PollCodec.readPoll(frame));
+          case ACCEPTED -> new PollResponse(frame.readLong(), readAccepted(frame));
+          case NOT_LEADER ->
+              new PollResponse(frame.readLong(), new PollReply.NotLeader(readString(frame)));
+          case REJECTED ->
+              new PollResponse(
+                  frame.readLong(), new PollReply.Rejected(frame.readLong(), readString(frame)));
+          case ADMIN_REQUEST -> new AdminRequest(frame.readLong(), readString(frame));
+          case ADMIN_RESPONSE -> new AdminResponse(frame.readLong(), readString(frame));
+          case ADMIN_REDIRECT -> new AdminRedirect(frame.readLong(), readString(frame));
+          default -> throw new MalformedDataException("unknown control message type=" + type);
+        };
+    frame.skipBytes(frame.readableBytes());
     return message;
   }
 
-  private static SmileMapper.Builder createBuilder() {
-    return SmileMapper.builder()
-        .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
-        .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL));
+  private static PollReply.Accepted readAccepted(ByteBuf frame) {
+    return new PollReply.Accepted(
+        frame.readLong(),
+        frame.readLong(),
+        frame.readLong(),
+        frame.readBoolean() ? TableUpdateCodec.readUpdate(frame) : null);
   }
-
-  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
-  @JsonSubTypes({
-    @JsonSubTypes.Type(value = ControlMessage.PollRequest.class, name = "poll"),
-    @JsonSubTypes.Type(value = ControlMessage.PollResponse.class, name = "poll_response"),
-    @JsonSubTypes.Type(value = ControlMessage.AdminRequest.class, name = "admin"),
-    @JsonSubTypes.Type(value = ControlMessage.AdminResponse.class, name = "admin_response"),
-    @JsonSubTypes.Type(value = ControlMessage.AdminRedirect.class, name = "admin_redirect")
-  })
-  private interface ControlMessageTypes {}
-
-  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
-  @JsonSubTypes({
-    @JsonSubTypes.Type(value = PollReply.Accepted.class, name = "accepted"),
-    @JsonSubTypes.Type(value = PollReply.NotLeader.class, name = "not_leader"),
-    @JsonSubTypes.Type(value = PollReply.Rejected.class, name = "rejected")
-  })
-  private interface PollReplyTypes {}
 }

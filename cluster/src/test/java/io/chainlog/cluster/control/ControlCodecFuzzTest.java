@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ControlCodecFuzzTest {
   static Stream<Arguments> createSeedInputs() {
     return ControlCodecTest.MESSAGES.stream()
-        .map(ControlCodec::encodeMessage)
+        .map(ControlCodecTest::encodeBody)
         .map(bytes -> Arguments.of((Object) bytes));
   }
 
@@ -24,7 +24,7 @@ class ControlCodecFuzzTest {
     }
     ControlMessage message;
     try {
-      message = ControlCodec.decodeMessage(bytes);
+      message = ControlCodecTest.decodeBody(bytes);
     } catch (MalformedDataException _) {
       return;
     }

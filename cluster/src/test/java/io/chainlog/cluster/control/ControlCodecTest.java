@@ -17,6 +17,9 @@ import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -32,16 +35,16 @@ class ControlCodecTest {
           4,
           ReplicaReport.Status.ACTIVE,
           new LogPosition(4, 90),
-          0,
+          7,
           80,
           List.of(new OffsetRange(1, 5)),
           true,
           false,
           1000,
-          0,
+          8,
           10,
           1,
-          CopyProgress.NONE,
+          new CopyProgress(11, 12, 13, "disk"),
           List.of(new Suspicion("n2", Suspicion.Reason.SILENT)));
   private static final ChainConfiguration CHAIN =
       new ChainConfiguration(
@@ -51,60 +54,70 @@ class ControlCodecTest {
           List.of(new ChainMember(IDENTITY, ChainMember.State.SERVING)),
           List.of(IDENTITY),
           List.of("n1"),
-          false,
-          0,
+          true,
+          6,
           List.of(5L));
   private static final TableUpdate UPDATE =
       new TableUpdate(
           0,
           9,
           List.of(NODE),
-          List.of(new TopicDescriptor("t", List.of(3), 3, 2, 0, 0)),
+          List.of(new TopicDescriptor("t", List.of(3), 3, 2, 14, 15)),
           List.of(CHAIN),
           List.of("c:1"),
-          0);
+          16);
   static final List<ControlMessage> MESSAGES =
       List.of(
           new ControlMessage.PollRequest(
-              new Poll(1, NODE, 2, 3, false, true, true, 4, List.of(REPORT))),
+              new Poll(1, NODE, 2, 3, false, true, true, 4, 400, List.of(REPORT))),
           new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, UPDATE)),
-          new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, null)),
+          new ControlMessage.PollResponse(4, new PollReply.Accepted(1, 2, 3, null)),
           new ControlMessage.PollResponse(new PollReply.NotLeader("")),
           new ControlMessage.PollResponse(new PollReply.Rejected(2, "removed")),
           new ControlMessage.AdminRequest(7, "{}"),
           new ControlMessage.AdminResponse(7, "{}"),
           new ControlMessage.AdminRedirect(7, "c:1"));
 
+  /** Returns the frame without its length field. */
+  static byte[] encodeBody(ControlMessage message) {
+    return ByteBufUtil.getBytes(
+        ControlCodec.encodeMessage(message, Unpooled.buffer()).skipBytes(Integer.BYTES));
+  }
+
+  static ControlMessage decodeBody(byte[] body) {
+    ByteBuf frame = Unpooled.buffer().writeInt(body.length).writeBytes(body);
+    return ControlCodec.decodeMessage(frame, frame.readableBytes());
+  }
+
   @Test
   void decodesEveryEncodedMessage() {
     for (ControlMessage message : MESSAGES) {
-      assertThat(ControlCodec.decodeMessage(ControlCodec.encodeMessage(message)))
-          .isEqualTo(message);
+      assertThat(decodeBody(encodeBody(message))).isEqualTo(message);
     }
   }
 
   @Test
   void rejectsUnknownVersion() {
-    byte[] frame = ControlCodec.encodeMessage(MESSAGES.getFirst());
+    byte[] frame = encodeBody(MESSAGES.getFirst());
     frame[0] = 9;
-    assertThatThrownBy(() -> ControlCodec.decodeMessage(frame)).hasMessageContaining("version=9");
+    assertThatThrownBy(() -> decodeBody(frame)).hasMessageContaining("version=9");
   }
 
   @Test
-  void rejectsNullField() {
-    byte[] frame = ControlCodec.encodeMessage(new ControlMessage.AdminRequest(1, null));
-    assertThatThrownBy(() -> ControlCodec.decodeMessage(frame))
-        .isInstanceOf(MalformedDataException.class);
+  void skipsFieldsThatALaterReleaseAppends() {
+    for (ControlMessage message : MESSAGES) {
+      byte[] body = encodeBody(message);
+      assertThat(decodeBody(Arrays.copyOf(body, body.length + 8))).isEqualTo(message);
+    }
   }
 
   @Test
   void rejectsEveryTruncatedFrame() {
     for (ControlMessage message : MESSAGES) {
-      byte[] frame = ControlCodec.encodeMessage(message);
+      byte[] frame = encodeBody(message);
       for (int length = 0; length < frame.length; length++) {
         byte[] prefix = Arrays.copyOf(frame, length);
-        assertThatThrownBy(() -> ControlCodec.decodeMessage(prefix))
-            .isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> decodeBody(prefix)).isInstanceOf(MalformedDataException.class);
       }
     }
   }
@@ -114,12 +127,12 @@ class ControlCodecTest {
     var random = new Random(1);
     int rejectedCount = 0;
     for (int round = 0; round < 20_000; round++) {
-      byte[] frame = ControlCodec.encodeMessage(MESSAGES.get(round % MESSAGES.size()));
+      byte[] frame = encodeBody(MESSAGES.get(round % MESSAGES.size()));
       for (int flipCount = 1 + random.nextInt(3); flipCount > 0; flipCount--) {
         frame[random.nextInt(frame.length)] = (byte) random.nextInt();
       }
       try {
-        ControlCodec.decodeMessage(frame);
+        decodeBody(frame);
       } catch (MalformedDataException e) {
         rejectedCount++;
       }

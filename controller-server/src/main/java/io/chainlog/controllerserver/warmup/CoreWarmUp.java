@@ -12,6 +12,8 @@ import io.chainlog.controller.ControllerCore;
 import io.chainlog.controller.ControllerEnvironment;
 import io.chainlog.controller.PollConnection;
 import io.chainlog.protocol.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -44,6 +46,7 @@ public final class CoreWarmUp {
   private final ControllerCore core = new ControllerCore(environment, environment);
   private final Set<String> deadIds = new HashSet<>();
   private final List<Connection> connections = new ArrayList<>();
+  private final ByteBuf frame = Unpooled.buffer();
   private long nowNanos;
   private long timerCount;
 
@@ -107,13 +110,14 @@ public final class CoreWarmUp {
     void sendPoll() {
       var request =
           new ControlMessage.PollRequest(node.createPoll(environment.getWallClockMillis()));
-      ControlMessage decoded = ControlCodec.decodeMessage(ControlCodec.encodeMessage(request));
+      ControlCodec.encodeMessage(request, frame.clear());
+      ControlMessage decoded = ControlCodec.decodeMessage(frame, frame.readableBytes());
       core.handlePoll(this, ((ControlMessage.PollRequest) decoded).poll());
     }
 
     @Override
     public void sendReply(PollReply reply) {
-      var _ = ControlCodec.encodeMessage(new ControlMessage.PollResponse(reply));
+      ControlCodec.encodeMessage(new ControlMessage.PollResponse(reply), frame.clear());
       if (reply instanceof PollReply.Accepted accepted) {
         node.applyReply(accepted);
       }

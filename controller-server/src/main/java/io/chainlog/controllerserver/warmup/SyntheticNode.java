@@ -42,7 +42,7 @@ public final class SyntheticNode {
     List<ReplicaReport> reports =
         chains.values().stream().map(chain -> createReport(chain, endOffset)).toList();
     return new Poll(
-        clusterId, descriptor, ++sequence, tableVersion, false, false, true, 1L << 42, reports);
+        clusterId, descriptor, ++sequence, tableVersion, false, false, true, 1L << 42, 0, reports);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -77,7 +77,7 @@ final class NodeOperations {
     if (!node.isLost() && (node.isLive() || node.silenceMs() < Timeouts.UNREACHABLE_MS)) {
       throw AdminException.rejectState(
           "node %s may be running: it has been silent for only %d ms"
-              .formatted(node.getId(), node.silenceMs()));
+              .formatted(node.getId(), node.getPollAgeMs()));
     }
     var effects = new ArrayList<String>();
     effects.add("No recovery waits for node %s.".formatted(node.getId()));

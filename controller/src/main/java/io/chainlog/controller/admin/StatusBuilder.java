@@ -93,7 +93,7 @@ public final class StatusBuilder {
         descriptor.httpAddress(),
         descriptor.host(),
         descriptor.rack(),
-        poll == null ? -1 : node.silenceMs(),
+        poll == null ? -1 : node.getPollAgeMs(),
         replicaCount,
         headCount,
         poll == null ? 0 : poll.replicas().stream().mapToLong(ReplicaReport::storedBytes).sum(),

@@ -49,7 +49,7 @@ final class ChainPlanner {
     // An epoch of silent members commits nothing, and if their disks are gone, nothing covers it.
     return health.getWorkingMembers().stream()
             .map(ReplicaView::node)
-            .anyMatch(node -> node.isLive() && node.silenceMs() < Timeouts.OVERDUE_POLL_MS)
+            .anyMatch(node -> node.isLive() && node.getPollAgeMs() < Timeouts.OVERDUE_POLL_MS)
         ? plan
         : null;
   }

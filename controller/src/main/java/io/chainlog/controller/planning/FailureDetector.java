@@ -105,7 +105,7 @@ public final class FailureDetector {
       ReplicaReport report = reporter.findReport(view.getEpoch());
       if (report == null
           || reporter.node().disconnected()
-          || reporter.node().silenceMs() >= Timeouts.SUSPICION_EXPIRY_MS) {
+          || reporter.node().getPollAgeMs() >= Timeouts.SUSPICION_EXPIRY_MS) {
         continue;
       }
       for (ReplicaView suspect : remaining) {
@@ -167,7 +167,7 @@ public final class FailureDetector {
     for (PeerSuspicion suspicion : suspicions.reversed()) {
       // A suspect that has not polled since is about to be confirmed by its silence.
       if (suspicion.getDurationMs() < delayMs
-          || suspicion.suspect().node().silenceMs() >= Timeouts.OVERDUE_POLL_MS) {
+          || suspicion.suspect().node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
         continue;
       }
       String evidence =

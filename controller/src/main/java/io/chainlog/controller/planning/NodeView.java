@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param poll the latest poll of the registered incarnation, or null if this leader has had none
  * @param disconnected whether the connection of that poll has closed
- * @param silenceMs the time without a poll during which the leader itself was running
+ * @param silenceMs the time without a poll during which the leader itself was running, minus the
+ *     extra delay that an idle node announced
  * @param uptimeMs for how long it has polled this leader without an interruption
  * @param inBackoff whether it was removed from chains repeatedly and recently
  */
@@ -32,6 +33,11 @@ public record NodeView(
 
   public boolean isLive() {
     return poll != null && !disconnected && silenceMs < Timeouts.LIVE_MS && !isLost();
+  }
+
+  /** Returns the age of what {@code poll} says, which {@code silenceMs} understates if idle. */
+  public long getPollAgeMs() {
+    return poll == null ? silenceMs : silenceMs + poll.extraDelayMs();
   }
 
   public boolean isLost() {

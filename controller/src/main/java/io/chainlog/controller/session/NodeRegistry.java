@@ -85,7 +85,7 @@ public final class NodeRegistry {
     NodeSession owner = sessions.get(nodeId);
     if (unregistered != null
         && owner != null
-        && nowMs - owner.getPollTimeMs() < Timeouts.LIVE_MS
+        && owner.measureSilenceMs(nowMs) < Timeouts.LIVE_MS
         && owner.getPollArrivalMs()
                 - Math.max(unregistered.getFirstPollTimeMs(), owner.getLiveSinceMs())
             >= DUPLICATE_POLLING_MS) {
@@ -240,7 +240,7 @@ public final class NodeRegistry {
   }
 
   long measureSilenceMs(@Nullable NodeSession session, long nowMs) {
-    return nowMs - (session == null ? observationStartMs : session.getPollTimeMs());
+    return session == null ? nowMs - observationStartMs : session.measureSilenceMs(nowMs);
   }
 
   @Nullable NodeSession findSession(String nodeId) {

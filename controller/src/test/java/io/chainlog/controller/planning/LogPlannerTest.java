@@ -227,6 +227,7 @@ class LogPlannerTest {
             false,
             true,
             1L << 40,
+            0,
             List.of(report));
     var node =
         new NodeView(

@@ -4,8 +4,6 @@ import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeRuntime;
-import io.chainlog.protocol.Fields;
-import io.chainlog.protocol.FrameFormat;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.OutboundLink;
@@ -18,6 +16,9 @@ import java.util.function.Consumer;
 final class ControllerLink extends OutboundLink {
   /** Polls repeat, so a backlog of them has no value. */
   private static final long MAX_QUEUED_BYTES = 256 << 10;
+
+  /** The buffer grows for a larger frame. */
+  private static final int TYPICAL_FRAME_BYTES = 1024;
 
   private final NodeRuntime runtime;
   private final Consumer<ControlMessage> messageHandler;
@@ -37,16 +38,14 @@ final class ControllerLink extends OutboundLink {
 
   void sendMessage(ControlMessage message) {
     if (getQueuedBytes() < MAX_QUEUED_BYTES) {
-      byte[] body = ControlCodec.encodeMessage(message);
-      reserveBuffer(FrameFormat.LENGTH_BYTES + body.length).writeInt(body.length).writeBytes(body);
+      ControlCodec.encodeMessage(message, reserveBuffer(TYPICAL_FRAME_BYTES));
       flushFrames();
     }
   }
 
   @Override
   protected void initializeChannel(Channel channel) {
-    int maxFrameBytes = FrameFormat.LENGTH_BYTES + ControlCodec.MAX_FRAME_BYTES;
-    channel.pipeline().addLast(new FrameDecoder(maxFrameBytes, this::handleFrame));
+    channel.pipeline().addLast(new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, this::handleFrame));
     runtime.instrumentation().initializeChannel(channel, RemoteKind.CONTROLLER);
   }
 
@@ -61,9 +60,6 @@ final class ControllerLink extends OutboundLink {
   }
 
   private void handleFrame(ByteBuf input, int frameBytes) {
-    byte[] body =
-        Fields.readFrame(
-            input, frameBytes, frame -> Fields.readBytes(frame, frame.readableBytes()));
-    messageHandler.accept(ControlCodec.decodeMessage(body));
+    messageHandler.accept(ControlCodec.decodeMessage(input, frameBytes));
   }
 }

@@ -11,7 +11,6 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.platform.EventLoops;
-import io.chainlog.protocol.Fields;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
@@ -109,20 +108,13 @@ public class ScriptedController implements AutoCloseable {
   }
 
   protected static void sendMessage(Channel channel, ControlMessage message) {
-    byte[] body = ControlCodec.encodeMessage(message);
-    var _ = channel.writeAndFlush(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
+    var _ = channel.writeAndFlush(ControlCodec.encodeMessage(message, channel.alloc().buffer()));
   }
 
   private void initializeChannel(Channel channel) {
     FrameDecoder.FrameHandler handler =
         (input, frameBytes) ->
-            handleMessage(
-                channel,
-                ControlCodec.decodeMessage(
-                    Fields.readFrame(
-                        input,
-                        frameBytes,
-                        frame -> Fields.readBytes(frame, frame.readableBytes()))));
+            handleMessage(channel, ControlCodec.decodeMessage(input, frameBytes));
     channel.pipeline().addLast(new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, handler));
   }
 
