@@ -84,6 +84,8 @@ public final class ControllerServer implements AutoCloseable {
       ControllerConfig config, ControllerInstrumentation instrumentation) throws IOException {
     SecurityContext security = SecurityContext.loadContext(config.security());
     resources.push(security);
+    EventLoopGroup socketGroup = EventLoops.createGroup("controller-sockets", 1);
+    resources.push(() -> shutDownGroup(socketGroup));
     EventLoopGroup coreGroup = EventLoops.createGroup("controller-core", 1);
     resources.push(() -> shutDownGroup(coreGroup));
     var scheduler = new EventLoopScheduler(coreGroup.next(), this::handleFailure);
@@ -97,16 +99,18 @@ public final class ControllerServer implements AutoCloseable {
     driver.attachReplica(replica);
     startedReplica = replica;
 
-    ChannelGroup channels = new DefaultChannelGroup(coreGroup.next(), true);
+    var batcher =
+        new PollBatcher(new EventLoopScheduler(socketGroup.next(), this::handleFailure), scheduler);
+    ChannelGroup channels = new DefaultChannelGroup(socketGroup.next(), true);
     resources.push(() -> channels.close().await());
     Channel listener =
         new Sockets(security)
             .listenForMembers(
                 config.getPollListenAddress(),
-                coreGroup,
+                socketGroup,
                 channel -> {
                   channels.add(channel);
-                  NodeConnection.initializeChannel(channel, driver);
+                  NodeConnection.initializeChannel(channel, driver, batcher);
                   instrumentation.initializeChannel(channel);
                 });
     channels.add(listener);

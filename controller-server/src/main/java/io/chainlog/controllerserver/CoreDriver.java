@@ -45,13 +45,14 @@ final class CoreDriver implements ReplicatedState {
     attachedReplica = replica;
   }
 
-  /** The caller is on the core's thread. Every other method may be called from any thread. */
+  /** The caller is on the core's thread. */
   void handlePoll(PollConnection connection, Poll poll) {
     scheduler.runGuarded(() -> core.handlePoll(connection, poll));
   }
 
+  /** The caller is on the core's thread. The methods below may be called from any thread. */
   void handleConnectionClose(PollConnection connection) {
-    scheduler.execute(() -> core.handleConnectionClose(connection));
+    scheduler.runGuarded(() -> core.handleConnectionClose(connection));
   }
 
   /**

@@ -2,12 +2,14 @@ package io.chainlog.controllerserver;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.session.PollResponder;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
 import io.netty.buffer.ByteBuf;
@@ -16,34 +18,58 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** A connection from a node. It runs on the core's thread, so a poll needs no thread switch. */
+/**
+ * A connection from a node, on the socket thread. Once the core has accepted the node, a poll is
+ * answered here and passed to the core afterwards.
+ */
 final class NodeConnection extends ChannelInboundHandlerAdapter implements PollConnection {
   private final Channel channel;
   private final CoreDriver driver;
-  private long answeredSequence;
-  private @Nullable Poll queuedPoll;
+  private final PollBatcher batcher;
+  private final AtomicLong answeredSequence = new AtomicLong();
 
-  private NodeConnection(Channel channel, CoreDriver driver) {
+  /** A poll holds a node's whole state, so of a backlog the core needs only the last one. */
+  private final AtomicReference<@Nullable Poll> queuedPoll = new AtomicReference<>();
+
+  private volatile @Nullable PollResponder currentResponder;
+
+  private NodeConnection(Channel channel, CoreDriver driver, PollBatcher batcher) {
     this.channel = channel;
     this.driver = driver;
+    this.batcher = batcher;
   }
 
-  static void initializeChannel(Channel channel, CoreDriver driver) {
-    var connection = new NodeConnection(channel, driver);
+  static void initializeChannel(Channel channel, CoreDriver driver, PollBatcher batcher) {
+    var connection = new NodeConnection(channel, driver, batcher);
     channel
         .pipeline()
         .addLast(
             new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, connection::handleFrame), connection);
   }
 
-  /** A node that does not read gets the current table in answer to a later poll instead. */
   @Override
   public void sendReply(PollReply reply) {
-    if (channel.isWritable()) {
-      writeMessage(new ControlMessage.PollResponse(answeredSequence, reply));
-    }
+    writeMessage(new ControlMessage.PollResponse(answeredSequence.get(), reply));
+  }
+
+  @Override
+  public void executeTask(Runnable task) {
+    channel.eventLoop().execute(task);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  @Override
+  public void setResponder(PollResponder responder) {
+    currentResponder = responder;
   }
 
   /** Bounds the queued responses: a node that reads none has no further request read. */
@@ -54,12 +80,13 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    driver.handleConnectionClose(this);
+    batcher.addDelivery(() -> driver.handleConnectionClose(this));
+    batcher.flushDeliveries();
   }
 
   private void handleFrame(ByteBuf input, int frameBytes) {
     switch (ControlCodec.decodeMessage(input, frameBytes)) {
-      case ControlMessage.PollRequest(var poll) -> queuePoll(poll);
+      case ControlMessage.PollRequest(var poll) -> handlePoll(poll);
       case ControlMessage.AdminRequest(long correlationId, String json) ->
           handleAdmin(correlationId, json);
       case ControlMessage other ->
@@ -67,18 +94,39 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
     }
   }
 
-  /** A poll holds a node's whole state, so of a backlog only the last one needs an answer. */
-  private void queuePoll(Poll poll) {
-    if (queuedPoll == null) {
-      channel.eventLoop().execute(this::handleQueuedPoll);
+  private void handlePoll(Poll poll) {
+    boolean isAnswered = tryAnswerPoll(poll);
+    if (queuedPoll.getAndSet(poll) == null) {
+      batcher.addDelivery(this::deliverQueuedPoll);
     }
-    queuedPoll = poll;
+    if (!isAnswered || mayNeedDecision(poll)) {
+      batcher.flushDeliveries();
+    }
   }
 
-  private void handleQueuedPoll() {
-    Poll poll = Objects.requireNonNull(queuedPoll);
-    queuedPoll = null;
-    answeredSequence = poll.sequence();
+  private boolean tryAnswerPoll(Poll poll) {
+    PollResponder responder = currentResponder;
+    if (responder == null || !responder.canAnswer(poll)) {
+      return false;
+    }
+    answeredSequence.set(poll.sequence());
+    responder.answerPoll(poll, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    return true;
+  }
+
+  private static boolean mayNeedDecision(Poll poll) {
+    for (ReplicaReport report : poll.replicas()) {
+      if (report.status() != ReplicaReport.Status.ACTIVE || !report.suspicions().isEmpty()) {
+        return true;
+      }
+    }
+    return poll.stopping();
+  }
+
+  /** Runs on the core's thread. */
+  private void deliverQueuedPoll() {
+    Poll poll = Objects.requireNonNull(queuedPoll.getAndSet(null));
+    answeredSequence.accumulateAndGet(poll.sequence(), Math::max);
     driver.handlePoll(this, poll);
   }
 

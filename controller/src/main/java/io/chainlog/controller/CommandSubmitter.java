@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.controller.session.PublishedState;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
@@ -25,8 +26,7 @@ final class CommandSubmitter {
   private final ControllerEnvironment environment;
   private final ClusterState state;
   private final long leadershipId;
-  private long nextSequence = 1;
-  private long committedSequence;
+  private final PublishedState published;
   private long submitTimeMs;
   private long commitTimeMs;
   private long decisionTimeMs;
@@ -36,6 +36,7 @@ final class CommandSubmitter {
     this.scheduler = scheduler;
     this.environment = environment;
     this.state = state;
+    published = new PublishedState(state.getTable());
     leadershipId = environment.generateRandomLong();
   }
 
@@ -47,7 +48,7 @@ final class CommandSubmitter {
     var command =
         new Command(
             leadershipId,
-            nextSequence++,
+            published.allocateSequence(),
             state.getRevision(),
             scheduler.getWallClockMillis(),
             changes,
@@ -75,10 +76,12 @@ final class CommandSubmitter {
   }
 
   void recordCommit(Command command, long nowMs) {
+    long committedSequence = published.getCommittedSequence();
     if (command.leadershipId() == leadershipId && command.sequence() > committedSequence) {
       committedSequence = command.sequence();
       commitTimeMs = nowMs;
     }
+    published.publishCommit(committedSequence, state.getTable());
   }
 
   /** Ends the pending decision, because {@code applied} has used up its base revision. */
@@ -99,12 +102,12 @@ final class CommandSubmitter {
     return pendingDecision != null;
   }
 
-  long getNextSequence() {
-    return nextSequence;
+  PublishedState getPublishedState() {
+    return published;
   }
 
   long getCommittedSequence() {
-    return committedSequence;
+    return published.getCommittedSequence();
   }
 
   /** Returns when a command of this leadership last committed. */

@@ -8,6 +8,7 @@ import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.session.NodeRegistry;
+import io.chainlog.controller.session.PublishedState;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
@@ -61,9 +62,9 @@ final class DecisionMaker {
   /** The counts that a failure leaves are temporary, and its clients are already reconnecting. */
   private long nextBalanceTimeMs;
 
-  DecisionMaker(ClusterState state, long nowMs) {
+  DecisionMaker(ClusterState state, PublishedState published, long nowMs) {
     this.state = state;
-    registry = new NodeRegistry(state, nowMs, changedLogs::add);
+    registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
     observer = new ClusterObserver(state, registry, nowMs);
     nextTrimTimeMs = nowMs;
     nextBalanceTimeMs = nowMs;

@@ -85,6 +85,9 @@ final class Leadership {
 
   void endLeadership() {
     hasEnded = true;
+    if (decisionMaker != null) {
+      decisionMaker.getRegistry().revokeResponders();
+    }
     submitter.resolveDecision(null);
     failQueuedRequests("the leader changed");
   }
@@ -117,11 +120,14 @@ final class Leadership {
       connection.sendReply(new PollReply.Rejected(identity.incarnation(), rejection));
       return;
     }
+    boolean wasHalted = guard.isHalted();
     guard.recordPoll(poll, nowMs);
     if (!guard.isHalted()) {
-      registry.handlePoll(
-          connection, poll, nowMs, submitter.getNextSequence(), submitter.getCommittedSequence());
+      registry.handlePoll(connection, poll, nowMs);
       return;
+    }
+    if (!wasHalted) {
+      registry.revokeResponders();
     }
     connection.sendReply(
         new PollReply.Accepted(state.getSettings().clusterId(), identity.incarnation(), 0, null));
@@ -166,12 +172,21 @@ final class Leadership {
   /** Follows the application of a command. {@code hasChangedState} tells if its changes applied. */
   void handleCommit(Command command, boolean hasChangedState) {
     long nowMs = readClockMs();
+    DecisionMaker maker = decisionMaker;
+    if (hasChangedState && guard.resumeAfter(command)) {
+      decisionMaker = new DecisionMaker(state, submitter.getPublishedState(), nowMs);
+      maker = null;
+    }
+    if (hasChangedState && maker != null) {
+      for (Change change : command.changes()) {
+        maker.handleChange(change, nowMs);
+      }
+    }
+    // A process that the command has replaced is no longer answered when the commit is published.
     submitter.recordCommit(command, nowMs);
     if (hasChangedState) {
-      if (guard.resumeAfter(command)) {
-        decisionMaker = new DecisionMaker(state, nowMs);
-      } else if (decisionMaker != null) {
-        publishChanges(decisionMaker, command, nowMs);
+      if (maker != null) {
+        publishChanges(maker, command);
       }
       submitter.resolveDecision(command);
     }
@@ -181,11 +196,10 @@ final class Leadership {
     decideNext(nowMs);
   }
 
-  private void publishChanges(DecisionMaker maker, Command command, long nowMs) {
-    command.changes().forEach(change -> maker.handleChange(change, nowMs));
+  private void publishChanges(DecisionMaker maker, Command command) {
     if (state.getTableVersion() > pushedVersion) {
       pushedVersion = state.getTableVersion();
-      maker.getRegistry().pushUpdates(command.changes(), submitter.getCommittedSequence());
+      maker.getRegistry().pushUpdates(command.changes());
     }
     for (Change change : command.changes()) {
       if (change instanceof Change.PutLog put && put.cause() != null) {
@@ -205,7 +219,7 @@ final class Leadership {
       updateSettings(nowMs);
       return;
     }
-    decisionMaker = new DecisionMaker(state, nowMs);
+    decisionMaker = new DecisionMaker(state, submitter.getPublishedState(), nowMs);
 
     LOGGER.info("Leading with table version {}", state.getTableVersion());
     for (EarlyPoll early : earlyPolls.values()) {

@@ -38,6 +38,7 @@ public final class NodeRegistry {
   private static final int MAX_NODE_ID_LENGTH = 255;
 
   private final ClusterState state;
+  private final PublishedState published;
   private final IntConsumer changedLogs;
 
   /** The sessions of registered processes, by node id. */
@@ -51,9 +52,13 @@ public final class NodeRegistry {
   /** The silence of a node that has not polled this leader counts from here. */
   private long observationStartMs;
 
+  private boolean revoked;
+
   /** {@code changedLogs} gets the id of each log whose reports may call for a decision. */
-  public NodeRegistry(ClusterState state, long nowMs, IntConsumer changedLogs) {
+  public NodeRegistry(
+      ClusterState state, PublishedState published, long nowMs, IntConsumer changedLogs) {
     this.state = state;
+    this.published = published;
     this.changedLogs = changedLogs;
     observationStartMs = nowMs;
   }
@@ -95,14 +100,8 @@ public final class NodeRegistry {
     return null;
   }
 
-  /**
-   * Records and answers a poll that was not rejected.
-   *
-   * @param nextSequence the sequence of the next command that the leader will submit
-   * @param committedSequence the highest sequence of its commands that have committed
-   */
-  public void handlePoll(
-      PollConnection connection, Poll poll, long nowMs, long nextSequence, long committedSequence) {
+  /** Records a poll that was not rejected, and answers it unless its connection has. */
+  public void handlePoll(PollConnection connection, Poll poll, long nowMs) {
     NodeIdentity identity = poll.node().identity();
     NodeRecord node = state.findNode(identity.nodeId());
     boolean isRegistered = node != null && node.getIdentity().equals(identity);
@@ -111,24 +110,22 @@ public final class NodeRegistry {
         isRegistered && !sessions.containsKey(identity.nodeId()) && isSteady(poll);
     NodeSession session =
         isRegistered
-            ? sessions.computeIfAbsent(identity.nodeId(), _ -> new NodeSession(poll, nowMs))
-            : unregisteredSessions.computeIfAbsent(identity, _ -> new NodeSession(poll, nowMs));
+            ? sessions.computeIfAbsent(
+                identity.nodeId(), _ -> new NodeSession(published, poll, nowMs))
+            : unregisteredSessions.computeIfAbsent(
+                identity, _ -> new NodeSession(published, poll, nowMs));
     if (session.isOutdated(connection, poll)) {
       return;
     }
     session.recordPoll(connection, poll, nowMs, needsNoDecision ? _ -> {} : changedLogs);
-    session.awaitConfirmation(nextSequence);
     if (node == null
         || (isRegistered
             ? node.presence() == NodeRecord.Presence.LOST
             : canTakeOver(session, node, nowMs))) {
       dueRegistrations.put(identity.nodeId(), poll.node());
     }
-    if (isRegistered) {
-      session.sendUpdate(state, committedSequence);
-    } else {
-      session.sendAcknowledgement(state);
-    }
+    session.setAuthorized(isRegistered);
+    session.answerPoll(nowMs);
   }
 
   /** Returns whether the poll shows only members that work in active epochs of full chains. */
@@ -180,13 +177,18 @@ public final class NodeRegistry {
     NodeSession previous = sessions.get(nodeId);
     if (previous != null) {
       previous.listLogs(changedLogs);
-      if (!previous.getIdentity().equals(node.getIdentity())) {
+      boolean isReplaced = !previous.getIdentity().equals(node.getIdentity());
+      if (isReplaced || node.presence() == NodeRecord.Presence.REMOVED) {
+        previous.setAuthorized(false);
+      }
+      if (isReplaced) {
         sessions.remove(nodeId);
       }
     }
     NodeSession unregistered = unregisteredSessions.remove(node.getIdentity());
     if (unregistered != null) {
       sessions.put(nodeId, unregistered);
+      unregistered.setAuthorized(!revoked);
       unregistered.listLogs(changedLogs);
     }
   }
@@ -205,7 +207,7 @@ public final class NodeRegistry {
    * their next poll, so that a failover in a large cluster does not wait for a message to every
    * node.
    */
-  public void pushUpdates(List<Change> changes, long committedSequence) {
+  public void pushUpdates(List<Change> changes) {
     var nodeIds = new LinkedHashSet<String>();
     for (Change change : changes) {
       switch (change) {
@@ -222,9 +224,15 @@ public final class NodeRegistry {
     for (String nodeId : nodeIds) {
       NodeSession session = sessions.get(nodeId);
       if (session != null) {
-        session.sendUpdate(state, committedSequence);
+        session.pushUpdate();
       }
     }
+  }
+
+  /** Ends all confirmations and updates for good, because the leader has stopped deciding. */
+  public void revokeResponders() {
+    revoked = true;
+    sessions.values().forEach(session -> session.setAuthorized(false));
   }
 
   /** Discards the silence that was measured while the leader itself did not run. */

@@ -2,14 +2,9 @@ package io.chainlog.controller.session;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
-import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.TableUpdate;
 import io.chainlog.controller.PollConnection;
 import io.chainlog.controller.planning.Timeouts;
-import io.chainlog.controller.state.ClusterState;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -17,32 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about one process from its polls. */
 final class NodeSession {
-  private static final int MAX_UNCONFIRMED_POLLS = 32;
-  private static final long RESEND_TIMEOUT_MS = 150;
-
-  /** A poll that arrived before the command with {@code commandSequence} was submitted. */
-  private record UnconfirmedPoll(long commandSequence, long pollSequence) {}
-
-  private final Deque<UnconfirmedPoll> unconfirmedPolls = new ArrayDeque<>();
+  private final PublishedState published;
   private final long firstPollTimeMs;
   private Map<Integer, ReplicaTracker> replicas = new LinkedHashMap<>();
   private Poll poll;
   private @Nullable PollConnection connection;
+
+  /** Present exactly while {@code connection} is. */
+  private @Nullable PollResponder responder;
+
   private long pollTimeMs;
 
   /** When the last poll arrived. Unlike {@code pollTimeMs}, a leader's pause never moves it. */
   private long pollArrivalMs;
 
   private long liveSinceMs;
-  private long confirmedSequence;
 
-  /** The table version that the node has once all sent replies have arrived. */
-  private long sentVersion;
-
-  /** When {@code sentVersion} was last taken from a poll. */
-  private long versionTimeMs;
-
-  NodeSession(Poll firstPoll, long nowMs) {
+  NodeSession(PublishedState published, Poll firstPoll, long nowMs) {
+    this.published = published;
     poll = firstPoll;
     firstPollTimeMs = nowMs;
     pollTimeMs = nowMs;
@@ -62,14 +49,12 @@ final class NodeSession {
     boolean hasChanged =
         wasSilent || next.stopping() != poll.stopping() || next.diskFull() != poll.diskFull();
     liveSinceMs = wasSilent ? nowMs : liveSinceMs;
-    // A poll that crossed an update names the old version. In a backlog, many of them do.
-    if (!usesConnection(source)
-        || next.tableVersion() >= sentVersion
-        || nowMs - versionTimeMs >= RESEND_TIMEOUT_MS) {
-      sentVersion = next.tableVersion();
-      versionTimeMs = nowMs;
+    if (!usesConnection(source)) {
+      setAuthorized(false);
+      connection = source;
+      responder = new PollResponder(published, source, getIdentity());
+      source.setResponder(responder);
     }
-    connection = source;
     poll = next;
     pollArrivalMs = nowMs;
     pollTimeMs = nowMs;
@@ -85,37 +70,22 @@ final class NodeSession {
     previous.keySet().forEach(changedLogs::accept);
   }
 
-  /** Notes that the latest poll is confirmed by the commit of {@code nextCommandSequence}. */
-  void awaitConfirmation(long nextCommandSequence) {
-    UnconfirmedPoll last = unconfirmedPolls.peekLast();
-    if (last != null
-        && (last.commandSequence() == nextCommandSequence
-            || unconfirmedPolls.size() == MAX_UNCONFIRMED_POLLS)) {
-      unconfirmedPolls.removeLast();
+  /** Sets whether the process gets confirmations and updates on its present connection. */
+  void setAuthorized(boolean isAuthorized) {
+    if (responder != null) {
+      responder.setAuthorized(isAuthorized);
     }
-    unconfirmedPolls.add(new UnconfirmedPoll(nextCommandSequence, poll.sequence()));
   }
 
-  /** Sends the table's changes and the polls that {@code committedSequence} has confirmed. */
-  void sendUpdate(ClusterState state, long committedSequence) {
-    while (!unconfirmedPolls.isEmpty()
-        && unconfirmedPolls.getFirst().commandSequence() <= committedSequence) {
-      confirmedSequence = unconfirmedPolls.removeFirst().pollSequence();
+  void answerPoll(long nowMs) {
+    if (responder != null) {
+      responder.requestAnswer(poll, nowMs);
     }
-    sendAccepted(state, confirmedSequence, state.findUpdate(sentVersion));
-    sentVersion = Math.max(sentVersion, state.getTableVersion());
   }
 
-  /** Tells the process that this is the leader, and nothing else. */
-  void sendAcknowledgement(ClusterState state) {
-    sendAccepted(state, 0, null);
-  }
-
-  private void sendAccepted(ClusterState state, long sequence, @Nullable TableUpdate update) {
-    if (connection != null) {
-      long clusterId = state.getSettings().clusterId();
-      connection.sendReply(
-          new PollReply.Accepted(clusterId, getIdentity().incarnation(), sequence, update));
+  void pushUpdate() {
+    if (responder != null) {
+      responder.requestPush();
     }
   }
 
@@ -125,7 +95,9 @@ final class NodeSession {
   }
 
   void recordDisconnect(IntConsumer changedLogs) {
+    setAuthorized(false);
     connection = null;
+    responder = null;
     listLogs(changedLogs);
   }
 

@@ -1,20 +1,15 @@
 package io.chainlog.controller.state;
 
 import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of the controllers. It changes only in {@link #applyCommand}. */
@@ -30,8 +25,8 @@ public final class ClusterState {
   private final SortedMap<Integer, Long> commitOffsets = new TreeMap<>();
   private final Deque<Reconfiguration> reconfigurations = new ArrayDeque<>();
 
-  /** Updates to the present table version by base version. Most nodes need the same one. */
-  private final Map<Long, TableUpdate> cachedUpdates = new HashMap<>();
+  /** Null until it is needed for the present table version. */
+  private @Nullable TableSnapshot table;
 
   private ClusterSettings settings = new ClusterSettings(0, List.of(), 0);
 
@@ -95,7 +90,7 @@ public final class ClusterState {
     }
     if (isVisible) {
       tableVersion++;
-      cachedUpdates.clear();
+      table = null;
     }
     return true;
   }
@@ -166,29 +161,11 @@ public final class ClusterState {
         .toList();
   }
 
-  /** Returns what changed after {@code baseVersion}, or null if nothing did. */
-  public @Nullable TableUpdate findUpdate(long baseVersion) {
-    return baseVersion >= tableVersion
-        ? null
-        : cachedUpdates.computeIfAbsent(baseVersion, this::createUpdate);
-  }
-
-  private TableUpdate createUpdate(long baseVersion) {
-    return new TableUpdate(
-        baseVersion,
-        tableVersion,
-        selectValues(nodes.values(), baseVersion)
-            .filter(node -> node.presence() != NodeRecord.Presence.REMOVED)
-            .map(NodeRecord::descriptor)
-            .toList(),
-        selectValues(topics.values(), baseVersion).toList(),
-        selectValues(logs, baseVersion).map(LogRecord::chain).toList(),
-        settings.controllerAddresses(),
-        settings.copyLimitBytesPerSecond());
-  }
-
-  private static <T> Stream<T> selectValues(Collection<Versioned<T>> parts, long afterVersion) {
-    return parts.stream().filter(part -> part.version() > afterVersion).map(Versioned::value);
+  public TableSnapshot getTable() {
+    if (table == null) {
+      table = new TableSnapshot(tableVersion, settings, nodes.values(), topics.values(), logs);
+    }
+    return table;
   }
 
   public long getRevision() {
@@ -210,7 +187,7 @@ public final class ClusterState {
 
   /** Returns all nodes in order of id, removed ones included. */
   public List<NodeRecord> getNodes() {
-    return selectValues(nodes.values(), 0).toList();
+    return Versioned.selectValues(nodes.values(), 0);
   }
 
   public @Nullable TopicDescriptor findTopic(String name) {
@@ -223,7 +200,7 @@ public final class ClusterState {
   }
 
   public List<TopicDescriptor> getTopics() {
-    return selectValues(topics.values(), 0).toList();
+    return Versioned.selectValues(topics.values(), 0);
   }
 
   public int getLogCount() {
@@ -240,7 +217,7 @@ public final class ClusterState {
   }
 
   public List<LogRecord> getLogs() {
-    return selectValues(logs, 0).toList();
+    return Versioned.selectValues(logs, 0);
   }
 
   public long getCommitOffset(int logId) {

@@ -3,6 +3,7 @@ package io.chainlog.simulator.cluster;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.session.PollResponder;
 import io.chainlog.simulator.runtime.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class PollLink implements PollConnection {
   private final Network.Channel polls;
   private final Network.Channel replies;
   private @Nullable ControllerProcess acceptor;
+  private @Nullable PollResponder responder;
   private boolean closed;
 
   PollLink(SimulatedCluster cluster, NodeProcess node, String address) {
@@ -47,6 +49,19 @@ final class PollLink implements PollConnection {
         reply, () -> node.submitTask(() -> node.getCore().handlePollReply(address, reply)));
   }
 
+  @Override
+  public void setResponder(PollResponder nextResponder) {
+    responder = nextResponder;
+  }
+
+  /** As the server's socket thread does, answers before the core has examined the poll. */
+  private void handlePoll(ControllerProcess process, Poll poll) {
+    if (responder != null && responder.canAnswer(poll)) {
+      responder.answerPoll(poll, Math.floorDiv(process.runtime().getMonotonicNanos(), 1_000_000));
+    }
+    process.core().handlePoll(this, poll);
+  }
+
   private void deliverPoll(Poll poll) {
     if (acceptor == null && !closed) {
       acceptor = controller.findProcess();
@@ -56,7 +71,7 @@ final class PollLink implements PollConnection {
     }
     ControllerProcess process = acceptor;
     if (process != null && process.runtime().isAlive()) {
-      process.runtime().deliverInput(() -> process.core().handlePoll(this, poll));
+      process.runtime().deliverInput(() -> handlePoll(process, poll));
     } else if (controller.isPowered()) {
       closeFromController();
     }

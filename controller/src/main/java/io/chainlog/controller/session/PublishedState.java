@@ -1,0 +1,40 @@
+package io.chainlog.controller.session;
+
+import io.chainlog.controller.state.TableSnapshot;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a {@link PollResponder} needs of one leadership. Only the core's thread changes it. */
+public final class PublishedState {
+  private final AtomicLong nextSequence = new AtomicLong(1);
+  private volatile long committedSequence;
+  private volatile TableSnapshot table;
+
+  public PublishedState(TableSnapshot table) {
+    this.table = table;
+  }
+
+  /** Must precede the submission of the command, so that no later poll relies on its commit. */
+  public long allocateSequence() {
+    return nextSequence.getAndIncrement();
+  }
+
+  /** A reader that sees {@code sequence}, and then reads the table, gets at least this one. */
+  public void publishCommit(long sequence, TableSnapshot currentTable) {
+    table = currentTable;
+    committedSequence = sequence;
+  }
+
+  /** Returns the sequence of the next command that the leader will submit. */
+  long getNextSequence() {
+    return nextSequence.get();
+  }
+
+  /** Returns the highest sequence of the leader's commands that have committed. */
+  public long getCommittedSequence() {
+    return committedSequence;
+  }
+
+  TableSnapshot getTable() {
+    return table;
+  }
+}
