@@ -78,7 +78,23 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
     throw new AuthenticationException("credential was not issued by this cluster");
   }
 
-  private static Credential parseClaims(JWTClaimsSet claims) throws ParseException {
+  /** Returns the id in {@code text} if it is a token, which is not verified, else {@code text}. */
+  static String parseId(String text) {
+    try {
+      return Objects.requireNonNullElse(SignedJWT.parse(text).getJWTClaimsSet().getJWTID(), text);
+    } catch (ParseException _) {
+      return text;
+    }
+  }
+
+  private static Credential parseClaims(JWTClaimsSet claims)
+      throws ParseException, AuthenticationException {
+    if (claims.getNotBeforeTime() != null
+        && Instant.now().isBefore(claims.getNotBeforeTime().toInstant())) {
+      throw new AuthenticationException(
+          "credential id=%s is not valid before %s"
+              .formatted(claims.getJWTID(), claims.getNotBeforeTime().toInstant()));
+    }
     var actions =
         claims.getStringListClaim("actions").stream()
             .map(name -> Action.valueOf(name.toUpperCase(Locale.ROOT)))

@@ -2,6 +2,7 @@ package io.chainlog.transport.security;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -127,7 +128,11 @@ public final class SecurityContext implements AutoCloseable {
   private void addTls(Channel channel, Function<SecurityMaterial, SslContext> selectContext) {
     SecurityMaterial current = material;
     if (current != null) {
-      channel.pipeline().addLast(selectContext.apply(current).newHandler(channel.alloc()));
+      SslHandler handler = selectContext.apply(current).newHandler(channel.alloc());
+      // By default a closed connection with a full socket keeps its buffers and stays active for
+      // 3 s. The value 0 would disable the timeout.
+      handler.setCloseNotifyFlushTimeoutMillis(1);
+      channel.pipeline().addLast(handler);
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -13,6 +14,10 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
@@ -30,10 +35,12 @@ public final class SecurityFiles {
   /** One Base64 key a line. The first signs credentials, and each one verifies them. */
   static final String CREDENTIAL_KEYS = "credential.keys";
 
-  /** Optional. One credential id a line. */
+  /** Optional. One credential or credential id a line. */
   static final String REVOKED_CREDENTIALS = "revoked-credentials";
 
   static final int CREDENTIAL_KEY_BYTES = 32;
+
+  private static final Pattern WORD_SEPARATOR = Pattern.compile("[\\h,;#\"']+");
 
   private SecurityFiles() {}
 
@@ -80,7 +87,22 @@ public final class SecurityFiles {
     }
   }
 
-  static List<String> readLines(Path file) throws IOException {
+  /**
+   * An id may be any string, so no line can be refused as malformed. Each line and each word of it
+   * counts, because a comment, a quote or a separator must not leave a credential valid.
+   */
+  static Set<String> readRevokedIds(Path file) throws IOException {
+    if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+      return Set.of();
+    }
+    return readLines(file).stream()
+        .filter(line -> !line.startsWith("#"))
+        .flatMap(line -> Stream.concat(Stream.of(line), WORD_SEPARATOR.splitAsStream(line)))
+        .map(Credential::parseId)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static List<String> readLines(Path file) throws IOException {
     return readText(file).lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
   }
 

@@ -4,7 +4,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -41,9 +40,8 @@ final class SecurityMaterial {
     trustManager = createTrustManager(trustedCertificates);
     credentialKeys =
         SecurityFiles.readCredentialKeys(directory.resolve(SecurityFiles.CREDENTIAL_KEYS));
-    Path revokedFile = directory.resolve(SecurityFiles.REVOKED_CREDENTIALS);
     revokedCredentialIds =
-        Files.exists(revokedFile) ? Set.copyOf(SecurityFiles.readLines(revokedFile)) : Set.of();
+        SecurityFiles.readRevokedIds(directory.resolve(SecurityFiles.REVOKED_CREDENTIALS));
     memberToken =
         new Credential(
                 "member-" + UUID.randomUUID(),

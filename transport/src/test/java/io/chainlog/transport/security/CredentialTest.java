@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,12 +15,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialTest {
   private static final Duration VALIDITY = Duration.ofDays(1);
@@ -87,6 +93,31 @@ class CredentialTest {
         memberDirectory.resolve("revoked-credentials"),
         "\uFEFF" + issued.claims().id() + "\r\n\r\n");
     await().untilAsserted(() -> assertRefused(issued.token(), "revoked"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%1$s # stolen", "\"%1$s\",truck-7", "other;%1$s", "%2$s"})
+  void revokesAnIdAmongOtherTextOrAWholeToken(String lineFormat) throws IOException {
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Files.writeString(
+        memberDirectory.resolve("revoked-credentials"),
+        lineFormat.formatted(issued.claims().id(), issued.token()));
+    await().untilAsserted(() -> assertRefused(issued.token(), "revoked"));
+  }
+
+  @Test
+  void refusesTokenBeforeItsNotBeforeTime() throws Exception {
+    SignedJWT issued = SignedJWT.parse(authority.issueCredential(TRUCK, VALIDITY).token());
+    var claims =
+        new JWTClaimsSet.Builder(issued.getJWTClaimsSet())
+            .notBeforeTime(Date.from(Instant.now().plus(Duration.ofHours(1))));
+    var token = new SignedJWT(issued.getHeader(), claims.build());
+    token.sign(
+        new MACSigner(
+            SecurityFiles.readCredentialKeys(memberDirectory.resolve("credential.keys"))
+                .getFirst()));
+
+    assertRefused(token.serialize(), "not valid before");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,6 +22,7 @@ import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -76,6 +78,30 @@ class TlsTest {
     assertThat(renewed).isNotEqualTo(original);
     await().until(() -> exchangeByte().equals(renewed));
     assertThat(server.createKeyManager().getCertificateChain("")).containsExactly(renewed);
+  }
+
+  @Test
+  void closesConnectionWhoseReceiverDoesNotRead() throws Exception {
+    var accepted = new CompletableFuture<Channel>();
+    new Sockets(server).listenForMembers(address, group, accepted::complete);
+    Channel sender =
+        new Sockets(server)
+            .connectToMember(address.advertised(), group.next(), _ -> {})
+            .sync()
+            .channel();
+    accepted.get().pipeline().get(SslHandler.class).handshakeFuture().sync();
+    accepted.get().config().setAutoRead(false);
+
+    var _ = sender.writeAndFlush(Unpooled.wrappedBuffer(new byte[32 << 20]));
+    // Timers of one event loop run in the order of their deadlines, however late they are.
+    group
+        .submit(
+            () -> {
+              var _ = sender.close();
+            })
+        .sync();
+
+    assertThat(group.schedule(sender::isOpen, 100, TimeUnit.MILLISECONDS).get()).isFalse();
   }
 
   private SecurityContext loadMember(String authorityName, String memberName) throws IOException {
