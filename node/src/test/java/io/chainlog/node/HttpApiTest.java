@@ -8,7 +8,9 @@ import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
 import io.chainlog.transport.security.SecurityConfig;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -125,6 +127,33 @@ class HttpApiTest {
   }
 
   @Test
+  void refusesCompressedBodyAndTimeInSeconds() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String headers =
+        "Host: localhost\r\nConnection: close\r\nContent-Encoding: gzip\r\nContent-Length: 1\r\n";
+
+    assertThat(sendRaw("POST " + APPEND + "1 HTTP/1.1\r\n" + headers + "\r\nx"))
+        .startsWith("HTTP/1.1 415");
+    assertThat(http.sendGet(LOG + "entries?since=1799300000"))
+        .startsWith("400")
+        .contains("milliseconds");
+    assertThat(http.sendGet(LOG + "entries?since=1799300000000")).startsWith("200");
+  }
+
+  @Test
+  void followsLogWithoutChunksOverHttp10() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
+
+    try (Socket socket =
+        startRawRequest("GET " + LOG + "follow HTTP/1.0\r\nHost: localhost\r\n\r\n")) {
+      var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).lines();
+      assertThat(lines.dropWhile(line -> !line.isEmpty()).skip(1).findFirst().orElseThrow())
+          .startsWith("{\"offset\":0,");
+    }
+  }
+
+  @Test
   void namesCauseOfEachRefusal() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
     assertThat(http.sendPost(APPEND + "-1", "x")).startsWith("400").contains("request_id", "'-1'");
@@ -226,12 +255,16 @@ class HttpApiTest {
 
   /** Returns all that the server sends until it closes the connection. */
   private String sendRaw(String request) throws IOException {
-    try (var socket =
-        new Socket(
-            InetAddress.getLoopbackAddress(),
-            cluster.configs.get("a").httpAddress().bind().port())) {
-      socket.getOutputStream().write(request.getBytes(UTF_8));
+    try (Socket socket = startRawRequest(request)) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  private Socket startRawRequest(String request) throws IOException {
+    var socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(), cluster.configs.get("a").httpAddress().bind().port());
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
   }
 }

@@ -82,6 +82,9 @@ public final class AppendCommand implements Callable<Integer> {
       output.writeLine(completion.join());
       output.flushOutput();
     }
+    if (firstRequestId != null && clientId == null) {
+      System.err.println("A repeat of this input is deduplicated only with --client-id " + id);
+    }
     return 0;
   }
 

@@ -131,8 +131,11 @@ final class AppendPipeline {
 
   private String describeFailure(AppendResult result) {
     if (result.status() == AppendResult.Status.REFUSED) {
-      return "request %d was refused: %s: %s"
-          .formatted(result.requestId(), result.errorCode(), result.message());
+      // A node's refusal already names its code, and the client's own does not.
+      String code = result.errorCode() + ": ";
+      return "request %d was refused: %s%s"
+          .formatted(
+              result.requestId(), result.message().contains(code) ? "" : code, result.message());
     }
     return "request %d has an unknown outcome: %s; to retry, repeat the input with --client-id %s --request-id %d"
         .formatted(result.requestId(), result.message(), client.getClientId(), firstRequestId);

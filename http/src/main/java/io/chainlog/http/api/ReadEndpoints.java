@@ -123,12 +123,21 @@ public final class ReadEndpoints {
     long value = parameters.getNumber(given.getFirst(), 0, Long.MAX_VALUE);
     return switch (given.getFirst()) {
       case "from" -> CompletableFuture.completedFuture(value);
-      case "since" -> client.findOffsetByTime(log, value);
+      case "since" -> client.findOffsetByTime(log, checkTimestampMs(value));
       default ->
           client
               .getOffsetRange(log)
               .thenApply(range -> Math.max(range.startOffset(), range.latestOffset() - value));
     };
+  }
+
+  /** A time in seconds has ten digits, and would select the whole log. */
+  private static long checkTimestampMs(long value) {
+    if (Long.toString(value).length() == 10) {
+      throw HttpError.createInvalidArgument(
+          "since=%d is a time in seconds; expected milliseconds since 1970".formatted(value));
+    }
+    return value;
   }
 
   private static void writePage(

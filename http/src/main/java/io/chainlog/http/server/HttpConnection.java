@@ -54,6 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private int reservedBytes;
   private boolean keepAlive;
+  private boolean supportsChunks;
 
   HttpConnection(Channel channel, Router router, Semaphore bodyBudget) {
     this.channel = channel;
@@ -141,7 +142,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     releaseBody();
     var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
-    HttpUtil.setTransferEncodingChunked(response, true);
+    HttpUtil.setTransferEncodingChunked(response, supportsChunks);
     addCommonHeaders(response);
     var _ = channel.writeAndFlush(response);
     channel.config().setAutoRead(true);
@@ -149,7 +150,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void beginRequest(HttpRequest request) {
     keepAlive = HttpUtil.isKeepAlive(request);
+    supportsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     match = router.matchRequest(request);
+    checkContentEncoding(request);
     checkBodySize(HttpUtil.getContentLength(request, 0L));
     if (HttpUtil.is100ContinueExpected(request)) {
       var _ =
@@ -216,6 +219,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       response.headers().set(HttpHeaderNames.RETRY_AFTER, 1);
+    }
+  }
+
+  /** Compressed bytes would be stored as the payload, and no reader would learn their encoding. */
+  private static void checkContentEncoding(HttpRequest request) {
+    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+    if (!encoding.equalsIgnoreCase("identity")) {
+      throw new HttpError(
+          HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+          ErrorCode.INVALID_ARGUMENT,
+          "Content-Encoding '%s' is not supported; send the body uncompressed".formatted(encoding));
     }
   }
 
