@@ -108,13 +108,12 @@ public final class CheckpointStore {
                 client.getOffsetRange(log).thenApply(range -> new CheckpointStatus(offset, range)));
   }
 
-  /** Returns every saved checkpoint, by name and log. */
+  /** Returns every saved checkpoint, by name and log. A trimmed registry is an error. */
   public CompletableFuture<List<CheckpointId>> listCheckpoints() {
     Set<String> clientIds = ConcurrentHashMap.newKeySet();
     return client
-        .getOffsetRange(registryLog)
-        .thenCompose(
-            range -> collectClientIds(range.startOffset(), range.latestOffset(), clientIds))
+        .getLatestOffset(registryLog)
+        .thenCompose(endOffset -> collectClientIds(0, endOffset, clientIds))
         .thenApply(
             unused ->
                 clientIds.stream()
