@@ -105,9 +105,14 @@ final class AppendStream extends Activity {
     }
     ChainlogException failure = findLastFailure();
     boolean isRouteSuspect = failure != null && failure.getErrorCode() != ErrorCode.OVERLOADED;
+    long waitedNanos = nowNanos - progressNanos;
+    if (!isRouteSuspect) {
+      // A head that acknowledges other clients is only slow, and polls would add to its load.
+      waitedNanos = Math.min(waitedNanos, log.getHeadSilenceNanos(nowNanos));
+    }
     long delayNanos =
         Math.min(
-            log.refreshIfLate(nowNanos - progressNanos, isRouteSuspect, nowNanos),
+            log.refreshIfLate(waitedNanos, isRouteSuspect, nowNanos),
             timeoutNanos - (nowNanos - oldest.submitNanos));
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
@@ -120,6 +125,7 @@ final class AppendStream extends Activity {
     if (response instanceof Response.Acknowledged acknowledged
         && acknowledged.requestId() == append.getRequestId()) {
       progressNanos = nowNanos;
+      log.recordAcknowledgement(nowNanos);
       retryCount = 0;
       lastFailure = null;
       window = Math.min(MAX_WINDOW, window + 1);

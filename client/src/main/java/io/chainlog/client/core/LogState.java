@@ -15,6 +15,7 @@ final class LogState {
   private final LogName name;
   private LogRoute route;
   private long lastRefreshNanos;
+  private long lastAcknowledgementNanos;
   private int nextReaderIndex;
 
   LogState(RouteCache cache, LogName name, LogRoute route, CoreContext context) {
@@ -22,6 +23,7 @@ final class LogState {
     this.name = name;
     this.route = route;
     lastRefreshNanos = context.getNowNanos() - LATE_NANOS;
+    lastAcknowledgementNanos = lastRefreshNanos;
     nextReaderIndex = context.random.nextInt(1 << 16);
   }
 
@@ -50,6 +52,15 @@ final class LogState {
 
   @Nullable String getHeadAddress() {
     return route.addresses().isEmpty() ? null : route.addresses().get(0);
+  }
+
+  void recordAcknowledgement(long nowNanos) {
+    lastAcknowledgementNanos = nowNanos;
+  }
+
+  /** Returns the time since the head last acknowledged an append of any client on this thread. */
+  long getHeadSilenceNanos(long nowNanos) {
+    return nowNanos - lastAcknowledgementNanos;
   }
 
   /** Spreads subscriptions: in rotation within a thread, and from a random start across them. */

@@ -18,6 +18,7 @@ import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -92,6 +93,26 @@ class FailoverTest {
     var result = appendText(network.createClient(createOptions()), 1, "second");
 
     assertThat(network.scheduler.runUntil(result::isDone)).as("four round trips").isEqualTo(4);
+  }
+
+  @Test
+  void queriesNoRouteWhileTheHeadAcknowledgesOtherClients() {
+    var lateResult = appendToStalledChain();
+    cluster.script =
+        request ->
+            request instanceof Request.Append
+                ? new Response.Acknowledged(request.correlationId(), 0, 2)
+                : null;
+    ClientCore otherClient = group.createClient("van", "");
+    for (int appendIndex = 0; appendIndex < 10; appendIndex++) {
+      network.awaitResult(appendText(otherClient, 0, "third"));
+      network.scheduler.advanceMillis(20);
+    }
+
+    assertThat(lateResult).isNotDone();
+    assertThat(cluster.countRequests(Request.GetRoute.class)).isZero();
+    network.scheduler.advanceMillis(50);
+    assertThat(cluster.countRequests(Request.GetRoute.class)).isPositive();
   }
 
   @Test
