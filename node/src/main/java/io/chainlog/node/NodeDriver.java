@@ -83,6 +83,11 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
   public void stopWithError(String reason) {
     runtime.coreLoop().failNode(new IOException(reason));
   }

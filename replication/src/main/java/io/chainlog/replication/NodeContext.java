@@ -24,7 +24,7 @@ public final class NodeContext {
   private final NodeEnvironment environment;
   private final ControllerPoller poller;
   private final ChainTable table = new ChainTable();
-  private final AppendBudget appendBudget = new AppendBudget();
+  private final AppendBudget appendBudget;
   private final NodeHealth health;
   private final BulkPacer bulkPacer;
 
@@ -39,6 +39,7 @@ public final class NodeContext {
     this.scheduler = scheduler;
     this.environment = environment;
     this.poller = poller;
+    this.appendBudget = new AppendBudget(environment.getMaxHeapBytes());
     this.health = new NodeHealth(scheduler);
     this.bulkPacer = new BulkPacer(scheduler);
   }

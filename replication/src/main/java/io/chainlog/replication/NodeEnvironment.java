@@ -20,6 +20,11 @@ public interface NodeEnvironment {
   /** Sends a poll, and connects if needed. It may be dropped. */
   void sendPoll(String controllerAddress, Poll poll);
 
+  /** Returns the size of the heap, which lowers the limits of the append queues if it is small. */
+  default long getMaxHeapBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Ends the process with an error: its disk failed or the controller rejected it. */
   void stopWithError(String reason);
 }

@@ -48,8 +48,15 @@ public final class AppendBudget {
   }
 
   /** Admitted and not committed. It also bounds what the other members hold in memory. */
-  final Limit uncommitted = new Limit(64 << 10, 8 << 20, 16 << 20);
+  final Limit uncommitted;
 
   /** Received and not admitted. */
-  final Limit held = new Limit(64 << 10, 24 << 20, 32 << 20);
+  final Limit held;
+
+  /** Creates limits that together take at most 3/16 of a small heap. */
+  public AppendBudget(long maxHeapBytes) {
+    long unitBytes = Math.min(8 << 20, maxHeapBytes / 32);
+    uncommitted = new Limit(64 << 10, unitBytes, 2 * unitBytes);
+    held = new Limit(64 << 10, 3 * unitBytes, 4 * unitBytes);
+  }
 }

@@ -1,0 +1,32 @@
+package io.chainlog.replication.append;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class AppendBudgetTest {
+  private static final int APPEND_BYTES = 1024;
+
+  @ParameterizedTest
+  @CsvSource({"64, 1, 8", "64, 2, 12", "2048, 1, 32", "2048, 2, 48"})
+  void limitsFollowASmallHeap(long heapMib, int logCount, long expectedMib) {
+    var budget = new AppendBudget(heapMib << 20);
+    long byteCount = 0;
+    for (int logIndex = 0; logIndex < logCount; logIndex++) {
+      byteCount += fillAccount(budget.uncommitted) + fillAccount(budget.held);
+    }
+
+    assertThat(byteCount).isEqualTo(expectedMib << 20);
+  }
+
+  private static long fillAccount(AppendBudget.Limit limit) {
+    AppendBudget.Account account = limit.openAccount();
+    long byteCount = 0;
+    while (account.hasCapacity()) {
+      account.addBytes(APPEND_BYTES);
+      byteCount += APPEND_BYTES;
+    }
+    return byteCount;
+  }
+}
