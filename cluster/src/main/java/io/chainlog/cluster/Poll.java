@@ -24,4 +24,5 @@ public record Poll(
     boolean majorityContact,
     long freeDiskBytes,
     int extraDelayMs,
+    NodeDelay delay,
     List<ReplicaReport> replicas) {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -133,7 +134,8 @@ class ControllerServerTest {
     try (var client = new ControlClient(address)) {
       client.sendMessage(
           new ControlMessage.PollRequest(
-              new Poll(0, NODE, 1, 0, false, false, true, 1L << 40, 0, List.of())));
+              new Poll(
+                  0, NODE, 1, 0, false, false, true, 1L << 40, 0, NodeDelay.UNKNOWN, List.of())));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

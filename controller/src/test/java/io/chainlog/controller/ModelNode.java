@@ -4,6 +4,7 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
@@ -61,6 +62,11 @@ final class ModelNode implements PollConnection {
   boolean cutOffFromController;
   long copyBytesPerSecond = 1L << 30;
   int extraDelayMs;
+  int syncMicros = 1000;
+
+  /** The delay of its client threads while it heads a chain. */
+  int headMicros;
+
   long clusterId;
   long tableVersion;
   long sequence;
@@ -258,6 +264,13 @@ final class ModelNode implements PollConnection {
     return suspicions;
   }
 
+  private NodeDelay measureDelay() {
+    var indexes = chains.values().stream().map(chain -> chain.findMemberIndex(identity)).toList();
+    return indexes.stream().anyMatch(index -> index >= 0)
+        ? new NodeDelay(syncMicros, 200, indexes.contains(0) ? headMicros : 0)
+        : NodeDelay.UNKNOWN;
+  }
+
   Poll createPoll() {
     var reports = new ArrayList<ReplicaReport>();
     replicas.forEach(
@@ -291,6 +304,7 @@ final class ModelNode implements PollConnection {
         majorityContact,
         1L << 50,
         extraDelayMs,
+        measureDelay(),
         reports);
   }
 }

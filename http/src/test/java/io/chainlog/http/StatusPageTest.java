@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -52,7 +53,19 @@ class StatusPageTest {
             0,
             List.of(
                 new NodeStatus(
-                    "n3", "h:1", NodeStatus.State.DOWN, "", "", "", 0, 0, 0, 0, 0, false)),
+                    "n3",
+                    "h:1",
+                    NodeStatus.State.DOWN,
+                    "",
+                    "",
+                    "",
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    false,
+                    NodeDelay.UNKNOWN)),
             List.of(new ControllerStatus("c1", "h:2", true)),
             List.of(
                 createLog(0, LogStatus.State.WHOLE, List.of(serving)),

@@ -25,6 +25,7 @@ final class NodeDriver implements NodeEnvironment {
   private final PeerSender peerSender;
   private final PollSender pollSender;
   private final ClientListener clientListener;
+  private final ClientDelayProbe delayProbe;
 
   NodeDriver(NodeRuntime runtime, NodeStore store, List<NodeLoop> clientLoops) {
     this.runtime = runtime;
@@ -43,11 +44,13 @@ final class NodeDriver implements NodeEnvironment {
     peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
     clientListener = new ClientListener(runtime, clientLoops, core);
+    delayProbe = new ClientDelayProbe(runtime.coreLoop(), clientLoops, core.getDelays());
   }
 
   /** Binds both ports before the first poll advertises them. */
   void startDriver() throws IOException {
     runtime.coreLoop().execute(core::startNode);
+    runtime.coreLoop().execute(delayProbe::probeNextLoop);
     new PeerAcceptor(runtime, this::handlePeerMessage, core::handlePeerDisconnect).startListening();
     clientListener.startListening();
   }

@@ -10,6 +10,7 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.health.DelayMeter;
 import io.chainlog.storage.NodeStore;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -153,6 +154,10 @@ public final class NodeCore {
     poller.requestUrgentPoll();
   }
 
+  public DelayMeter getDelays() {
+    return context.getHealth().getDelays();
+  }
+
   public ChainTable getTable() {
     return context.getTable();
   }
@@ -188,6 +193,7 @@ public final class NodeCore {
         poller.hasMajorityContact(),
         store.getFreeDiskBytes(),
         poller.getExtraDelayMs(),
+        getDelays().getDelay(),
         createReports());
   }
 

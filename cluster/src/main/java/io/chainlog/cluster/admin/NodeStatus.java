@@ -1,5 +1,7 @@
 package io.chainlog.cluster.admin;
 
+import io.chainlog.cluster.NodeDelay;
+
 /**
  * A registered node.
  *
@@ -19,7 +21,8 @@ public record NodeStatus(
     int headCount,
     long storedBytes,
     long freeDiskBytes,
-    boolean diskFull) {
+    boolean diskFull,
+    NodeDelay delay) {
 
   /** The first state in this order that applies. */
   public enum State {
@@ -30,6 +33,8 @@ public record NodeStatus(
     /** Marked for draining, and no log depends on it any longer. */
     DRAINED,
     DRAINING,
+    /** Delayed appends much more than its peers, and gives up its roles for a while. */
+    SLOW,
     /** Was removed from chains repeatedly, and joins none until its backoff ends. */
     BACKOFF,
     UP

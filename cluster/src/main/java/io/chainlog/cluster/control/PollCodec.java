@@ -9,6 +9,7 @@ import static io.chainlog.protocol.Fields.writeString;
 
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
@@ -29,7 +30,10 @@ final class PollCodec {
         .writeBoolean(poll.diskFull())
         .writeBoolean(poll.majorityContact())
         .writeLong(poll.freeDiskBytes())
-        .writeShort(poll.extraDelayMs());
+        .writeShort(poll.extraDelayMs())
+        .writeInt(poll.delay().syncMicros())
+        .writeInt(poll.delay().roundTripMicros())
+        .writeInt(poll.delay().clientMicros());
     writeList(output, poll.replicas(), PollCodec::writeReport);
   }
 
@@ -44,6 +48,7 @@ final class PollCodec {
         input.readBoolean(),
         input.readLong(),
         input.readUnsignedShort(),
+        new NodeDelay(input.readInt(), input.readInt(), input.readInt()),
         readList(input, PollCodec::readReport));
   }
 

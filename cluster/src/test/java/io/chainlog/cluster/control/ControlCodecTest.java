@@ -7,6 +7,7 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
@@ -69,7 +70,18 @@ class ControlCodecTest {
   static final List<ControlMessage> MESSAGES =
       List.of(
           new ControlMessage.PollRequest(
-              new Poll(1, NODE, 2, 3, false, true, true, 4, 400, List.of(REPORT))),
+              new Poll(
+                  1,
+                  NODE,
+                  2,
+                  3,
+                  false,
+                  true,
+                  true,
+                  4,
+                  400,
+                  new NodeDelay(5, 6, 7),
+                  List.of(REPORT))),
           new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, UPDATE)),
           new ControlMessage.PollResponse(4, new PollReply.Accepted(1, 2, 3, null)),
           new ControlMessage.PollResponse(new PollReply.NotLeader("")),

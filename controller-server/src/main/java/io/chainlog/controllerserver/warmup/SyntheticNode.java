@@ -3,6 +3,7 @@ package io.chainlog.controllerserver.warmup;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -42,7 +43,17 @@ public final class SyntheticNode {
     List<ReplicaReport> reports =
         chains.values().stream().map(chain -> createReport(chain, endOffset)).toList();
     return new Poll(
-        clusterId, descriptor, ++sequence, tableVersion, false, false, true, 1L << 42, 0, reports);
+        clusterId,
+        descriptor,
+        ++sequence,
+        tableVersion,
+        false,
+        false,
+        true,
+        1L << 42,
+        0,
+        NodeDelay.UNKNOWN,
+        reports);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -98,7 +98,8 @@ public final class StatusBuilder {
         headCount,
         poll == null ? 0 : poll.replicas().stream().mapToLong(ReplicaReport::storedBytes).sum(),
         node.getFreeDiskBytes(),
-        node.isDiskFull());
+        node.isDiskFull(),
+        node.getDelay());
   }
 
   private NodeStatus.State classifyNode(NodeView node) {
@@ -115,6 +116,9 @@ public final class StatusBuilder {
       return views.stream().anyMatch(view -> NodeOperations.isNeeded(view, node))
           ? NodeStatus.State.DRAINING
           : NodeStatus.State.DRAINED;
+    }
+    if (node.isSlow()) {
+      return NodeStatus.State.SLOW;
     }
     return node.inBackoff() ? NodeStatus.State.BACKOFF : NodeStatus.State.UP;
   }

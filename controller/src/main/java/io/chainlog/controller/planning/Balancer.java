@@ -47,7 +47,9 @@ public final class Balancer {
   }
 
   private static boolean isSteady(ReplicaView replica) {
-    return replica.node().isAvailable() && replica.node().uptimeMs() >= Timeouts.BALANCE_MS;
+    return replica.node().isAvailable()
+        && !replica.node().isSlow()
+        && replica.node().uptimeMs() >= Timeouts.BALANCE_MS;
   }
 
   private static boolean isMovable(ChainView view) {
@@ -85,7 +87,7 @@ public final class Balancer {
     List<ReplicaView> targets =
         candidates
             .filter(target -> target.node().isAvailable() && !view.isMember(target))
-            .filter(target -> !target.isDiverged() && !target.avoided())
+            .filter(target -> !target.isDiverged() && !target.avoided() && !target.node().isSlow())
             .filter(target -> target.node().getFreeDiskBytes() > logBytes - target.getStoredBytes())
             .filter(t -> !view.getChain().deletions().contains(t.getIdentity().storageId()))
             .toList();

@@ -79,6 +79,9 @@ public final class ChainHealth {
     if (!view.massSilence() && node.silenceMs() >= Timeouts.SILENT_MEMBER_MS) {
       return new Intent(Departure.AFTER_REPLACEMENT, "does not reach the controllers");
     }
+    if (node.slowness() == Slowness.SLOW_MEMBER) {
+      return new Intent(Departure.AFTER_REPLACEMENT, node.formatSlowness());
+    }
     // If no member has the whole log, another node's copy would stall at the same range.
     if (replica.durations().copyStallMs() >= Timeouts.COPY_STALL_MS
         && workingMembers.stream().anyMatch(ReplicaView::holdsWholeLog)) {

@@ -102,6 +102,7 @@ final class ChainPlanner {
             .filter(member -> member.isComplete() && coversAlone(member))
             .min(
                 Comparator.comparing(health::getDeparture)
+                    .thenComparing(member -> member.node().isSlow())
                     .thenComparing(member -> !member.holdsWholeLog()))
             .orElse(null);
     if (members.isEmpty() || !view.isHead(members.getFirst())) {
@@ -119,6 +120,13 @@ final class ChainPlanner {
     if (health.getDeparture(successor).compareTo(departure) < 0
         && (departure == Departure.IMMEDIATE || isReplaced(head))) {
       reasons.add("head %s %s".formatted(head.getId(), health.getIntent(head).reason()));
+      return successor;
+    }
+    if (head.node().isSlow()
+        && !successor.node().isSlow()
+        && isStaying(successor)
+        && view.log().isActive()) {
+      reasons.add("head %s %s".formatted(head.getId(), head.node().formatSlowness()));
       return successor;
     }
     return head;
@@ -173,7 +181,10 @@ final class ChainPlanner {
 
   /** Returns whether the other members make a full chain with as many whole copies as it has. */
   private boolean isReplaced(ReplicaView leaving) {
-    boolean needsWholeCopies = view.isServing(leaving) && leaving.node().isLive();
+    NodeView node = leaving.node();
+    // A slow member keeps its replica until the chain is whole, so appends need not wait for it.
+    boolean leavesBeforeCopy = node.slowness() == Slowness.SLOW_MEMBER && !node.node().draining();
+    boolean needsWholeCopies = view.isServing(leaving) && node.isLive() && !leavesBeforeCopy;
     return countMembers(
             member ->
                 !member.getId().equals(leaving.getId())

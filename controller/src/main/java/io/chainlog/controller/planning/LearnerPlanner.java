@@ -90,6 +90,7 @@ final class LearnerPlanner {
             .filter(candidate -> isCandidate(candidate, learners))
             .filter(candidate -> allowsSpare || isFormerMember(candidate))
             .filter(candidate -> !isPlanned || placement.hasCopyCapacity(candidate.getId()))
+            .filter(candidate -> !isPlanned || !candidate.node().isSlow())
             .filter(c -> !isPlanned || move == null || move.targetNode().equals(c.getId())));
   }
 
@@ -97,6 +98,7 @@ final class LearnerPlanner {
   private List<NodeIdentity> chooseCheaperReplica() {
     return view.replicas().values().stream()
         .filter(replica -> isCandidate(replica, List.of()) && !replica.avoided())
+        .filter(replica -> !replica.node().isSlow())
         .filter(health::savesCopying)
         .min(Comparator.comparingLong(view::estimateBytesToCopy))
         .map(replica -> List.of(replica.getIdentity()))

@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.controller.state.NodeRecord;
@@ -21,7 +22,8 @@ public record NodeView(
     boolean disconnected,
     long silenceMs,
     long uptimeMs,
-    boolean inBackoff) {
+    boolean inBackoff,
+    Slowness slowness) {
 
   public NodeIdentity getIdentity() {
     return node.getIdentity();
@@ -50,6 +52,18 @@ public record NodeView(
 
   public boolean isDiskFull() {
     return poll != null && poll.diskFull();
+  }
+
+  public boolean isSlow() {
+    return slowness != Slowness.NONE;
+  }
+
+  public String formatSlowness() {
+    return "is much slower than its peers: " + getDelay();
+  }
+
+  public NodeDelay getDelay() {
+    return poll == null ? NodeDelay.UNKNOWN : poll.delay();
   }
 
   public long getFreeDiskBytes() {

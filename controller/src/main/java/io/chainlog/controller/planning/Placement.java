@@ -71,6 +71,7 @@ public final class Placement {
       int headCount = getLoads().countHeads(node.getId());
       int[] rank = {
         countSharedDomains(node, members),
+        node.isSlow() ? 1 : 0,
         members.isEmpty() ? headCount : 0,
         getLoads().countReplicas(node.getId()),
         // A node that is owed a head will get that replica too.
@@ -106,6 +107,7 @@ public final class Placement {
         candidates
             .min(
                 Comparator.comparing(ReplicaView::avoided)
+                    .thenComparing(replica -> replica.node().isSlow())
                     .thenComparingInt(replica -> countSharedDomains(replica.node(), peers))
                     .thenComparingLong(replica -> -replica.getStoredBytes())
                     .thenComparing(replica -> replica.report() == null)

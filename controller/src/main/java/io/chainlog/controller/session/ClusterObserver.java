@@ -33,6 +33,7 @@ public final class ClusterObserver {
   private final List<LogTimers> logTimers = new ArrayList<>();
 
   private final NodeLoads loads;
+  private final SlowNodeTracker slowNodes;
 
   private boolean massSilence;
 
@@ -40,6 +41,7 @@ public final class ClusterObserver {
     this.state = state;
     this.registry = registry;
     loads = new NodeLoads(state.getLogs());
+    slowNodes = new SlowNodeTracker(state, registry, loads, nowMs);
     state.getLogs().forEach(log -> logTimers.add(new LogTimers(log, nowMs)));
   }
 
@@ -79,6 +81,7 @@ public final class ClusterObserver {
   /** Updates the cluster-wide conditions, and lists the logs of nodes that have fallen silent. */
   public void handleTick(long nowMs, IntConsumer affectedLogs) {
     noise.handleTick(registry, nowMs);
+    slowNodes.handleTick(nowMs);
     detectSilence(nowMs, affectedLogs);
   }
 
@@ -130,7 +133,8 @@ public final class ClusterObserver {
         session != null && session.isDisconnected(),
         registry.measureSilenceMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),
-        backoff.isInBackoff(nodeId, nowMs));
+        backoff.isInBackoff(nodeId, nowMs),
+        slowNodes.getSlowness(nodeId, nowMs));
   }
 
   /** Returns the nodes that were not removed, in order of id. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
@@ -228,6 +229,7 @@ class LogPlannerTest {
             true,
             1L << 40,
             0,
+            NodeDelay.UNKNOWN,
             List.of(report));
     var node =
         new NodeView(
@@ -236,7 +238,8 @@ class LogPlannerTest {
             condition == Condition.CRASHED,
             condition == Condition.SILENT ? 2000 : 10,
             5000,
-            false);
+            false,
+            Slowness.NONE);
     return new ReplicaView(
         node,
         report,

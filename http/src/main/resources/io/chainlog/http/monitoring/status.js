@@ -12,6 +12,7 @@ const SEVERITIES = {
   WHOLE: "good",
   COPYING: "busy", SYNCING: "busy", LEARNER: "busy", JOIN: "busy", PLANNED: "busy",
   SHORT: "warning", STOPPING: "warning", DRAINING: "warning", BACKOFF: "warning", RECOVERY: "warning",
+  SLOW: "warning",
   WAITING: "bad", DOWN: "bad", LOST: "bad", DIVERGED: "bad", "DISK FULL": "bad", FAILURE: "bad", FENCE: "bad",
 };
 

@@ -169,7 +169,7 @@ public final class HeartbeatRounds {
         sendNanos
             + TimeUnit.MILLISECONDS.toNanos(
                 requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)]);
-    node.getHealth().recordRoundTrip(node.getNowNanos() - sendNanos);
+    node.getHealth().recordRoundTrip(sender, node.getNowNanos() - sendNanos);
     peer.monitor.handleHeartbeatReply();
   }
 

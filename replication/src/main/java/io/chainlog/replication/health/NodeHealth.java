@@ -25,6 +25,7 @@ public final class NodeHealth {
   private final Scheduler scheduler;
   private final AdaptiveTimeout silenceTimeout;
   private final AdaptiveTimeout diskTimeout;
+  private final DelayMeter delays;
   private final Map<String, PeerContact> contacts = new HashMap<>();
   private long lastSyncNanos;
   private long nextTickNanos;
@@ -38,6 +39,7 @@ public final class NodeHealth {
     this.pauseEndNanos = lastSyncNanos;
     this.silenceTimeout = new AdaptiveTimeout(75, 2000, 3, lastSyncNanos);
     this.diskTimeout = new AdaptiveTimeout(80, 3000, 4, lastSyncNanos);
+    this.delays = new DelayMeter(lastSyncNanos);
   }
 
   /** The next tick is due after {@code delayNanos}. If it is much later, this node was paused. */
@@ -61,14 +63,21 @@ public final class NodeHealth {
   public void handleTick() {
     detectPause(scheduler.getMonotonicNanos());
     silenceTimeout.handleTick(scheduler.getMonotonicNanos());
+    delays.handleTick(scheduler.getMonotonicNanos());
     diskTimeout.handleTick(scheduler.getMonotonicNanos());
   }
 
-  public void recordRoundTrip(long roundTripNanos) {
+  public DelayMeter getDelays() {
+    return delays;
+  }
+
+  public void recordRoundTrip(NodeIdentity peer, long roundTripNanos) {
+    delays.recordRoundTrip(peer.nodeId(), roundTripNanos);
     silenceTimeout.recordDelay(roundTripNanos);
   }
 
   public void recordSync(long durationNanos) {
+    delays.recordSync(durationNanos);
     diskTimeout.recordDelay(durationNanos);
     lastSyncNanos = scheduler.getMonotonicNanos();
   }

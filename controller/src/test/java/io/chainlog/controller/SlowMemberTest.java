@@ -1,0 +1,89 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
+import org.junit.jupiter.api.Test;
+
+class SlowMemberTest {
+  private static final long LOG_BYTES = 100L << 30;
+
+  private final ModelCluster cluster = ModelCluster.startCluster(6, 1, LOG_BYTES);
+  private final ModelNode head = cluster.getMember(0);
+  private final ModelNode middle = cluster.getMember(1);
+  private final ModelNode tail = cluster.getMember(2);
+
+  @Test
+  void handsOverOverloadedHeadWithoutCopy() {
+    head.headMicros = 100_000;
+    cluster.waitUntilChain(4500, middle, head, tail);
+    assertThat(cluster.getStatus().nodes())
+        .filteredOn(node -> node.state() == NodeStatus.State.SLOW)
+        .extracting(NodeStatus::id)
+        .containsExactly(head.id);
+
+    cluster.runFor(120_000);
+    assertThat(cluster.getChanges()).hasSize(1);
+    assertThat(cluster.getChanges().getFirst().reason()).contains("clientMicros=100000");
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void removesSlowMemberOnceSpareJoinsAndKeepsItsReplica() {
+    head.syncMicros = 50_000;
+    cluster.waitUntil(8000, () -> !cluster.getMemberIds().contains(head.id));
+    cluster.runFor(100);
+
+    assertThat(cluster.getMemberIds()).hasSize(3).startsWith(middle.id, tail.id);
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.COPYING);
+    assertThat(head.replicas.get(0).storedBytes).isEqualTo(LOG_BYTES);
+  }
+
+  @Test
+  void readmitsRecoveredMemberInPlaceOfLongCopy() {
+    tail.syncMicros = 50_000;
+    cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(tail.id));
+    tail.syncMicros = 1000;
+
+    cluster.waitUntilChain(25_000, head, middle, tail);
+    assertThat(cluster.copiedBytes).isLessThan(LOG_BYTES / 3);
+  }
+
+  @Test
+  void ignoresShortSlownessAndEquallySlowMembers() {
+    tail.syncMicros = 500_000;
+    cluster.runFor(2000);
+    cluster.nodes.forEach(node -> node.syncMicros = 200_000);
+    tail.syncMicros = 500_000;
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void backsOffWhenTheLogOverloadsEveryHead() {
+    cluster.nodes.forEach(node -> node.headMicros = 100_000);
+    cluster.runFor(700_000);
+    int changeCount = cluster.getChanges().size();
+    cluster.runFor(300_000);
+
+    assertThat(changeCount).isBetween(2, 20);
+    assertThat(cluster.getChanges().size() - changeCount).isLessThanOrEqualTo(3);
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void prefersSlowMemberToShortChain() {
+    var smallCluster = ModelCluster.startCluster(3, 1, LOG_BYTES);
+    ModelNode slowNode = smallCluster.getMember(2);
+    slowNode.syncMicros = 50_000;
+    smallCluster.runFor(10_000);
+    assertThat(smallCluster.getChanges()).isEmpty();
+
+    slowNode.paused = true;
+    smallCluster.waitUntil(500, () -> smallCluster.getMemberIds().size() == 2);
+    slowNode.paused = false;
+    smallCluster.waitUntilWhole(1000);
+  }
+}
