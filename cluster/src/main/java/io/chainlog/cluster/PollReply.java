@@ -18,6 +18,9 @@ public sealed interface PollReply {
   /** The controller does not lead. {@code leaderAddress} is empty if it knows no leader. */
   record NotLeader(String leaderAddress) implements PollReply {}
 
+  /** Sent unasked: the controller, which last answered {@link NotLeader}, now leads. */
+  record Elected() implements PollReply {}
+
   /** The process must exit: it is of another cluster, was removed, or its node id is in use. */
   record Rejected(long incarnation, String reason) implements PollReply {}
 }

@@ -10,6 +10,7 @@ import io.chainlog.transport.HostPort;
 import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,10 +24,11 @@ import java.util.function.LongConsumer;
 
 /**
  * A {@link SyntheticNode} on real sockets. As a real node does, it polls every 90 ms or, while it
- * knows no leader, probes every controller at an interval that grows from 45 to 350 ms.
+ * knows no leader, probes every controller at an interval that grows from 180 to 350 ms.
  */
 final class SimulatedNode {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+  private static final int MIN_PROBE_INTERVAL_TICKS = 4;
   private static final int MAX_PROBE_INTERVAL_TICKS = 7;
 
   /** What all nodes share. {@code deadIds} stands in for the nodes' connections to each other. */
@@ -94,7 +96,8 @@ final class SimulatedNode {
         sendPoll(nextTickNanos);
       }
     } else if (searchTickCount++ >= nextProbeTick) {
-      nextProbeTick += Math.clamp(searchTickCount / 4, 1, MAX_PROBE_INTERVAL_TICKS);
+      nextProbeTick +=
+          Math.clamp(searchTickCount / 4, MIN_PROBE_INTERVAL_TICKS, MAX_PROBE_INTERVAL_TICKS);
       sendPoll(nextTickNanos);
     }
     nextTickNanos += TICK_NANOS;
@@ -115,7 +118,7 @@ final class SimulatedNode {
     }
     for (String address : shared.controllerAddresses()) {
       if (!links.containsKey(address)) {
-        new Link(address);
+        new Link(address, poll);
       } else {
         links.get(address).writePoll(poll);
       }
@@ -127,16 +130,17 @@ final class SimulatedNode {
     final Channel channel;
     final Deque<SentPoll> unanswered = new ArrayDeque<>();
 
-    Link(String address) {
+    Link(String address, Poll firstPoll) {
       var decoder = new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, this::handleFrame);
-      channel =
+      ChannelFuture connection =
           shared
               .sockets()
               .connectToMember(
                   HostPort.parseAddress(address),
                   loop,
-                  opened -> opened.pipeline().addLast(decoder))
-              .channel();
+                  opened -> opened.pipeline().addLast(decoder));
+      channel = connection.channel();
+      connection.addListener(_ -> writePoll(firstPoll));
       links.put(address, this);
       channel
           .closeFuture()
@@ -160,6 +164,10 @@ final class SimulatedNode {
     private void handleFrame(ByteBuf input, int frameBytes) {
       long arrivalNanos = System.nanoTime();
       var response = (ControlMessage.PollResponse) ControlCodec.decodeMessage(input, frameBytes);
+      if (response.reply() instanceof PollReply.Elected) {
+        writePoll(node.createPoll(System.currentTimeMillis()));
+        return;
+      }
       if (!(response.reply() instanceof PollReply.Accepted accepted)) {
         unanswered.clear();
         forgetLeader();

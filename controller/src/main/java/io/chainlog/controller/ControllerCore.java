@@ -11,6 +11,8 @@ import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.Snapshot;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ public final class ControllerCore {
   private final Scheduler scheduler;
   private final ControllerEnvironment environment;
   private final RequestCounts requestCounts = new RequestCounts();
+
+  /** The open connections that were told that this controller does not lead. */
+  private final Set<PollConnection> redirectedConnections = new LinkedHashSet<>();
+
   private ClusterState state = new ClusterState();
   private @Nullable Leadership leadership;
 
@@ -43,6 +49,7 @@ public final class ControllerCore {
       leadership.handlePoll(connection, poll);
       return;
     }
+    redirectedConnections.add(connection);
     connection.sendReply(
         new PollReply.NotLeader(
             environment.getControllers().stream()
@@ -53,6 +60,7 @@ public final class ControllerCore {
   }
 
   public void handleConnectionClose(PollConnection connection) {
+    redirectedConnections.remove(connection);
     if (leadership != null) {
       leadership.handleConnectionClose(connection);
     }
@@ -84,6 +92,8 @@ public final class ControllerCore {
     handleLeadershipLoss();
     leadership = new Leadership(scheduler, environment, state, requestCounts);
     leadership.startLeadership();
+    redirectedConnections.forEach(connection -> connection.sendReply(new PollReply.Elected()));
+    redirectedConnections.clear();
   }
 
   public void handleLeadershipLoss() {

@@ -65,6 +65,14 @@ class ControllerCoreTest {
   }
 
   @Test
+  void notifiesRedirectedNodesOfItsElection() {
+    cluster.core.handleLeadershipLoss();
+    List<PollReply> replies = sendPoll(node.createPoll());
+    cluster.core.handleLeadershipGain();
+    assertThat(replies).endsWith(new PollReply.Elected());
+  }
+
+  @Test
   void sendsNoTableBeforeRegistrationCommits() {
     cluster.hasMajority = false;
     ModelNode added = cluster.addNode();

@@ -12,14 +12,15 @@ import java.util.function.LongFunction;
 /**
  * Polls the controller leader, finds a new one, and tracks contact with a majority (P5). An
  * overloaded leader looks like a lost one, so a search must add little load: controllers that may
- * lead get the usual polls, and all others are probed at a falling rate.
+ * lead get the usual polls, and all others are probed at a falling rate. The winner of an election
+ * notifies the nodes that have probed it.
  *
  * <p>An idle node announces a longer interval in its poll. It waits that long only if the answer
  * brings a new confirmation, so a lost leader or majority restores the usual rate.
  */
 final class ControllerPoller {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
-  private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+  private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(190);
 
   /** Shorter than the silence after which a new leader gives a node no role. */
   private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
@@ -169,6 +170,13 @@ final class ControllerPoller {
     }
   }
 
+  void handleElection(String address) {
+    if (searching) {
+      addCandidate(address);
+      requestUrgentPoll();
+    }
+  }
+
   private void advanceLeaderContact(long nanos) {
     if (nanos - leaderContactNanos > 0) {
       leaderContactNanos = nanos;
@@ -220,9 +228,8 @@ final class ControllerPoller {
     }
   }
 
-  /** A search therefore ends at most a quarter of its duration after a leader exists. */
   private long computeProbeIntervalNanos(long nowNanos) {
-    long minimumNanos = leaderConnected ? POLL_INTERVAL_NANOS : MIN_PROBE_INTERVAL_NANOS;
-    return Math.clamp((nowNanos - searchStartNanos) / 4, minimumNanos, MAX_PROBE_INTERVAL_NANOS);
+    return Math.clamp(
+        (nowNanos - searchStartNanos) / 4, MIN_PROBE_INTERVAL_NANOS, MAX_PROBE_INTERVAL_NANOS);
   }
 }

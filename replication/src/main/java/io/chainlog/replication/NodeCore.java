@@ -124,6 +124,7 @@ public final class NodeCore {
           handleAcceptedPoll(controllerAddress, accepted);
       case PollReply.Rejected rejected when rejected.incarnation() == incarnation ->
           environment.stopWithError("the controller rejected this node: " + rejected.reason());
+      case PollReply.Elected _ -> poller.handleElection(controllerAddress);
       case PollReply.NotLeader notLeader -> {
         poller.handleLeaderHint(notLeader.leaderAddress());
         poller.handleLeaderLoss(controllerAddress);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class ControllerPollerTest {
   private static final class TestEnvironment implements Scheduler, NodeEnvironment {
     final List<String> polledAddresses = new ArrayList<>();
+    final List<Runnable> scheduledTasks = new ArrayList<>();
     long nowNanos;
 
     @Override
@@ -29,7 +30,9 @@ class ControllerPollerTest {
     }
 
     @Override
-    public void schedule(long delayNanos, Runnable task) {}
+    public void schedule(long delayNanos, Runnable task) {
+      scheduledTasks.add(task);
+    }
 
     @Override
     public void sendToPeer(NodeDescriptor target, PeerMessage message) {}
@@ -108,6 +111,16 @@ class ControllerPollerTest {
 
     assertThat(poller.isLeaderKnown()).isTrue();
     assertThat(poller.getLeaderAddress()).isEqualTo("c");
+  }
+
+  @Test
+  void pollsTheWinnerOfAnElectionBeforeTheNextProbe() {
+    runTicks(50, _ -> {});
+
+    poller.handleElection("c");
+    environment.scheduledTasks.forEach(Runnable::run);
+
+    assertThat(environment.polledAddresses).containsExactly("c");
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class ControlCodec {
   private static final int ADMIN_REQUEST = 5;
   private static final int ADMIN_RESPONSE = 6;
   private static final int ADMIN_REDIRECT = 7;
+  private static final int ELECTED = 8;
 
   private ControlCodec() {}
 
@@ -84,6 +85,7 @@ public final class ControlCodec {
       }
       case PollReply.NotLeader(String leaderAddress) ->
           writeString(output.writeByte(NOT_LEADER).writeLong(sequence), leaderAddress);
+      case PollReply.Elected _ -> output.writeByte(ELECTED).writeLong(sequence);
       case PollReply.Rejected(long incarnation, String reason) ->
           writeString(
               output.writeByte(REJECTED).writeLong(sequence).writeLong(incarnation), reason);
@@ -103,6 +105,7 @@ public final class ControlCodec {
           case ACCEPTED -> new PollResponse(frame.readLong(), readAccepted(frame));
           case NOT_LEADER ->
               new PollResponse(frame.readLong(), new PollReply.NotLeader(readString(frame)));
+          case ELECTED -> new PollResponse(frame.readLong(), new PollReply.Elected());
           case REJECTED ->
               new PollResponse(
                   frame.readLong(), new PollReply.Rejected(frame.readLong(), readString(frame)));

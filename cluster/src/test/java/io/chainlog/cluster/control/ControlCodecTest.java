@@ -86,6 +86,7 @@ class ControlCodecTest {
           new ControlMessage.PollResponse(4, new PollReply.Accepted(1, 2, 3, null)),
           new ControlMessage.PollResponse(new PollReply.NotLeader("")),
           new ControlMessage.PollResponse(new PollReply.Rejected(2, "removed")),
+          new ControlMessage.PollResponse(new PollReply.Elected()),
           new ControlMessage.AdminRequest(7, "{}"),
           new ControlMessage.AdminResponse(7, "{}"),
           new ControlMessage.AdminRedirect(7, "c:1"));
