@@ -3,8 +3,8 @@ package io.chainlog.cluster;
 import java.util.List;
 
 /**
- * A node's whole state, sent to the controller leader every 100 ms and at once after a change that
- * needs a decision. The first poll of an incarnation registers it.
+ * A node's whole state, sent to the controller leader every 100 ms (400 ms if idle) and at once
+ * after a change that needs a decision. The first poll of an incarnation registers it.
  *
  * @param clusterId the cluster that the data directory belongs to, or 0 for a new directory
  * @param sequence increases with every poll of an incarnation

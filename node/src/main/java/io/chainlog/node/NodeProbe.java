@@ -63,8 +63,8 @@ final class NodeProbe implements ProcessProbe {
   private void addReplicaMetrics(MetricSet metrics, ReplicaReport report, String... labels) {
     metrics.addFlag(
         "replica_head",
-        "Whether the replica holds the head's lease.",
-        driver.getCore().isActingHead(report.logId()),
+        "Whether the replica holds the head's lease, or is the head of an idle log.",
+        driver.getCore().isActingOrIdleHead(report.logId()),
         labels);
     metrics.addFlag(
         "replica_active",

@@ -29,7 +29,7 @@ final class ControllerPoller {
    * The newest confirmed poll of an idle node is up to two intervals old, and a controller election
    * must still fit in {@link #MAJORITY_TIMEOUT_NANOS}.
    */
-  private static final int IDLE_EXTRA_DELAY_MS = 400;
+  private static final int IDLE_EXTRA_DELAY_MS = 300;
 
   private static final long IDLE_INTERVAL_NANOS =
       POLL_INTERVAL_NANOS + TimeUnit.MILLISECONDS.toNanos(IDLE_EXTRA_DELAY_MS);
@@ -63,7 +63,7 @@ final class ControllerPoller {
 
   private boolean idle;
 
-  /** What the last poll announced. */
+  /** What the last poll announced, or 0 once an event has restored the usual rate. */
   private int extraDelayMs;
 
   /** Whether the node is in the longer interval that it announced. */
@@ -92,6 +92,13 @@ final class ControllerPoller {
 
   int getExtraDelayMs() {
     return extraDelayMs;
+  }
+
+  /** Returns for how long an idle node needs no tick, which is at most 0 at the usual rate. */
+  long computeIdleDelayNanos() {
+    return extraDelayMs == 0
+        ? 0
+        : lastPollNanos + IDLE_INTERVAL_NANOS - scheduler.getMonotonicNanos();
   }
 
   String getLeaderAddress() {
@@ -144,6 +151,9 @@ final class ControllerPoller {
       advanceLeaderContact(confirmedNanos);
       inIdleInterval = extraDelayMs > 0 && isLeaderKnown();
     }
+    if (!inIdleInterval) {
+      extraDelayMs = 0;
+    }
     addCandidate(address);
   }
 
@@ -153,6 +163,7 @@ final class ControllerPoller {
     if (leaderConnected && address.equals(leaderAddress)) {
       leaderConnected = false;
       inIdleInterval = false;
+      extraDelayMs = 0;
       requestUrgentPoll();
     }
   }

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets a replica that nobody waits for skip most ticks, and with them its heartbeats. A request, a
- * record or an unanswered heartbeat restores the full rate.
+ * record, a head's request for a lease or an unanswered heartbeat restores the full rate.
  */
 final class IdleTracker {
   private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -17,6 +17,7 @@ final class IdleTracker {
   /** Reads no clock, because every append calls it. */
   void recordActivity() {
     hasActivity = true;
+    idle = false;
   }
 
   boolean isIdle() {
@@ -29,12 +30,8 @@ final class IdleTracker {
       hasActivity = false;
       lastActivityNanos = nowNanos;
     }
-    // The first idle tick is handled, so that a head gets the longer lease before it skips any.
-    boolean wasIdle = idle;
     idle = nowNanos - lastActivityNanos >= IDLE_DELAY_NANOS;
-    if (wasIdle
-        && idle
-        && nowNanos - lastTickNanos < NodeContext.IDLE_ROUND_NANOS - NodeContext.TICK_NANOS) {
+    if (idle && nowNanos - lastTickNanos < NodeContext.IDLE_ROUND_NANOS - NodeContext.TICK_NANOS) {
       return false;
     }
     lastTickNanos = nowNanos;

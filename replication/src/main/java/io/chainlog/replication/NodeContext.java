@@ -16,7 +16,7 @@ public final class NodeContext {
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** The period of an idle replica's heartbeats. */
-  public static final long IDLE_ROUND_NANOS = 8 * TICK_NANOS;
+  public static final long IDLE_ROUND_NANOS = 16 * TICK_NANOS;
 
   private final NodeIdentity identity;
   private final NodeStore store;

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #flushOutput} after each group of them, so that the group shares batches, syncs and sends.
  */
 public final class NodeCore {
-  private static final long IDLE_TICK_NANOS = 4 * NodeContext.TICK_NANOS;
+  /** An idle replica whose heartbeat has no reply after this time returns to the full rate. */
+  private static final long IDLE_REPLY_TIMEOUT_NANOS = 2 * NodeContext.TICK_NANOS;
 
   /**
    * A chain at its minimum length cannot release a member, so a shutdown does not wait for ever.
@@ -43,6 +44,11 @@ public final class NodeCore {
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private boolean syncInFlight;
   private long syncStartNanos;
+
+  /** Identifies the tick timer that counts. An earlier one does nothing when it fires. */
+  private long tickTimerId;
+
+  private boolean idleTickScheduled;
   private boolean stopping;
   private long shutdownStartNanos;
   private @Nullable Runnable shutdownCallback;
@@ -91,6 +97,12 @@ public final class NodeCore {
 
   /** Handles any request but {@code Hello} and {@code Admin}, which belong to the driver. */
   public void handleRequest(ClientConnection connection, Request request) {
+    // A client asks for the route when the head does not answer it.
+    Replica replica =
+        request instanceof Request.GetRoute query ? replicas.get(query.logId()) : null;
+    if (replica != null) {
+      replica.recordActivity();
+    }
     router.handleRequest(connection, request);
   }
 
@@ -139,6 +151,10 @@ public final class NodeCore {
 
   /** Produces the output of all inputs since the last call, and starts the next sync. */
   public void flushOutput() {
+    if (idleTickScheduled && !(isIdle() && poller.computeIdleDelayNanos() > 0)) {
+      context.getHealth().handleTick();
+      scheduleTick(0);
+    }
     flushQueue.flushReplicas();
     store.flushWrites();
     if (!syncInFlight && store.isWriterBusy()) {
@@ -179,6 +195,12 @@ public final class NodeCore {
     return replica != null && replica.isActingHead();
   }
 
+  /** An idle head gets its lease only with the next request. */
+  public boolean isActingOrIdleHead(int logId) {
+    Replica replica = replicas.get(logId);
+    return replica != null && (replica.isActingHead() || replica.isIdleHead());
+  }
+
   public List<ReplicaReport> createReports() {
     return replicas.values().stream().map(Replica::createReport).toList();
   }
@@ -212,13 +234,36 @@ public final class NodeCore {
     context.getHealth().handleTick();
     context.getBulkPacer().handleTick();
     replicas.values().forEach(Replica::handleTick);
-    boolean idle = !stopping && replicas.values().stream().allMatch(Replica::isIdle);
-    poller.handleTick(idle && !tableBarrier.hasWaiters());
+    boolean idle = isIdle();
+    poller.handleTick(idle);
     tableBarrier.handleTick();
     finishShutdownIfSafe();
-    long delayNanos = idle ? IDLE_TICK_NANOS : NodeContext.TICK_NANOS;
+    long idleDelayNanos = idle ? poller.computeIdleDelayNanos() : 0;
+    if (idle && replicas.values().stream().anyMatch(Replica::hasUnansweredHeartbeat)) {
+      idleDelayNanos = Math.min(idleDelayNanos, IDLE_REPLY_TIMEOUT_NANOS);
+    }
+    scheduleTick(idleDelayNanos);
+  }
+
+  private boolean isIdle() {
+    return !stopping
+        && !tableBarrier.hasWaiters()
+        && replicas.values().stream().allMatch(Replica::isIdle);
+  }
+
+  /** An input that ends the idleness replaces a delay of more than one tick. */
+  private void scheduleTick(long idleDelayNanos) {
+    idleTickScheduled = idleDelayNanos > NodeContext.TICK_NANOS;
+    long delayNanos = Math.max(idleDelayNanos, NodeContext.TICK_NANOS);
+    long timerId = ++tickTimerId;
     context.getHealth().expectTick(delayNanos);
-    scheduler.schedule(delayNanos, this::handleTick);
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (timerId == tickTimerId) {
+            handleTick();
+          }
+        });
   }
 
   private void finishShutdownIfSafe() {

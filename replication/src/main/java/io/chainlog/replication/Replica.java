@@ -69,12 +69,29 @@ final class Replica {
     return role == null || idleTracker.isIdle();
   }
 
+  /** An idle member starts a round at once, which gets a head its lease and finds a failure. */
+  void recordActivity() {
+    if (idleTracker.isIdle() && role instanceof MemberRole member) {
+      member.getHeartbeats().setIdle(false);
+      member.getHeartbeats().startRound();
+    }
+    idleTracker.recordActivity();
+  }
+
+  boolean hasUnansweredHeartbeat() {
+    return role instanceof MemberRole member && !member.getHeartbeats().isEveryMemberHealthy();
+  }
+
   boolean isMember() {
     return role instanceof MemberRole;
   }
 
   boolean isActingHead() {
     return role instanceof MemberRole member && member.isActingHead();
+  }
+
+  boolean isIdleHead() {
+    return appends != null && idleTracker.isIdle();
   }
 
   void applyConfiguration(ChainConfiguration next) {
@@ -132,13 +149,13 @@ final class Replica {
           "node " + node.getIdentity().nodeId() + " is not the head of logId=" + log.getLogId());
       return;
     }
-    idleTracker.recordActivity();
+    recordActivity();
     appends.handleAppend(connection, append);
     context.requestFlush();
   }
 
   void handleReadRequest(ClientConnection connection, Request.LogRequest request) {
-    idleTracker.recordActivity();
+    recordActivity();
     reads.handleRequest(connection, request);
     context.requestFlush();
   }
@@ -148,8 +165,10 @@ final class Replica {
   }
 
   void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
-    if (message instanceof PeerMessage.Replicate || message instanceof PeerMessage.CopyMessage) {
-      idleTracker.recordActivity();
+    if (message instanceof PeerMessage.Replicate
+        || message instanceof PeerMessage.CopyMessage
+        || (message instanceof PeerMessage.Heartbeat heartbeat && heartbeat.leaseMs() > 0)) {
+      recordActivity();
     }
     switch (message) {
       case PeerMessage.Fetch fetch when !diverged -> copySource.handleFetch(sender, fetch);
@@ -166,6 +185,9 @@ final class Replica {
   void handlePeerDisconnect() {
     if (role instanceof MemberRole member) {
       member.getHeartbeats().updateSuspicions();
+      if (!member.getHeartbeats().isEveryMemberHealthy()) {
+        recordActivity();
+      }
     }
   }
 

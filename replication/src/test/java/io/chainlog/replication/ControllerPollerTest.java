@@ -62,8 +62,8 @@ class ControllerPollerTest {
     idle = true;
     runTicks(1000, this::confirmPreviousPoll);
 
-    assertThat(runTicks(5000, this::confirmPreviousPoll)).containsOnly("b").hasSize(10);
-    assertThat(poller.getExtraDelayMs()).isEqualTo(400);
+    assertThat(runTicks(4000, this::confirmPreviousPoll)).containsOnly("b").hasSize(10);
+    assertThat(poller.getExtraDelayMs()).isEqualTo(300);
     assertThat(poller.hasMajorityContact()).isTrue();
 
     idle = false;

@@ -61,7 +61,7 @@ public final class HeartbeatRounds {
 
   public void startRound() {
     long sequence = sendTimes.recordSend(node.getNowNanos());
-    int leaseMs = head.equals(node.getIdentity()) ? computeLeaseMs() : 0;
+    int leaseMs = !idle && head.equals(node.getIdentity()) ? computeLeaseMs() : 0;
     requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)] = leaseMs;
     long syncDelayNanos = node.getHealth().discountPause(node.getStore().getSyncDelayNanos());
     int syncDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(syncDelayNanos);
@@ -83,7 +83,7 @@ public final class HeartbeatRounds {
     return sequence;
   }
 
-  /** An idle replica starts fewer rounds, so its head asks for a longer lease. */
+  /** An idle head asks for no lease, so a successor need not wait for one to end. */
   public void setIdle(boolean idle) {
     this.idle = idle;
   }
@@ -177,9 +177,7 @@ public final class HeartbeatRounds {
   private int computeLeaseMs() {
     long leaseMs =
         TimeUnit.NANOSECONDS.toMillis(
-            node.getHealth().getSilenceTimeoutNanos()
-                + NodeContext.TICK_NANOS
-                + (idle ? NodeContext.IDLE_ROUND_NANOS : 0));
+            node.getHealth().getSilenceTimeoutNanos() + NodeContext.TICK_NANOS);
     return Math.clamp(leaseMs, LeaseGrants.MIN_LEASE_MS, LeaseGrants.MAX_LEASE_MS);
   }
 

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 /** Faults after which the right member, or none, must be removed. */
 class AvailabilityScenarioTest extends Scenario {
@@ -36,7 +37,7 @@ class AvailabilityScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void keepsTheLeaseWithFewHeartbeatsWhileIdle() {
+  void sendsFewHeartbeatsWhileIdle() {
     startChain(3);
     runFor(WARM_UP_MS);
     appendEntries(1);
@@ -51,11 +52,51 @@ class AvailabilityScenarioTest extends Scenario {
 
     for (int elapsedMs = 0; elapsedMs < 12_000; elapsedMs += 5) {
       runFor(5);
-      assertThat(nodeA.getProcess().isActingHead(LOG_ID)).isTrue();
+      assertThat(nodeA.getProcess().getCore().isActingOrIdleHead(LOG_ID)).isTrue();
     }
 
     // The full rate would be 480 rounds to each of two members.
     assertThat(heartbeats.size()).isBetween(100, 300);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void acknowledgesAppendToIdleLogWithoutWaitingForATick(RepetitionInfo repetition) {
+    startIdleChain(repetition);
+
+    List<Response> responses = sendAppend(nodeA, createRequestId());
+    runFor(20);
+
+    assertThat(hasAcknowledgement(responses)).isTrue();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void removesPausedMemberOfIdleChainAtTheFullRateAfterAnAppend(RepetitionInfo repetition) {
+    startIdleChain(repetition);
+    nodeB.pauseProcess();
+
+    List<Response> responses = sendAppend(nodeA, createRequestId());
+    runFor(200);
+
+    assertThat(hasAcknowledgement(responses)).isTrue();
+    assertThat(getMembers()).containsExactly(nodeA, nodeC);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void replacesPausedHeadOfIdleChainWhenAClientAsksForTheRoute(RepetitionInfo repetition) {
+    startIdleChain(repetition);
+    nodeA.pauseProcess();
+
+    client.sendRequest(nodeB, id -> new Request.GetRoute(id, LOG_ID));
+    client.sendRequest(nodeC, id -> new Request.GetRoute(id, LOG_ID));
+    runFor(200);
+
+    assertThat(nodeB.getProcess().isActingHead(LOG_ID)).isTrue();
+  }
+
+  /** Each repetition ends in another phase of the idle heartbeat interval. */
+  private void startIdleChain(RepetitionInfo repetition) {
+    startChain(3);
+    runFor(WARM_UP_MS + 40L * repetition.getCurrentRepetition());
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class SharedFileStore implements NodeStore {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Without syncs, free space is measured less often, because each time wakes two threads. */
+  private static final int IDLE_MEASUREMENT_TICKS = 4;
+
   /** Bounds the index rows that a file of tiny batches keeps in memory. */
   private static final int MAX_FILE_RECORD_COUNT = 1 << 18;
 
@@ -49,6 +52,7 @@ public final class SharedFileStore implements NodeStore {
   private long freeDiskBytes;
 
   private boolean measuringFreeBytes;
+  private int ticksUntilMeasurement;
 
   private SharedFileStore(
       StorageDirectory directory,
@@ -190,6 +194,7 @@ public final class SharedFileStore implements NodeStore {
 
   void handleSync(long batchBytes) {
     freeDiskBytes = Math.max(0, freeDiskBytes - batchBytes);
+    ticksUntilMeasurement = 0;
     cache.evictBatches();
     getListener().handleSync();
   }
@@ -209,7 +214,8 @@ public final class SharedFileStore implements NodeStore {
     stream.appendSyncProof();
     resumeBackgroundWork();
     stream.startRound();
-    if (!measuringFreeBytes) {
+    if (!measuringFreeBytes && (--ticksUntilMeasurement <= 0 || isDiskFull())) {
+      ticksUntilMeasurement = IDLE_MEASUREMENT_TICKS;
       measuringFreeBytes = true;
       tasks.runTask(StorageExecutor.Lane.READER, directory::getFreeBytes, this::setFreeDiskBytes);
     }
