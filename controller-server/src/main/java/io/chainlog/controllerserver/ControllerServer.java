@@ -12,8 +12,11 @@ import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -87,7 +90,7 @@ public final class ControllerServer implements AutoCloseable {
       ControllerConfig config, ControllerInstrumentation instrumentation) throws IOException {
     SecurityContext security = SecurityContext.loadContext(config.security());
     resources.push(security);
-    EventLoopGroup socketGroup = EventLoops.createGroup("controller-sockets", 1);
+    EventLoopGroup socketGroup = createSocketLoop();
     resources.push(() -> shutDownGroup(socketGroup));
     EventLoopGroup coreGroup = EventLoops.createGroup("controller-core", 1);
     resources.push(() -> shutDownGroup(coreGroup));
@@ -150,6 +153,17 @@ public final class ControllerServer implements AutoCloseable {
         LOGGER.warn("Error while the controller stops: {}", exception.toString());
       }
     }
+  }
+
+  /** By default Netty reads no socket until it has written all of a burst of queued replies. */
+  private static EventLoopGroup createSocketLoop() {
+    return new SingleThreadIoEventLoop(
+        null,
+        new DefaultThreadFactory("controller-sockets", true),
+        EventLoops.createIoHandlerFactory(),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        /* maxTaskProcessingQuantumMs= */ 1);
   }
 
   private static void shutDownGroup(EventLoopGroup group) {
