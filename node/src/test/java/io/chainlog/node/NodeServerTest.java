@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import static io.chainlog.node.TestController.LOG_ID;
 import static io.chainlog.node.WireClient.assertRefused;
 import static io.chainlog.node.WireClient.createAppend;
@@ -109,10 +110,10 @@ class NodeServerTest {
     NodeIdentity head = cluster.controller.getPolls().get("head").node().identity();
     var sender = new NodeIdentity("sender", 1, 1);
     var formerHead = new NodeIdentity("head", head.storageId(), head.incarnation() + 1);
-    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, false, sender, head))).isEmpty();
-    assertThat(exchangeHandshake(new PeerHandshake(7, false, sender, head)))
+    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, Purpose.REPLICATION, sender, head))).isEmpty();
+    assertThat(exchangeHandshake(new PeerHandshake(7, Purpose.REPLICATION, sender, head)))
         .contains("clusterId=7");
-    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, true, sender, formerHead)))
+    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, Purpose.COPY, sender, formerHead)))
         .contains("is not " + formerHead);
   }
 

@@ -14,24 +14,39 @@ import io.netty.buffer.ByteBuf;
  * the connector sends.
  *
  * <pre>
- * handshake := length:i32 magic:i32 version:i32 clusterId:i64 copy:u8 sender:identity receiver:identity
+ * handshake := length:i32 magic:i32 version:i32 clusterId:i64 purpose:u8 sender:identity receiver:identity
  * identity  := nodeId:string storageId:i64 incarnation:i64
  * reply     := length:i32 magic:i32 refusal:string    (empty if the connection is accepted)
  * </pre>
  *
  * @param receiver the process that the sender expects at the address
- * @param copy whether the connection carries copy messages instead of all other ones
  */
 public record PeerHandshake(
-    long clusterId, boolean copy, NodeIdentity sender, NodeIdentity receiver) {
+    long clusterId, Purpose purpose, NodeIdentity sender, NodeIdentity receiver) {
   public static final int MAX_FRAME_BYTES = 4096;
 
   private static final int MAGIC = 0x43_4c_50_52; // "CLPR"
   private static final int VERSION = 1;
 
+  /** What a connection carries. The ordinal is the wire value. */
+  public enum Purpose {
+    /** All messages but those of copies. */
+    REPLICATION,
+    COPY,
+    /** Nothing; its end reports a crash. The acceptor keeps the first and second independent. */
+    FIRST_LIVENESS,
+    SECOND_LIVENESS
+  }
+
+  @SuppressWarnings("EnumOrdinal")
   public void encodeHandshake(ByteBuf output) {
     int frameIndex = output.writerIndex();
-    output.writeInt(0).writeInt(MAGIC).writeInt(VERSION).writeLong(clusterId).writeBoolean(copy);
+    output
+        .writeInt(0)
+        .writeInt(MAGIC)
+        .writeInt(VERSION)
+        .writeLong(clusterId)
+        .writeByte(purpose.ordinal());
     writeIdentity(output, sender);
     writeIdentity(output, receiver);
     FrameFormat.finishFrame(output, frameIndex);
@@ -50,7 +65,7 @@ public record PeerHandshake(
                 "peer protocol version=%d, expected %d".formatted(version, VERSION));
           }
           return new PeerHandshake(
-              frame.readLong(), frame.readBoolean(), readIdentity(frame), readIdentity(frame));
+              frame.readLong(), readPurpose(frame), readIdentity(frame), readIdentity(frame));
         });
   }
 
@@ -71,6 +86,15 @@ public record PeerHandshake(
       throw new MalformedDataException("not the peer protocol, magic=0x%08x".formatted(magic));
     }
     return frame;
+  }
+
+  private static Purpose readPurpose(ByteBuf frame) {
+    int wireValue = frame.readUnsignedByte();
+    Purpose[] purposes = Purpose.values();
+    if (wireValue >= purposes.length) {
+      throw new MalformedDataException("unknown connection purpose=" + wireValue);
+    }
+    return purposes[wireValue];
   }
 
   private static void writeIdentity(ByteBuf output, NodeIdentity identity) {

@@ -23,7 +23,8 @@ import net.jqwik.api.Property;
 
 class PeerCodecTest {
   private static final PeerHandshake HANDSHAKE =
-      new PeerHandshake(7, true, new NodeIdentity("a", 1, 2), new NodeIdentity("b", 3, 4));
+      new PeerHandshake(
+          7, PeerHandshake.Purpose.COPY, new NodeIdentity("a", 1, 2), new NodeIdentity("b", 3, 4));
 
   @Example
   void hasSampleOfEveryMessageType() {

@@ -4,6 +4,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
 import io.chainlog.cluster.peer.PeerHandshake;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
@@ -16,6 +17,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -31,6 +33,7 @@ public final class PeerAcceptor {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final int MIN_READ_BYTES = 32 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
+  private static final List<SocketHolder> HOLDERS = SocketHolder.startHolders();
 
   private final NodeRuntime runtime;
   private final NodeLoop coreLoop;
@@ -101,11 +104,31 @@ public final class PeerAcceptor {
           channel, "clusterId=%d differs from %d".formatted(handshake.clusterId(), clusterId));
     } else if (!handshake.receiver().equals(runtime.identity())) {
       refuseConnection(channel, "the process at this address is not " + handshake.receiver());
-    } else if (handshake.copy()) {
+    } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
+      holdConnection(channel, LivenessLink.PURPOSES.indexOf(handshake.purpose()));
+    } else if (handshake.purpose() == Purpose.COPY) {
       acceptConnection(channel, handshake.sender(), coreLoop);
     } else {
       var _ = channel.deregister().addListener(_ -> moveToCoreLoop(channel, handshake.sender()));
     }
+  }
+
+  private void holdConnection(Channel channel, int holderIndex) {
+    if (HOLDERS.isEmpty()) {
+      refuseConnection(channel, "this platform does not support liveness connections");
+      return;
+    }
+    var _ =
+        sendReply(channel, "")
+            .addListener(
+                written -> {
+                  if (written.isSuccess()) {
+                    // The handlers of the channel are on the call stack until the task runs.
+                    channel
+                        .eventLoop()
+                        .execute(() -> HOLDERS.get(holderIndex).adoptSocket(channel));
+                  }
+                });
   }
 
   private void moveToCoreLoop(Channel channel, NodeIdentity sender) {

@@ -5,6 +5,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
 import io.chainlog.cluster.peer.PeerHandshake;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.transport.FrameDecoder;
@@ -12,6 +13,7 @@ import io.chainlog.transport.HostPort;
 import io.chainlog.transport.OutboundLink;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,24 +57,35 @@ final class PeerLink extends OutboundLink {
     }
   }
 
-  @Override
-  protected void initializeChannel(Channel channel) {
+  /** Passes the refusal in the reply to the handshake, or an empty string, to the handler. */
+  static void expectReply(
+      NodeRuntime runtime, Channel channel, BiConsumer<Channel, String> replyHandler) {
     channel
         .pipeline()
         .addLast(
             new FrameDecoder(
                 PeerHandshake.MAX_FRAME_BYTES,
                 (input, frameBytes) ->
-                    handleReply(channel, PeerHandshake.decodeReply(input, frameBytes))));
+                    replyHandler.accept(channel, PeerHandshake.decodeReply(input, frameBytes))));
     runtime.instrumentation().initializeChannel(channel, RemoteKind.NODE);
+  }
+
+  static void sendHandshake(
+      NodeRuntime runtime, Channel channel, Purpose purpose, NodeIdentity receiver) {
+    ByteBuf frame = channel.alloc().buffer();
+    new PeerHandshake(runtime.clusterId().get(), purpose, runtime.identity(), receiver)
+        .encodeHandshake(frame);
+    var _ = channel.writeAndFlush(frame, channel.voidPromise());
+  }
+
+  @Override
+  protected void initializeChannel(Channel channel) {
+    expectReply(runtime, channel, this::handleReply);
   }
 
   @Override
   protected void handleConnect(Channel channel) {
-    ByteBuf frame = channel.alloc().buffer();
-    new PeerHandshake(runtime.clusterId().get(), copy, runtime.identity(), target.identity())
-        .encodeHandshake(frame);
-    var _ = channel.writeAndFlush(frame, channel.voidPromise());
+    sendHandshake(runtime, channel, copy ? Purpose.COPY : Purpose.REPLICATION, target.identity());
   }
 
   @Override
@@ -80,9 +93,19 @@ final class PeerLink extends OutboundLink {
     disconnectHandler.accept(target.identity());
   }
 
+  private void openLivenessLinks(Channel replicationChannel) {
+    for (Purpose purpose : LivenessLink.PURPOSES) {
+      new LivenessLink(runtime, replicationChannel, this::handleDisconnect)
+          .openConnection(target, purpose);
+    }
+  }
+
   private void handleReply(Channel channel, String refusal) {
     if (refusal.isEmpty()) {
       markReady();
+      if (!copy) {
+        runtime.backgroundLoop().execute(() -> openLivenessLinks(channel));
+      }
       return;
     }
     if (!refusal.equals(lastRefusal)) {
