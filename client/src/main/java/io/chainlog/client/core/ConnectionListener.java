@@ -5,6 +5,9 @@ import io.chainlog.protocol.Response;
 
 /** The events of one {@link Connection}. */
 public interface ConnectionListener {
+  /** The TCP handshake has completed. A response implies it. */
+  void handleConnect();
+
   void handleResponse(Response response);
 
   /** Part of a response has arrived, so the connection is slow and not silent. */

@@ -23,6 +23,9 @@ final class NodeSession extends Activity {
   private static final long RECONNECT_MAX_NANOS = 1_000_000_000;
   private static final int MAX_SILENCE_DOUBLINGS = 4;
 
+  /** TCP repeats a lost SYN only after a second, so a second attempt starts after this delay. */
+  private static final long SECOND_ATTEMPT_DELAY_NANOS = 100_000_000;
+
   private final CoreContext context;
   private final SessionPool pool;
   private final String address;
@@ -30,6 +33,10 @@ final class NodeSession extends Activity {
   private final Set<Activity> waiters = new LinkedHashSet<>();
 
   private @Nullable Link link;
+
+  /** A second attempt while {@code link} is not connected. The first to connect is kept. */
+  private @Nullable Link secondLink;
+
   private @Nullable ChainlogException lastFailure;
   private String nodeId = "";
   private int maxPayloadBytes;
@@ -97,11 +104,9 @@ final class NodeSession extends Activity {
       return true;
     }
     if (link == null && (lastFailure == null || nowNanos - reconnectNanos >= 0)) {
-      link = new Link();
-      link.connection.sendRequest(
-          new Request.Hello(
-              CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, pool.getCredential()));
+      link = openLink();
       startSilenceTimer(nowNanos);
+      context.activities.listActivity(this, nowNanos, SECOND_ATTEMPT_DELAY_NANOS / 2);
     }
     if (link != null && waiter != null) {
       waiters.add(waiter);
@@ -149,6 +154,7 @@ final class NodeSession extends Activity {
     }
     link = null;
     closedLink.connection.close();
+    closeSecondLink();
     lastFailure = cause;
     reconnectNanos = context.getNowNanos();
     // A connection that worked is replaced at once, because the node is usually still there.
@@ -171,7 +177,7 @@ final class NodeSession extends Activity {
     long silenceNanos = nowNanos - silenceStartNanos;
     if (!link.isProbed) {
       if (silenceNanos < timeoutNanos / 3) {
-        return timeoutNanos / 3 - silenceNanos;
+        return Math.min(timeoutNanos / 3 - silenceNanos, advanceSecondAttempt(link, nowNanos));
       }
       // The rest of the timeout counts from the probe, so a pause of this process closes nothing.
       link.isProbed = true;
@@ -193,6 +199,42 @@ final class NodeSession extends Activity {
   @Override
   public String toString() {
     return nodeId.isEmpty() ? "node at " + address : "node " + nodeId + " at " + address;
+  }
+
+  private Link openLink() {
+    var opened = new Link();
+    opened.connection.sendRequest(
+        new Request.Hello(
+            CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, pool.getCredential()));
+    return opened;
+  }
+
+  /** Starts the second attempt if it is due, and returns the nanoseconds until the next step. */
+  private long advanceSecondAttempt(Link first, long nowNanos) {
+    if (first.isConnected || secondLink != null) {
+      return Long.MAX_VALUE;
+    }
+    long halfDelayNanos = SECOND_ATTEMPT_DELAY_NANOS / 2;
+    if (!first.isLate) {
+      if (nowNanos - silenceStartNanos < halfDelayNanos) {
+        return silenceStartNanos + halfDelayNanos - nowNanos;
+      }
+      // The second half counts from now, so that an overloaded thread reads its sockets first.
+      first.isLate = true;
+      first.secondAttemptNanos = context.getNowNanos() + halfDelayNanos;
+    }
+    if (first.secondAttemptNanos - nowNanos > 0) {
+      return first.secondAttemptNanos - nowNanos;
+    }
+    secondLink = openLink();
+    return Long.MAX_VALUE;
+  }
+
+  private void closeSecondLink() {
+    if (secondLink != null) {
+      secondLink.connection.close();
+      secondLink = null;
+    }
   }
 
   private long getSilenceTimeoutNanos() {
@@ -279,12 +321,30 @@ final class NodeSession extends Activity {
   /** One connection. Its events are ignored once it is no longer the session's current one. */
   private final class Link implements ConnectionListener {
     final Connection connection = context.connector.openConnection(address, this);
+    boolean isConnected;
+    boolean isLate;
+    long secondAttemptNanos;
     boolean isWelcomed;
     boolean isProbed;
     long probeDeadlineNanos;
 
     @Override
+    public void handleConnect() {
+      isConnected = true;
+      if (secondLink == this) {
+        secondLink = link;
+        link = this;
+      }
+      if (link == this) {
+        closeSecondLink();
+      }
+    }
+
+    @Override
     public void handleResponse(Response response) {
+      if (!isConnected) {
+        handleConnect();
+      }
       if (link != this) {
         return;
       }
@@ -308,7 +368,7 @@ final class NodeSession extends Activity {
 
     @Override
     public void handleClose(ChainlogException cause) {
-      if (link == this) {
+      if (link == this || secondLink == this) {
         closeConnection(createFailure(cause.getErrorCode(), cause.getMessage()));
       }
     }

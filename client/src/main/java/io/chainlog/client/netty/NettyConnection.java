@@ -52,6 +52,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
         future -> {
           if (future.isSuccess()) {
             isConnected = true;
+            // A local connection may complete inside the call that opens it.
+            connector.runLater(listener::handleConnect);
             flushRequests();
           } else {
             reportClose(future.cause());

@@ -142,6 +142,17 @@ class FailoverTest {
   }
 
   @Test
+  void connectsAgainLongBeforeTcpRepeatsALostSyn() {
+    network.silentAddresses.add(HEAD);
+    var result = appendText(group.createClient("other", ""), 1, "second");
+    network.scheduler.advanceMillis(10);
+    network.silentAddresses.clear();
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isBetween(80L, 120L);
+    assertThat(result.join().attemptCount()).isEqualTo(1);
+  }
+
+  @Test
   void findsALogWhoseMembersWereAllReplaced() {
     ClientCore truck = network.createClient(ClientOptions.builder(HEAD + ",spare:1"));
     network.awaitResult(appendText(truck, 1, "second"));

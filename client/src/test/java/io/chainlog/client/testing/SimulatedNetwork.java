@@ -99,6 +99,7 @@ public final class SimulatedNetwork implements Connector {
     if (crashedAddresses.contains(address)) {
       link.resetLink();
     }
+    link.deliver(listener::handleConnect);
     return link;
   }
 
