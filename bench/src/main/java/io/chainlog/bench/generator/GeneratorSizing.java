@@ -53,8 +53,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
 
     double ratePerS = findPeakRate(workload) / shard.count();
     long preloadBytes = workload.preload().hottestBytes() + workload.preload().eachBytes();
-    double clientsPerLog = (double) workload.clients().count() / workload.cluster().logs();
-    double reconnectingCount = clientsPerLog * workload.clients().logsPerClient() / shard.count();
+    double reconnectingCount = countReconnectingClients(workload) / shard.count();
     long neededThreadCount =
         Math.max(
             (long)
@@ -74,6 +73,15 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
         Math.clamp(
             workload.readers().tailingPerLog() + workload.readers().replaying(), 1, maxThreadCount),
         Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)));
+  }
+
+  /** Returns the clients of one log or, in a workload with faults, of all that one node heads. */
+  private static double countReconnectingClients(Workload workload) {
+    int logCount = workload.cluster().logs();
+    int movedLogCount =
+        workload.faults().isEmpty() ? 1 : Math.ceilDiv(logCount, workload.cluster().nodes());
+    double share = (double) workload.clients().logsPerClient() * movedLogCount / logCount;
+    return workload.clients().count() * Math.min(1, share);
   }
 
   /** Returns the highest rate of any phase, in appends of a small payload. */
