@@ -60,7 +60,7 @@ class TlsTest {
     try (var server = startServer(authority, "127.0.0.1")) {
       assertThat(appendOnce(server, authority).offset()).isZero();
       assertThat(server.<Request>inspectCluster(fake -> fake.received.get(0).request()))
-          .isEqualTo(new Request.Hello(0, 1, "token"));
+          .isEqualTo(new Request.Hello(0, 2, "token"));
     }
   }
 

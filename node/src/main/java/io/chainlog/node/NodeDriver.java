@@ -5,6 +5,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.node.client.ClientDrainer;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.control.PollSender;
 import io.chainlog.node.peer.PeerAcceptor;
@@ -57,6 +58,10 @@ final class NodeDriver implements NodeEnvironment {
 
   NodeCore getCore() {
     return core;
+  }
+
+  ClientDrainer getClientDrainer() {
+    return clientListener.getDrainer();
   }
 
   int getClientConnectionCount() {

@@ -91,12 +91,20 @@ public final class NodeServer implements AutoCloseable {
   /** Hands the node's roles to other nodes, and then stops it. */
   @Override
   public void close() {
-    coreLoop.execute(() -> driver.getCore().beginShutdown(coreLoop::stopNode));
-    termination
-        .exceptionally(_ -> false)
+    driver.getClientDrainer().announceStop();
+    var handover = new CompletableFuture<Boolean>();
+    coreLoop.execute(() -> driver.getCore().beginShutdown(() -> handover.complete(true)));
+    awaitCompletion(CompletableFuture.anyOf(handover, termination));
+    driver.getClientDrainer().closeConnections();
+    coreLoop.stopNode();
+    awaitCompletion(termination);
+  }
+
+  private static void awaitCompletion(CompletableFuture<?> future) {
+    future
+        .handle((_, _) -> true)
         .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
-    coreLoop.stopNode();
   }
 
   /** Pushes each resource as it opens it, so that they close in the opposite order. */

@@ -115,7 +115,7 @@ class ClientPortTest {
       assertRefused(
           early.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)), ErrorCode.MALFORMED_FRAME);
       assertRefused(
-          newer.exchangeRequest(new Request.Hello(0, 2, "")), ErrorCode.UNSUPPORTED_VERSION);
+          newer.exchangeRequest(new Request.Hello(0, 3, "")), ErrorCode.UNSUPPORTED_VERSION);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.chainlog.node;
 
-import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import static io.chainlog.node.TestController.LOG_ID;
 import static io.chainlog.node.WireClient.assertRefused;
 import static io.chainlog.node.WireClient.createAppend;
@@ -15,6 +14,7 @@ import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.cluster.peer.PeerHandshake;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -80,6 +80,24 @@ class NodeServerTest {
   }
 
   @Test
+  void announcesStopToClientsOfVersion2AndServesUntilTheHandover() throws Exception {
+    try (WireClient oldClient = cluster.openConnection("head")) {
+      assertThat(oldClient.exchangeRequest(new Request.Hello(0, 1, "")))
+          .isInstanceOf(Response.Welcome.class);
+
+      Thread stopper = Thread.ofPlatform().start(cluster.servers.get("head")::close);
+
+      assertThat(client.receiveResponse()).isEqualTo(new Response.Stopping(0));
+      await().until(() -> cluster.controller.getPolls().get("head").stopping());
+      assertThat(oldClient.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)))
+          .isEqualTo(new Response.Acknowledged(1, 1, 0));
+      cluster.controller.publishChain(List.of("middle", "tail"));
+      oldClient.assertEndOfStream();
+      stopper.join();
+    }
+  }
+
+  @Test
   void boundsTheAppendsThatWaitForAStalledMember() throws IOException {
     cluster.servers.get("tail").close();
     int appendCount = 64;
@@ -110,7 +128,8 @@ class NodeServerTest {
     NodeIdentity head = cluster.controller.getPolls().get("head").node().identity();
     var sender = new NodeIdentity("sender", 1, 1);
     var formerHead = new NodeIdentity("head", head.storageId(), head.incarnation() + 1);
-    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, Purpose.REPLICATION, sender, head))).isEmpty();
+    assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, Purpose.REPLICATION, sender, head)))
+        .isEmpty();
     assertThat(exchangeHandshake(new PeerHandshake(7, Purpose.REPLICATION, sender, head)))
         .contains("clusterId=7");
     assertThat(exchangeHandshake(new PeerHandshake(CLUSTER_ID, Purpose.COPY, sender, formerHead)))

@@ -42,5 +42,10 @@ public sealed interface Response {
   /** The answer to a query for one offset or one request id. */
   record QueryResult(int correlationId, long value) implements Response {}
 
+  /** The node is about to stop, so the second address of each log that it heads becomes head. */
+  record Stopping(int correlationId) implements Response {
+    public static final int MIN_PROTOCOL_VERSION = 2;
+  }
+
   record Admin(int correlationId, String json) implements Response {}
 }

@@ -23,6 +23,7 @@ public final class ResponseCodec {
   private static final int OFFSET_RANGE = 73;
   private static final int QUERY_RESULT = 74;
   private static final int ADMIN = 75;
+  private static final int STOPPING = 76;
 
   private ResponseCodec() {}
 
@@ -65,6 +66,8 @@ public final class ResponseCodec {
       output.writeInt(welcome.maxPayloadBytes());
     } else if (response instanceof Response.Pong) {
       beginFrame(output, PONG, correlationId);
+    } else if (response instanceof Response.Stopping) {
+      beginFrame(output, STOPPING, correlationId);
     } else if (response instanceof Response.Topic topic) {
       writeString(beginFrame(output, TOPIC, correlationId), topic.name());
       output.writeInt(topic.logs().size());
@@ -106,6 +109,7 @@ public final class ResponseCodec {
       case WELCOME ->
           new Response.Welcome(id, frame.readLong(), readString(frame), frame.readInt());
       case PONG -> new Response.Pong(id);
+      case STOPPING -> new Response.Stopping(id);
       case TOPIC ->
           new Response.Topic(id, readString(frame), readList(frame, ResponseCodec::readRoute));
       case ROUTE -> new Response.Route(id, readRoute(frame));

@@ -55,6 +55,7 @@ final class MessageSamples {
     return List.of(
         new Response.Welcome(id, random.nextLong(), createText(), random.nextInt()),
         new Response.Pong(id),
+        new Response.Stopping(id),
         new Response.Topic(id, createText(), List.of(createRoute(), createRoute())),
         new Response.Route(id, createRoute()),
         new Response.Acknowledged(id, random.nextLong(), random.nextLong()),

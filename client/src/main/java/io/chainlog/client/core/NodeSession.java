@@ -353,6 +353,8 @@ final class NodeSession extends Activity {
         dispatchResponse(response);
       } else if (response instanceof Response.Welcome welcome) {
         handleWelcome(this, welcome);
+      } else if (response instanceof Response.Stopping) {
+        pool.connectToSuccessors(address);
       } else {
         closeConnection(createFailure(response));
       }

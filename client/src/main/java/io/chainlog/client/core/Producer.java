@@ -115,6 +115,7 @@ final class Producer {
     if (stream == null) {
       stream = new AppendStream(this, log);
       streamsByLogId.put(log.getLogId(), stream);
+      pool.addAppendedLog(log);
     }
     stream.submitAppend(append.entry(), append.callback(), append.submitNanos(), nowNanos);
   }

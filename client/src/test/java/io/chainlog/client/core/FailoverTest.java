@@ -78,6 +78,22 @@ class FailoverTest {
   }
 
   @Test
+  void connectsToTheCurrentSuccessorBeforeAnAnnouncedStopAndKeepsTheOrder() {
+    cluster.startEpoch(List.of(HEAD, TAIL, MIDDLE), true);
+    network.announceStop(HEAD);
+    var results = List.of(appendToStalledChain(), appendText(client, 2, "third"));
+    network.scheduler.advanceMillis(5);
+    int connectionCount = network.getOpenedConnectionCount();
+    assertThat(group.getResendCount()).isZero();
+
+    cluster.startEpoch(List.of(TAIL, MIDDLE), false);
+    network.awaitAll(results);
+
+    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount);
+    assertThat(network.getLog().getPayloads()).containsExactly("first", "second", "third");
+  }
+
+  @Test
   void resendsNothingWhenAMiddleMemberFails() {
     var result = appendToStalledChain();
     network.crashNode(MIDDLE);

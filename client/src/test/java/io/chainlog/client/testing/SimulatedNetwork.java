@@ -14,6 +14,7 @@ import io.chainlog.client.core.Connector;
 import io.chainlog.client.core.CoreEnvironment;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -81,6 +82,12 @@ public final class SimulatedNetwork implements Connector {
 
   public int getOpenedConnectionCount() {
     return links.size();
+  }
+
+  public void announceStop(String address) {
+    links.stream()
+        .filter(link -> link.peer.address().equals(address))
+        .forEach(link -> link.peer.output().accept(new Response.Stopping(0)));
   }
 
   public void crashNode(String address) {

@@ -30,6 +30,9 @@ final class ClientChannel implements ClientConnection {
   /** Set by the handshake, before the core learns of the connection. */
   @Nullable Credential credential;
 
+  /** 0 until the handshake has succeeded. */
+  int protocolVersion;
+
   /**
    * Set on a connection past the node's limit. The refusal waits for Hello, because closing a
    * socket with unread input resets it, and under TLS nothing can be sent before the handshake.

@@ -32,6 +32,7 @@ public final class ClientListener {
   private final NodeRuntime runtime;
   private final Map<EventLoop, ClientLoop> loops = new LinkedHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final ClientDrainer drainer = new ClientDrainer();
   private final int connectionLimit;
 
   public ClientListener(NodeRuntime runtime, List<NodeLoop> nodeLoops, NodeCore core) {
@@ -60,6 +61,10 @@ public final class ClientListener {
         .addFirst(new ConnectionLimiter());
   }
 
+  public ClientDrainer getDrainer() {
+    return drainer;
+  }
+
   public int getConnectionCount() {
     return connectionCount.get();
   }
@@ -72,6 +77,7 @@ public final class ClientListener {
   private void initializeChannel(Channel channel) {
     ClientChannel client =
         Objects.requireNonNull(loops.get(channel.eventLoop())).addClient(channel);
+    drainer.addClient(client);
     if (channel.hasAttr(REFUSED)) {
       client.limitMessage = "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n";
     }

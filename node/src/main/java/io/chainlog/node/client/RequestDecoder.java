@@ -211,11 +211,15 @@ final class RequestDecoder extends ByteToMessageDecoder {
       client.refuseConnection(ErrorCode.TOO_MANY_CONNECTIONS, client.limitMessage);
       return;
     }
-    if (hello.protocolVersion() != FrameFormat.PROTOCOL_VERSION) {
+    if (hello.protocolVersion() < FrameFormat.MIN_PROTOCOL_VERSION
+        || hello.protocolVersion() > FrameFormat.PROTOCOL_VERSION) {
       client.refuseConnection(
           ErrorCode.UNSUPPORTED_VERSION,
-          "protocolVersion=%d, expected %d"
-              .formatted(hello.protocolVersion(), FrameFormat.PROTOCOL_VERSION));
+          "protocolVersion=%d, expected %d to %d"
+              .formatted(
+                  hello.protocolVersion(),
+                  FrameFormat.MIN_PROTOCOL_VERSION,
+                  FrameFormat.PROTOCOL_VERSION));
       return;
     }
     Credential credential;
@@ -226,6 +230,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
       return;
     }
     client.credential = credential;
+    client.protocolVersion = hello.protocolVersion();
     validator = new EntryValidator(client, credential.permissions(), maxPayloadBytes);
     client.sendLocalResponse(
         new Response.Welcome(
