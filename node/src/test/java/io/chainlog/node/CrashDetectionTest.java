@@ -4,6 +4,7 @@ import static io.chainlog.node.warmup.ScriptedController.CLUSTER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LivenessTest {
+class CrashDetectionTest {
   private static final NodeIdentity PEER = new NodeIdentity("peer", 1, 1);
 
   private TestCluster cluster;
@@ -66,7 +67,8 @@ class LivenessTest {
     var sockets = new EnumMap<Purpose, Socket>(Purpose.class);
     try (var listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       var peer = new NodeDescriptor(PEER, "", "127.0.0.1:" + listener.getLocalPort(), "", "", "");
-      var poll = new Poll(CLUSTER_ID, peer, 1, 0, false, false, true, 0, 0, List.of());
+      var poll =
+          new Poll(CLUSTER_ID, peer, 1, 0, false, false, true, 0, 0, NodeDelay.UNKNOWN, List.of());
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {
