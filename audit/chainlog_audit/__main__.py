@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--recovery-timeout", type=float, default=90, help="in seconds")
     for mode in (local, record):
         mode.add_argument("--seed", type=int, default=1)
-        mode.add_argument("--duration", type=float, default=170, help="of the faults, in seconds")
+        mode.add_argument("--duration", type=float, default=220, help="of the faults, in seconds")
         mode.add_argument("--chainlog", type=Path, help="bin/chainlog of an installation")
         mode.add_argument("--output-directory", type=Path, help="a new directory, which is kept")
     return parser.parse_args()

@@ -85,6 +85,12 @@ def _is_query_correct(model: LogModel, query: Query) -> bool:
             is_unobserved = offset is None and query.value not in model.entries
             is_possible = model.was_sent_before(query.value, query.end)
             return is_possible and (offset == query.value or is_unobserved)
+        case "time":
+            offset = model.find_offset_by_time(query.time_ms)
+            is_latest = known_end_offset <= query.value and (offset is None or query.value < offset)
+            # A trim raises the answer to the log's start, and trimmed batches may be unobserved.
+            is_trimmed = offset is not None and max(offset, query.value) <= model.trim_offset
+            return query.value == offset or is_latest or is_trimmed
     return True
 
 

@@ -14,6 +14,8 @@ from .session import LOG_COUNT, Session
 RECOVERY_TIMEOUT_S = 45
 # The documented 3 s, plus the clock tolerance and the delivery of the signals.
 CONTROLLER_LEASE_S = 3.2
+# A replica becomes idle after 2 s without a request.
+IDLE_DELAY_S = 3.5
 DAMAGE_KINDS = ("wipe", "roll_back", "delete_files", "corrupt_files")
 
 
@@ -27,6 +29,11 @@ class FaultInjector:
             "kill_head": partial(self._stop_head, signal.SIGKILL),
             "terminate_head": partial(self._stop_head, signal.SIGTERM),
             "pause_processes": self._pause_processes,
+            "terminate_head_and_controller": self._terminate_head_and_controller,
+            "slow_down_node": self._slow_down_node,
+            "kill_idle_head": partial(self._interrupt_idle_head, signal.SIGKILL),
+            "pause_idle_head": partial(self._interrupt_idle_head, signal.SIGSTOP),
+            "lose_majority_while_idle": self._lose_majority_while_idle,
             "overlap_faults": self._overlap_faults,
             "kill_all_controllers": partial(stop_processes, controllers),
             "kill_all_processes": partial(stop_processes, cluster.processes),
@@ -93,6 +100,34 @@ class FaultInjector:
             await asyncio.gather(*(self._pause_process(victim, 1) for victim in victims))
             await self._sleep_up_to(0.3)
 
+    async def _terminate_head_and_controller(self) -> None:
+        victims = [self._choose_head(), self._generator.choice(self._cluster.controllers)]
+        await stop_processes(victims, signal.SIGTERM)
+
+    async def _slow_down_node(self) -> None:
+        """Each pause is shorter than the silence timeout, so the node answers its heartbeats."""
+        victim = self._generator.choice(self._cluster.nodes)
+        deadline = time.monotonic() + 12
+        while time.monotonic() < deadline:
+            await self._pause_process(victim, 0.06)
+            await asyncio.sleep(0.005)
+
+    @staticmethod
+    def _suspend_clients(duration_s: float) -> None:
+        """Blocks the event loop, on which every recorded client runs."""
+        time.sleep(duration_s)
+
+    async def _interrupt_idle_head(self, signal_number: signal.Signals) -> None:
+        victim = self._choose_head()
+        self._suspend_clients(IDLE_DELAY_S)
+        victim.send_signal(signal_number)
+        self._suspend_clients(self._generator.uniform(0, 1))
+        await self._sleep_up_to(1)
+        if signal_number == signal.SIGKILL:
+            await victim.wait_for_exit()
+        else:
+            victim.send_signal(signal.SIGCONT)
+
     async def _overlap_faults(self) -> None:
         """Kills and pauses processes without waiting for the previous reconfiguration."""
         for _ in range(12):
@@ -109,9 +144,18 @@ class FaultInjector:
         await asyncio.sleep(duration_s)
         self._session.history.outages.append(Outage(start, time.monotonic(), reason))
 
-    async def _lose_controller_majority(self) -> None:
+    async def _kill_controller_majority(self) -> None:
         controllers = self._cluster.controllers
         await stop_processes(self._generator.sample(controllers, len(controllers) // 2 + 1))
+
+    async def _lose_majority_while_idle(self) -> None:
+        self._suspend_clients(IDLE_DELAY_S)
+        await self._kill_controller_majority()
+        self._suspend_clients(CONTROLLER_LEASE_S)
+        await self._record_outage(1, "no controller majority while idle")
+
+    async def _lose_controller_majority(self) -> None:
+        await self._kill_controller_majority()
         await asyncio.sleep(CONTROLLER_LEASE_S)
         await self._record_outage(1, "no controller majority")
 

@@ -50,7 +50,7 @@ class Read:
     entries: list[Entry]
 
 
-QueryKind = Literal["latest", "latest_at_most", "start", "highest", "find"]
+QueryKind = Literal["latest", "latest_at_most", "start", "highest", "find", "time"]
 
 
 @dataclass(slots=True)
@@ -63,6 +63,7 @@ class Query:
     value: int
     client_id: str = ""
     request_id: int = -1
+    time_ms: int = -1
 
 
 class SubmissionOrder(NamedTuple):
@@ -104,6 +105,8 @@ class History:
     # (log, epoch, head address) of each route, and (log, epoch, first offset, end offset) of each batch.
     heads: set[tuple[int, int, str]] = field(default_factory=set)
     batches: set[tuple[int, int, int, int]] = field(default_factory=set)
+    # By log and first offset of a batch.
+    batch_times_ms: dict[tuple[int, int], int] = field(default_factory=dict)
     trim_offsets: dict[int, int] = field(default_factory=dict)
     faults: list[tuple[float, str]] = field(default_factory=list)
     # Violations that need no analysis: bad checksums, unexpected exits, a missed recovery deadline.

@@ -63,6 +63,15 @@ class LogModel:
             id_points[append.entry.client_id].append((append.end, append.entry.request_id))
         self._highest_ids = {client: Timeline(points, -1) for client, points in id_points.items()}
 
+        times = sorted((key[1], ms) for key, ms in history.batch_times_ms.items() if key[0] == log)
+        self._batch_offsets = [offset for offset, _ in times]
+        self._highest_times_ms = list(itertools.accumulate((ms for _, ms in times), max))
+
+    def find_offset_by_time(self, time_ms: int) -> int | None:
+        """Returns the offset of the first observed batch at or after `time_ms`."""
+        index = bisect.bisect_left(self._highest_times_ms, time_ms)
+        return self._batch_offsets[index] if index < len(self._batch_offsets) else None
+
     def get_highest_id_before(self, client_id: str, time: float) -> int:
         timeline = self._highest_ids.get(client_id)
         return timeline.get_maximum_before(time) if timeline else -1

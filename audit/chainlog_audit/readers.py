@@ -36,6 +36,9 @@ def _record_entries(
         offset = batch.first_offset + len(batch.entries)
         session.history.reads.append(read)
         session.history.batches.add((log, batch.epoch, batch.first_offset, offset))
+        times_ms = session.history.batch_times_ms
+        if times_ms.setdefault((log, batch.first_offset), batch.time_ms) != batch.time_ms:
+            session.record_failure("P3", f"{node} sent another time at offset {batch.first_offset}")
     return offset
 
 
@@ -76,10 +79,25 @@ async def _query_request(session: Session, node: str, generator: random.Random) 
         session.history.queries.append(query)
 
 
+async def _query_time(session: Session, node: str, generator: random.Random) -> None:
+    read = generator.choice(session.history.reads)
+    # A read over HTTP may start inside a batch, and then gives the present time.
+    now_ms = time.time_ns() // 1_000_000
+    time_ms = session.history.batch_times_ms.get((read.log, read.first_offset), now_ms)
+    time_ms += generator.randint(-1, 1)
+    body = struct.pack(">iq", session.routes[read.log].log_id, time_ms)
+    start = time.monotonic()
+    response = await session.get_connection(node).send_request(RequestType.FIND_TIMESTAMP, body)
+    if response.outcome == OK:
+        end, value = time.monotonic(), response.values[0]
+        query = Query(read.log, node, start, end, "time", value, time_ms=time_ms)
+        session.history.queries.append(query)
+
+
 async def _send_query(session: Session, generator: random.Random) -> None:
     log, node = generator.randrange(LOG_COUNT), generator.choice(session.addresses)
     end_offset = session.end_offsets[log]
-    match generator.randrange(5):
+    match generator.randrange(6):
         case 0:
             await _fetch_offset_range(session, log, node)
         case 1:
@@ -87,6 +105,8 @@ async def _send_query(session: Session, generator: random.Random) -> None:
         case 2:
             offset = max(0, end_offset + generator.randint(-3, 3))
             await _read_entries(session, log, node, offset, 20)
+        case 3 if session.history.reads:
+            await _query_time(session, node, generator)
         case _ if session.history.appends:
             await _query_request(session, node, generator)
 

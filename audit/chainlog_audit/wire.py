@@ -15,6 +15,7 @@ class RequestType(IntEnum):
     APPEND = 5
     READ = 6
     GET_OFFSET_RANGE = 7
+    FIND_TIMESTAMP = 8
     GET_HIGHEST_REQUEST_ID = 9
     FIND_REQUEST = 10
     SUBSCRIBE = 11
@@ -53,6 +54,7 @@ class Route(NamedTuple):
 class Batch(NamedTuple):
     epoch: int
     first_offset: int
+    time_ms: int
     entries: list[Entry]
     byte_count: int
 
@@ -132,7 +134,7 @@ class _Decoder:
 @functools.lru_cache(maxsize=1 << 17)
 def _decode_batch(data: bytes) -> Batch:
     decoder = _Decoder(data)
-    checksum, version, entry_count, epoch, first_offset, _ = decoder.read_integers(">Iiiqqq")
+    checksum, version, entry_count, epoch, first_offset, time_ms = decoder.read_integers(">Iiiqqq")
     if checksum != compute_crc32c(data[4:]) or version != 1:
         raise ProtocolError(f"wrong checksum or version in the batch at offset {first_offset}")
     entries = []
@@ -144,7 +146,7 @@ def _decode_batch(data: bytes) -> Batch:
             raise ProtocolError(f"wrong payload checksum for {client_id} request {request_id}")
         entries.append(create_entry(client_id, request_id, payload))
     decoder.require_end()
-    return Batch(epoch, first_offset, entries, len(data) + 4)
+    return Batch(epoch, first_offset, time_ms, entries, len(data) + 4)
 
 
 def decode_response(frame: bytes) -> tuple[int, Response]:

@@ -62,6 +62,14 @@ class CheckerTest(unittest.TestCase):
                 self.set_query(3.1, 3.9, kind, value)
                 self.assert_violated()
 
+    def test_detects_wrong_offset_for_a_time(self) -> None:
+        self.history.batch_times_ms = {(0, 0): 100, (0, 1): 200}
+        for time_ms, expected_offset in [(100, 0), (101, 1), (200, 1), (201, 2)]:
+            for offset in range(3):
+                with self.subTest(time_ms=time_ms, offset=offset):
+                    self.history.queries = [Query(0, "b", 5, 6, "time", offset, time_ms=time_ms)]
+                    self.assert_violated(*([] if offset == expected_offset else ["P4"]))
+
     def test_detects_lost_suffix(self) -> None:
         self.history.reads[0].entries.pop()
         self.history.replicas = [Replica(0, "a", 0, 1)]

@@ -20,10 +20,10 @@ class WireTest(unittest.TestCase):
         self.assertEqual((2, wire.Response(ACKNOWLEDGED, (42, 1000))), wire.decode_response(frame))
 
     def test_rejects_any_changed_byte_of_a_batch(self) -> None:
-        content = struct.pack(">iiqqq", 1, 1, 4, 1000, 0) + ENTRY_BYTES
+        content = struct.pack(">iiqqq", 1, 1, 4, 1000, 77) + ENTRY_BYTES
         batch = struct.pack(">iI", len(content) + 8, wire.compute_crc32c(content)) + content
         header = struct.pack(">Biqi", 72, 1, -1, 1)
-        expected = wire.Batch(4, 1000, [create_entry("t7", 42, b"hi")], len(batch))
+        expected = wire.Batch(4, 1000, 77, [create_entry("t7", 42, b"hi")], len(batch))
         self.assertEqual([expected], wire.decode_response(header + batch)[1].batches)
         for index in range(len(batch)):
             changed = batch[:index] + bytes([batch[index] ^ 1]) + batch[index + 1 :]
