@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class SharedFileStore implements NodeStore {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** Without syncs, free space is measured less often, because each time wakes two threads. */
-  private static final int IDLE_MEASUREMENT_TICKS = 4;
+  /** The tick interval once no sync has completed for as long. Each tick wakes two threads. */
+  private static final long IDLE_TICK_NANOS = 4 * TICK_NANOS;
 
   /** Bounds the index rows that a file of tiny batches keeps in memory. */
   private static final int MAX_FILE_RECORD_COUNT = 1 << 18;
@@ -52,7 +52,11 @@ public final class SharedFileStore implements NodeStore {
   private long freeDiskBytes;
 
   private boolean measuringFreeBytes;
-  private int ticksUntilMeasurement;
+
+  /** Identifies the tick timer that counts. An earlier one does nothing when it fires. */
+  private long tickTimerId;
+
+  private long ticksSinceSync;
 
   private SharedFileStore(
       StorageDirectory directory,
@@ -99,7 +103,7 @@ public final class SharedFileStore implements NodeStore {
     if (isFirst) {
       checkpointer.requestCheckpoint(Priority.NOW);
       checkpointer.startIfDue();
-      scheduler.schedule(TICK_NANOS, this::handleTick);
+      scheduleTick(TICK_NANOS);
       scheduleFileChecks();
     }
   }
@@ -194,7 +198,10 @@ public final class SharedFileStore implements NodeStore {
 
   void handleSync(long batchBytes) {
     freeDiskBytes = Math.max(0, freeDiskBytes - batchBytes);
-    ticksUntilMeasurement = 0;
+    if (isIdle()) {
+      scheduleTick(TICK_NANOS);
+    }
+    ticksSinceSync = 0;
     cache.evictBatches();
     getListener().handleSync();
   }
@@ -208,14 +215,29 @@ public final class SharedFileStore implements NodeStore {
     resumeBackgroundWork();
   }
 
+  private boolean isIdle() {
+    return ticksSinceSync * TICK_NANOS > IDLE_TICK_NANOS;
+  }
+
+  private void scheduleTick(long delayNanos) {
+    long timerId = ++tickTimerId;
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (timerId == tickTimerId) {
+            handleTick();
+          }
+        });
+  }
+
   private void handleTick() {
-    scheduler.schedule(TICK_NANOS, this::handleTick);
+    ticksSinceSync++;
+    scheduleTick(isIdle() && !isDiskFull() ? IDLE_TICK_NANOS : TICK_NANOS);
     logs.values().forEach(SharedFileLog::recordCommitOffset);
     stream.appendSyncProof();
     resumeBackgroundWork();
     stream.startRound();
-    if (!measuringFreeBytes && (--ticksUntilMeasurement <= 0 || isDiskFull())) {
-      ticksUntilMeasurement = IDLE_MEASUREMENT_TICKS;
+    if (!measuringFreeBytes) {
       measuringFreeBytes = true;
       tasks.runTask(StorageExecutor.Lane.READER, directory::getFreeBytes, this::setFreeDiskBytes);
     }
