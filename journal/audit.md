@@ -16,12 +16,16 @@ Models that wrote none of the audited code, except for the fix in finding 4, did
 | P7: a client's order is kept | Pipelined native writers, HTTP batches and `chainlog append` get ascending offsets, with no predecessor missing. The native writers also pipeline duplicates. |
 | P8: an old or empty disk catches up first | P1 to P4 hold on damaged nodes, and three members return the whole log at the end. |
 | `UNKNOWN_TOPIC` and `UNKNOWN_LOG` are final | No node sends either for a topic that exists, even just after its start. |
+| An idle chain keeps P4 to P6 | All clients fall silent for 3.5 s, and then the head is killed or paused, or the controller majority is killed. |
+| A slow node loses its roles safely | P1 to P8 hold while one node runs for 5 ms between pauses of up to 60 ms. |
+| A query by time gives the first batch at or after it | Each answer is compared with the batches' timestamps, on which all readers agree. |
+| `Stopping` may be ignored, and goes only to version 2 | Connections alternate between versions 1 and 2, and ignore it. |
 | Recovery needs no operator | Within 45 s of each scenario all chains are whole and acknowledge appends. No process exits by itself. |
 
 ## Runs
 
 Real processes on loopback with syncs on, 4 nodes and 4 logs, on a shared 32-core VM with a load average of 11 to 60.
-There are 21 scenarios: SIGKILL, SIGTERM, SIGSTOP, wiped, rolled-back, partly deleted and corrupted directories of nodes
+These runs had 21 scenarios: SIGKILL, SIGTERM, SIGSTOP, wiped, rolled-back, partly deleted and corrupted directories of nodes
 and controllers, each also with all of them killed, a lost controller majority, and trimming.
 
 | Commit | Seed | Scenarios | Acknowledgements | Entries read | Epochs | Violations |
@@ -86,7 +90,7 @@ and the client's retry logic found nothing else.
   rests on the simulator.
 - Overlap of leases (P6) and a controller's votes (P8), which a client cannot observe.
 - Load above about 1,000 new appends/s from the recorder, logs above 275,000 entries, and payloads above 9 KB.
-- TLS and credentials, retention by size or age, timestamp queries, HTTP `follow`, the client's disk queue, reader
+- TLS and credentials, retention by size or age, HTTP `follow`, the client's disk queue, reader
   checkpoints, and the operator's recovery commands.
 - The Raft startup code and most of the planner were exercised but not read.
 

@@ -1,10 +1,11 @@
 # Design review
 
-Models that did not write the code made this review, in two passes. The first read all production code of `protocol`,
+Models that did not write the code made this review, in three passes. The first read all production code of `protocol`,
 `client`, `cluster`, `controller` and `replication`. The second read `node`, `http`, `cli`, `launcher`, `server` and
 `controller-server`; `transport` without its TLS context; `storage` without its `index` and `memory` packages; and the
-checker, run, fault and workload code of `bench`. The rest of `bench`, and `bench-kafka`, were only searched for repeated
-plumbing and dead methods. The assumptions about Ratis are in [controller-raft.md](controller-raft.md).
+checker, run, fault and workload code of `bench`. The third read `storage.index`, the TLS context, the generator, traffic,
+agent, monitor and report code of `bench`, the producer of `bench-kafka`, and [the last round's changes](#the-last-round).
+The assumptions about Ratis are in [controller-raft.md](controller-raft.md).
 
 An append can be followed from `AppendStream` to the tail and back with `docs/architecture.md`. Reading found no defect
 in the commit, lease, barrier or coverage rules.
@@ -68,15 +69,38 @@ They were renamed into place without a sync of the directory. That sync is added
 | --- | --- | --- |
 | A client without trusted certificates sent its credential in plain text | Leak | It refuses to start |
 | New data and queue directories followed the umask | Other local users could read payloads | Mode 0700 |
-| `ChainlogClient.close` dropped unfinished appends | An asynchronous append in try-with-resources was lost unless its future was checked | It waits. `ClientRuntime.close` still does not, because that would need a shared counter on the append path |
+| `ChainlogClient.close` dropped unfinished appends | An asynchronous append in try-with-resources was lost unless its future was checked | It waits, and so does `ClientRuntime.close`, which visits each open client's buffer and needs no shared counter |
 | A server that exited by itself was a warning in `bench` | A failed invariant passed the run | An error |
 | HTTP had 1,024 connections of its own beside the client limit | Together they could take all descriptors reserved for replication | One `ConnectionLimits` |
 | A gateway kept the state of every client id with automatic ids | Unbounded memory | Freed after one to two idle minutes; the next id starts at the clock, as after a restart |
+| A line of `revoked-credentials` had to equal an id | With a comment, quotes or the token itself, the credential stayed valid without a message | Each word counts, and a token stands for its id |
+| A token's `nbf` claim was ignored | A provisioning service's credential was valid early | Refused until then |
+| HTTP ignored `Content-Encoding` | A compressed body became the payload | Status 415 |
+| HTTP took `since` in seconds for a time in 1970 | The whole log was returned | Status 400 |
+| HTTP `follow` sent chunks to HTTP/1.0 callers | Chunk sizes among the entries | No chunks |
+| `append --request-id` without `--client-id` | A repeat stored every line again | It prints the random id with which to repeat |
+| `bench` printed `PASSED` with unacknowledged appends | A soak on a full disk looked good | `DEGRADED`. The exit status stays 0, because an overload workload breaks no promise |
+
+### Listing checkpoints
+
+It read every save ever made.
+
+| Option | Assessment |
+| --- | --- |
+| A request that lists a log's client ids | A new message, permission and paging for one command. |
+| A summary entry that a listing writes | A read would need permission to append. |
+| A registry under a shared client id | Needs a credential beyond the reader's own prefix. |
+| Log 0 of the topic as a registry, under each checkpoint's own client id | Chosen. The first save makes one more append, and deduplication makes it idempotent. |
+
+### Files that users write
+
+Variants of a node's configuration (22), a workload (48) and an HTTP batch (22), with other line ends, byte order marks, quotes
+and spellings of numbers, were each read correctly or refused with the cause. A key in another Unicode normal form is other
+bytes, and may map to another log.
 
 ## Assumptions about Netty and Linux
 
-Netty 4.2.21 was read as source for `transport` and `buffer`, and as bytecode for the codec and epoll classes. Its TLS
-handler was not read.
+Netty 4.2.21 was read as source for `transport` and `buffer`, and as bytecode for the codec, epoll and TLS classes.
 
 | Assumption | Source | Result |
 | --- | --- | --- |
@@ -85,6 +109,9 @@ handler was not read.
 | `ByteToMessageDecoder` reads again while auto-read is off, so backpressure must override `channelReadComplete` | Its bytecode | Holds |
 | `TCP_NODELAY` is on without being set | `DefaultSocketChannelConfig`, `EpollSocketChannelConfig` | Holds |
 | `ByteBufUtil.isText` rejects overlong forms and surrogates | `ByteBufUtil.isUtf8` | Holds |
+| Closing a channel frees its unsent bytes at once | `SslHandler` | False with TLS: behind a full socket it waits 3 s to send `close_notify`, so the response budget freed nothing. Servers now wait 1 ms |
+| Pausing reads also pauses a TLS connection | `SslHandler.readIfNeeded` | Holds: it reads again only until a record is complete |
+| A TLS handshake that stalls is closed | The constructor of `SslHandler` | Holds, after 10 s |
 | A new name needs a sync of its directory | fsync(2) | Was missed for a controller's new directory and the launcher's files |
 | A writeback error reaches only descriptors that were open | fsync(2) | Holds: `DiskDirectory` never evicts an unsynced file |
 | Direct I/O still needs a sync | open(2) | Holds |
@@ -114,16 +141,15 @@ The duplicate finder reported 217 pairs, 205 of them by shape alone, mostly fiel
 | Two `EventLoopScheduler` classes | Left. A server stops at a task's exception, and a client must not. |
 | A payload as JSON, in `cli` and `http` | Merged into `PayloadEncoding` |
 | Jackson mappers | Left. Each has the strictness of its own format. |
+| The lookup of C functions in `storage`, `transport` and `node` | Merged into the new module `linux`. `platform` targets Java 17, which lacks the API. |
 | Recursive deletion in `launcher`, `bench` and `node` | Merged into `platform.FileTrees` |
 
 ## Open findings
 
 - If no replica is complete and every live node is a holder, `accept-data-loss` needs a new node, and the fenced log may
   recruit the first ones as learners. The refusal now says to add a node.
-- `NodeServer` and `ControllerServer` each close a stack of resources, and both ends of the poll connection frame their
-  messages, in a few similar lines. Tests and warm-ups have several virtual clocks.
-- `checkpoint list` reads the whole topic of checkpoints. A registry of names would need a credential beyond a reader's
-  own prefix, or a new request that lists a log's client ids.
+- `NodeServer` and `ControllerServer` each close a stack of resources in a few similar lines.
+  Tests and warm-ups have several virtual clocks.
 - The rebuild of deduplication state after the loss of a whole hint file reports no progress.
 
 ## Tests on two cores

@@ -91,6 +91,7 @@ def print_report(history: History, violations: list[Violation]) -> None:
     print("entries read:", sum(len(read.entries) for read in history.reads))
     print("final offsets:", {replica.log: replica[2:] for replica in history.replicas})
     print("epochs seen:", len(history.heads))
+    print("stop notices:", len(history.stop_notices))
     print("scenarios:", sum(not name.startswith(" ") for _, name in history.faults))
     print("violations:", len(violations), dict(printed_counts))
 

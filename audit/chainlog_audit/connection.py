@@ -6,12 +6,22 @@ import struct
 from collections.abc import Callable
 
 from .history import UNKNOWN, History, Violation
-from .wire import ProtocolError, RequestType, Response, decode_response, encode_frame, encode_string
+from .wire import (
+    STOPPING,
+    ProtocolError,
+    RequestType,
+    Response,
+    decode_response,
+    encode_frame,
+    encode_string,
+)
 
 # Longer than any injected pause, so that the late responses of a paused node are recorded.
 RESPONSE_TIMEOUT_S = 8.0
 
 ResponseHandler = Callable[[Response], None]
+
+_PROTOCOL_VERSIONS = itertools.cycle([1, 2])
 
 
 class Connection:
@@ -79,11 +89,17 @@ class Connection:
     async def _exchange_frames(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        writer.write(encode_frame(RequestType.HELLO, 0, struct.pack(">i", 1) + encode_string("")))
+        version = next(_PROTOCOL_VERSIONS)
+        hello = struct.pack(">i", version) + encode_string("")
+        writer.write(encode_frame(RequestType.HELLO, 0, hello))
         while True:
             length = int.from_bytes(await reader.readexactly(4))
             correlation_id, response = decode_response(await reader.readexactly(length))
-            if correlation_id == 0:
+            if response.outcome == STOPPING:
+                if version < 2 or correlation_id != 0:
+                    raise ProtocolError(f"Stopping with {correlation_id=} in {version=}")
+                self._history.stop_notices.append(self.address)
+            elif correlation_id == 0:
                 if not response.values or response.values[0] == 0:
                     return
                 self._writer = writer

@@ -109,6 +109,8 @@ class History:
     batch_times_ms: dict[tuple[int, int], int] = field(default_factory=dict)
     trim_offsets: dict[int, int] = field(default_factory=dict)
     faults: list[tuple[float, str]] = field(default_factory=list)
+    # The sender of each `Stopping`.
+    stop_notices: list[str] = field(default_factory=list)
     # Violations that need no analysis: bad checksums, unexpected exits, a missed recovery deadline.
     failures: list[Violation] = field(default_factory=list)
 

@@ -24,6 +24,7 @@ class RequestType(IntEnum):
 
 
 OK = "OK"
+STOPPING = "STOPPING"
 ERROR_NAMES = {
     5: "UNKNOWN_TOPIC",
     6: "UNKNOWN_LOG",
@@ -183,6 +184,8 @@ def decode_response(frame: bytes) -> tuple[int, Response]:
             response.values = decoder.read_integers(">q")
         case 75:
             response.text = decoder.read_string()
+        case 76:
+            response.outcome = STOPPING
         case _:
             raise ProtocolError(f"unexpected response type {response_type}")
     decoder.require_end()
