@@ -34,7 +34,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
   NodeLoop(String threadName, long intervalNanos, CompletableFuture<Boolean> stopRequest) {
     this.threadName = threadName;
-    this.pacer = new LoopPacer(intervalNanos);
+    this.pacer = new LoopPacer(intervalNanos, System.nanoTime());
     this.stopRequest = stopRequest;
     // Unlike a bare wake-up, a task is not missed by a loop that is about to wait.
     var _ = stopRequest.whenComplete((_, _) -> loop.execute(() -> {}));

@@ -2,6 +2,7 @@ package io.chainlog.node;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
+import io.chainlog.linux.BatchScheduling;
 import io.chainlog.linux.TimeSlice;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
@@ -119,7 +120,10 @@ public final class NodeServer implements AutoCloseable {
     var stopRequest = new CompletableFuture<Boolean>();
     var coreLoop = new NodeLoop("core", CORE_INTERVAL_NANOS, stopRequest);
     // The first task, so that the storage threads inherit it. An append waits for each of them.
-    coreLoop.execute(TimeSlice::requestShortSlice);
+    coreLoop.execute(
+        LoopPacer.SHARES_PROCESSORS
+            ? BatchScheduling::requestBatchPolicy
+            : TimeSlice::requestShortSlice);
     var storageExecutor = new ThreadedExecutor(coreLoop);
     resources.push(storageExecutor);
     NodeStore store =
