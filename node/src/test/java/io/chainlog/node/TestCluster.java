@@ -24,6 +24,15 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns when a chain of {@code nodeIds}, head first, is active. */
   TestCluster(Path directory, SecurityConfig securityConfig, String... nodeIds) throws IOException {
+    this(directory, securityConfig, NodeInstrumentation.NONE, nodeIds);
+  }
+
+  TestCluster(
+      Path directory,
+      SecurityConfig securityConfig,
+      NodeInstrumentation instrumentation,
+      String... nodeIds)
+      throws IOException {
     security = SecurityContext.loadContext(securityConfig);
     controller = new TestController(security);
     for (String nodeId : nodeIds) {
@@ -41,7 +50,7 @@ final class TestCluster implements AutoCloseable {
               MAX_PAYLOAD_BYTES,
               1);
       configs.put(nodeId, config);
-      servers.put(nodeId, NodeServer.startServer(config));
+      servers.put(nodeId, NodeServer.startServer(config, instrumentation));
     }
     await()
         .atMost(Duration.ofMinutes(1))

@@ -50,6 +50,7 @@ final class ClientLoop {
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final LargeFrameBudget largeFrameBudget = new LargeFrameBudget();
   private @Nullable RequestChunk requests;
+  private int chunkCountSinceFlush;
 
   // Confined to the core loop.
   private final AppendView appendView = new AppendView();
@@ -110,6 +111,10 @@ final class ClientLoop {
   RequestChunk reserveChunk(int frameBytes) {
     if (requests != null && !requests.hasCapacity(frameBytes)) {
       submitRequests();
+      // One iteration reads all that the sockets hold, which can be a million requests.
+      if (++chunkCountSinceFlush >= CHUNK_COUNT) {
+        flushIteration();
+      }
     }
     if (requests == null) {
       requests = takeFreeChunk();
@@ -142,6 +147,7 @@ final class ClientLoop {
   }
 
   private void flushIteration() {
+    chunkCountSinceFlush = 0;
     submitRequests();
     encodeResponses();
     flushChannels();
