@@ -22,7 +22,7 @@ public final class DroppedAppends {
     ADMISSION
   }
 
-  private static final int MAX_STREAM_COUNT = 100_000;
+  static final int MAX_STREAM_COUNT = 100_000;
 
   private record Key(Stage stage, int logId, String clientId) {}
 
@@ -31,7 +31,8 @@ public final class DroppedAppends {
   /** Past the limit every stream counts as broken, and has one append in flight at a time. */
   private boolean overflowed;
 
-  public void recordDrop(Stage stage, int logId, String clientId) {
+  /** Called only by {@link AppendRefusals}. */
+  void recordDrop(Stage stage, int logId, String clientId) {
     if (keys.size() >= MAX_STREAM_COUNT) {
       overflowed = true;
       keys.clear();
@@ -39,10 +40,6 @@ public final class DroppedAppends {
     if (!overflowed) {
       keys.add(new Key(stage, logId, clientId));
     }
-  }
-
-  public void recordDrop(Stage stage, AppendView append) {
-    recordDrop(stage, append.getLogId(), append.getClientId());
   }
 
   /**

@@ -141,7 +141,7 @@ final class Replica {
 
   void handleAppend(ClientConnection connection, AppendView append) {
     if (appends == null) {
-      context.dropAppend(
+      context.refuseAppend(
           connection,
           append,
           Stage.ARRIVAL,

@@ -7,6 +7,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.storage.LogStore;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of one replica share. */
 public final class ReplicaContext {
@@ -59,19 +60,21 @@ public final class ReplicaContext {
     return node.getTable().createRoute(log.getLogId());
   }
 
-  /** Refuses a request. A retryable refusal carries the route, so that the client can move. */
+  /** Refuses a request that is not an append. */
   public void refuseRequest(
       ClientConnection connection, int correlationId, ErrorCode code, String message) {
     connection.sendResponse(
-        new Response.Refused(
-            correlationId, code, message, code.isRetryable() ? createRoute() : null));
+        new Response.Refused(correlationId, code, message, findRefusalRoute(code)));
   }
 
-  /** Refuses an append that the client will resend, and holds back the ones that follow it. */
-  public void dropAppend(
+  public void refuseAppend(
       ClientConnection connection, AppendView append, Stage stage, ErrorCode code, String message) {
-    connection.getDroppedAppends().recordDrop(stage, append);
-    refuseRequest(connection, append.getCorrelationId(), code, message);
+    AppendRefusals.refuseAppend(connection, append, stage, code, message, findRefusalRoute(code));
+  }
+
+  /** A retryable refusal carries the route, so that the client can move. */
+  private @Nullable LogRoute findRefusalRoute(ErrorCode code) {
+    return code.isRetryable() ? createRoute() : null;
   }
 
   long computeAppendBytesPerSecond() {

@@ -4,7 +4,6 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
-import io.chainlog.replication.DroppedAppends.Stage;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -36,9 +35,8 @@ final class RequestRouter {
     if (replica != null) {
       replica.handleAppend(connection, append);
     } else {
-      connection.getDroppedAppends().recordDrop(Stage.ARRIVAL, append);
-      refuseAbsentReplica(
-          connection, append.getCorrelationId(), append.getLogId(), ErrorCode.NOT_HEAD);
+      int correlationId = AppendRefusals.deferRefusal(connection, append);
+      refuseAbsentReplica(connection, correlationId, append.getLogId(), ErrorCode.NOT_HEAD);
     }
   }
 

@@ -6,6 +6,7 @@ import io.chainlog.node.control.AdminRelay;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeCore;
@@ -18,6 +19,10 @@ import java.util.stream.Stream;
 
 /** Passes requests to the core once the chain table shows that their topic is allowed. */
 final class RequestDispatcher {
+  private interface Refuser {
+    void sendRefusal(ErrorCode code, String message);
+  }
+
   private final NodeRuntime runtime;
   private final NodeCore core;
   private final AdminRelay adminRelay;
@@ -36,8 +41,10 @@ final class RequestDispatcher {
     if (secured && (logId < 0 || !client.appendableLogIds.get(logId))) {
       Predicate<String> isAllowed =
           topic -> getPermissions(client).allowsAction(Action.APPEND, topic);
-      if (!authorizeLog(client, append.getCorrelationId(), logId, isAllowed)) {
-        client.getDroppedAppends().recordDrop(Stage.ARRIVAL, append);
+      Refuser refuser =
+          (code, message) ->
+              AppendRefusals.refuseAppend(client, append, Stage.ARRIVAL, code, message, null);
+      if (!authorizeLog(refuser, logId, isAllowed)) {
         return;
       }
       client.appendableLogIds.set(logId);
@@ -72,28 +79,23 @@ final class RequestDispatcher {
 
   private boolean authorizeRequest(ClientChannel client, Request request) {
     Permissions permissions = getPermissions(client);
-    int id = request.correlationId();
+    Refuser refuser =
+        (code, message) ->
+            client.sendResponse(new Response.Refused(request.correlationId(), code, message, null));
     return switch (request) {
       case Request.Ping _, Request.GrantCredit _, Request.Unsubscribe _ -> true;
       case Request.GetTopic topic ->
-          authorizeTopic(client, id, topic.name(), permissions::coversTopic);
-      case Request.GetRoute route ->
-          authorizeLog(client, id, route.logId(), permissions::coversTopic);
+          authorizeTopic(refuser, topic.name(), permissions::coversTopic);
+      case Request.GetRoute route -> authorizeLog(refuser, route.logId(), permissions::coversTopic);
       case Request.GetHighestRequestId query ->
           authorizeLog(
-              client,
-              id,
-              query.logId(),
-              topic -> allowsLookup(permissions, topic, query.clientId()));
+              refuser, query.logId(), topic -> allowsLookup(permissions, topic, query.clientId()));
       case Request.FindRequest query ->
           authorizeLog(
-              client,
-              id,
-              query.logId(),
-              topic -> allowsLookup(permissions, topic, query.clientId()));
+              refuser, query.logId(), topic -> allowsLookup(permissions, topic, query.clientId()));
       case Request.LogRequest read ->
           authorizeLog(
-              client, id, read.logId(), topic -> permissions.allowsAction(Action.READ, topic));
+              refuser, read.logId(), topic -> permissions.allowsAction(Action.READ, topic));
       case Request.Hello _, Request.Admin _ -> false;
     };
   }
@@ -104,26 +106,24 @@ final class RequestDispatcher {
         || (permissions.allowsAction(Action.APPEND, topic) && permissions.coversClientId(clientId));
   }
 
-  private boolean authorizeLog(
-      ClientChannel client, int correlationId, int logId, Predicate<String> isAllowed) {
+  private boolean authorizeLog(Refuser refuser, int logId, Predicate<String> isAllowed) {
     TopicDescriptor topic = core.getTable().findTopicOfLog(logId);
     if (topic != null) {
-      return authorizeTopic(client, correlationId, topic.name(), isAllowed);
+      return authorizeTopic(refuser, topic.name(), isAllowed);
     }
     // The node's table may be older than the client's.
-    String message = "the chain table of this node has no logId=" + logId;
-    client.sendResponse(new Response.Refused(correlationId, ErrorCode.UNAVAILABLE, message, null));
+    refuser.sendRefusal(
+        ErrorCode.UNAVAILABLE, "the chain table of this node has no logId=" + logId);
     return false;
   }
 
   private static boolean authorizeTopic(
-      ClientChannel client, int correlationId, String topic, Predicate<String> isAllowed) {
+      Refuser refuser, String topic, Predicate<String> isAllowed) {
     if (isAllowed.test(topic)) {
       return true;
     }
-    String message = "credential does not allow this request on topic=" + topic;
-    client.sendResponse(
-        new Response.Refused(correlationId, ErrorCode.PERMISSION_DENIED, message, null));
+    refuser.sendRefusal(
+        ErrorCode.PERMISSION_DENIED, "credential does not allow this request on topic=" + topic);
     return false;
   }
 

@@ -128,12 +128,7 @@ final class AppendAdmission {
 
   private Outcome refuseAppend(
       ClientConnection connection, AppendView append, ErrorCode code, String cause) {
-    String message = formatRefusal(append, cause);
-    if (code.isRetryable()) {
-      replica.dropAppend(connection, append, Stage.ADMISSION, code, message);
-    } else {
-      replica.refuseRequest(connection, append.getCorrelationId(), code, message);
-    }
+    replica.refuseAppend(connection, append, Stage.ADMISSION, code, formatRefusal(append, cause));
     return Outcome.FINISHED;
   }
 

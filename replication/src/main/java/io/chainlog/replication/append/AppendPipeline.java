@@ -48,9 +48,10 @@ public final class AppendPipeline {
 
   public void handleAppend(ClientConnection connection, AppendView append) {
     if (connection.getDroppedAppends().checkFollowsDrop(Stage.ARRIVAL, append)) {
-      replica.refuseRequest(
+      replica.refuseAppend(
           connection,
-          append.getCorrelationId(),
+          append,
+          Stage.ARRIVAL,
           ErrorCode.PREDECESSOR_MISSING,
           "an earlier append on this connection was not admitted");
       return;
@@ -63,7 +64,7 @@ public final class AppendPipeline {
       return;
     }
     if (!heldAccount.hasCapacity()) {
-      replica.dropAppend(
+      replica.refuseAppend(
           connection,
           append,
           Stage.ARRIVAL,
@@ -144,7 +145,7 @@ public final class AppendPipeline {
   }
 
   private void redirectAppend(HeldAppend held) {
-    replica.dropAppend(
+    replica.refuseAppend(
         held.connection, held.append, Stage.ARRIVAL, ErrorCode.NOT_HEAD, "the head has changed");
   }
 }

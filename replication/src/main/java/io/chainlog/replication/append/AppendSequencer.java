@@ -3,9 +3,9 @@ package io.chainlog.replication.append;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.storage.LogStore;
 import java.util.Arrays;
@@ -118,10 +118,8 @@ final class AppendSequencer {
     acknowledgeCommitted();
     LogRoute route = replica.createRoute();
     UncommittedEntries.Visitor abandoner =
-        (connection, correlationId, clientId) -> {
-          connection.getDroppedAppends().recordDrop(Stage.ARRIVAL, log.getLogId(), clientId);
-          connection.sendResponse(new Response.OutcomeUnknown(correlationId, route));
-        };
+        (connection, correlationId, clientId) ->
+            AppendRefusals.abandonAppend(connection, correlationId, clientId, route);
     entries.visitEntries(abandoner);
     for (WaitingRetry retry : retries) {
       abandoner.visitEntry(retry.connection(), retry.answer().correlationId(), retry.clientId());

@@ -1,0 +1,114 @@
+package io.chainlog.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.DroppedAppends.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AppendRefusalsTest {
+  private static final int CORRELATION_ID = 7;
+  private static final int LOG_ID = 1;
+
+  private final RecordingConnection connection = new RecordingConnection();
+
+  @ParameterizedTest
+  @EnumSource
+  void recordsDropExactlyForRetryableCode(ErrorCode code) {
+    refuseAppend(LOG_ID, code);
+
+    assertThat(connection.lastResponse)
+        .isEqualTo(new Response.Refused(CORRELATION_ID, code, "cause", null));
+    assertThat(checkLinkedAppend(LOG_ID, "truck")).isEqualTo(code.isRetryable());
+  }
+
+  @Test
+  void recordsDropOfAbandonedAppend() {
+    var route = new LogRoute(LOG_ID, 2, List.of());
+    AppendRefusals.abandonAppend(connection, CORRELATION_ID, "truck", route);
+
+    assertThat(connection.lastResponse)
+        .isEqualTo(new Response.OutcomeUnknown(CORRELATION_ID, route));
+    assertThat(checkLinkedAppend(LOG_ID, "truck")).isTrue();
+  }
+
+  @Test
+  void blocksOnlyDroppedStreamUntilItsUnlinkedAppend() {
+    AppendRefusals.deferRefusal(connection, createAppend(LOG_ID, "truck", 0));
+
+    assertThat(checkLinkedAppend(LOG_ID, "van")).isFalse();
+    assertThat(checkLinkedAppend(LOG_ID + 1, "truck")).isFalse();
+    assertThat(checkLinkedAppend(LOG_ID, "truck")).isTrue();
+    assertThat(checkUnlinkedAppend()).isFalse();
+    assertThat(checkLinkedAppend(LOG_ID, "truck")).isFalse();
+  }
+
+  @Test
+  void blocksEveryLinkedAppendAfterOverflow() {
+    for (int logId = 0; logId < DroppedAppends.MAX_STREAM_COUNT; logId++) {
+      refuseAppend(logId, ErrorCode.NOT_HEAD);
+    }
+    assertThat(checkLinkedAppend(LOG_ID, "van")).isFalse();
+
+    refuseAppend(DroppedAppends.MAX_STREAM_COUNT, ErrorCode.NOT_HEAD);
+    refuseAppend(LOG_ID, ErrorCode.NOT_HEAD);
+
+    assertThat(checkLinkedAppend(0, "truck")).isTrue();
+    assertThat(checkLinkedAppend(DroppedAppends.MAX_STREAM_COUNT, "truck")).isTrue();
+    assertThat(checkLinkedAppend(LOG_ID, "van")).isTrue();
+    assertThat(checkUnlinkedAppend()).isFalse();
+    assertThat(checkLinkedAppend(LOG_ID, "truck")).isTrue();
+  }
+
+  private void refuseAppend(int logId, ErrorCode code) {
+    AppendRefusals.refuseAppend(
+        connection, createAppend(logId, "truck", 0), Stage.ARRIVAL, code, "cause", null);
+  }
+
+  private boolean checkLinkedAppend(int logId, String clientId) {
+    return connection.drops.checkFollowsDrop(Stage.ARRIVAL, createAppend(logId, clientId, 0));
+  }
+
+  private boolean checkUnlinkedAppend() {
+    return connection.drops.checkFollowsDrop(
+        Stage.ARRIVAL, createAppend(LOG_ID, "truck", Request.NO_REQUEST_ID));
+  }
+
+  private static AppendView createAppend(int logId, String clientId, long previousRequestId) {
+    byte[] entry = EntryFormat.encodeEntry(clientId.getBytes(UTF_8), 1, new byte[0]);
+    return new AppendView().wrapEntry(CORRELATION_ID, logId, previousRequestId, entry, 0);
+  }
+
+  private static final class RecordingConnection implements ClientConnection {
+    final DroppedAppends drops = new DroppedAppends();
+    Response lastResponse;
+
+    @Override
+    public void sendResponse(Response response) {
+      lastResponse = response;
+    }
+
+    @Override
+    public void sendAcknowledgement(int correlationId, long requestId, long offset) {
+      sendResponse(new Response.Acknowledged(correlationId, requestId, offset));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public DroppedAppends getDroppedAppends() {
+      return drops;
+    }
+  }
+}
