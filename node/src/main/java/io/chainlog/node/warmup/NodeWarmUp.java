@@ -43,6 +43,7 @@ public final class NodeWarmUp implements SubscriptionListener {
   static final int APPENDS_PER_CLIENT = 8;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
+  private static final String SPARE_ID = "spare";
   private static final int LOG_COUNT = 8;
   private static final int PAYLOAD_BYTES = 200;
   private static final long TIMEOUT_SECONDS = 60;
@@ -60,7 +61,7 @@ public final class NodeWarmUp implements SubscriptionListener {
   }
 
   /** Runs in the background for a few seconds. A failure costs only the warm-up's benefit. */
-  public static void startThread(boolean secure) {
+  public static Thread startThread(boolean secure) {
     var task = new FutureTask<>(() -> runWarmUp(secure));
     Runnable supervisor =
         () -> {
@@ -72,7 +73,7 @@ public final class NodeWarmUp implements SubscriptionListener {
                 "The warm-up failed, so a first failover is slower: {}", exception.toString());
           }
         };
-    Thread.ofPlatform().name("warm-up-result").daemon().start(supervisor);
+    return Thread.ofPlatform().name("warm-up-result").daemon().start(supervisor);
   }
 
   /** Returns the number of entries that the subscriptions delivered. */
@@ -111,9 +112,10 @@ public final class NodeWarmUp implements SubscriptionListener {
       for (int index = 0; index < LOG_COUNT; index++) {
         var _ = reader.subscribe(getLogName(index), StartPosition.atOffset(0), this);
       }
-      for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
+      for (int cycle = 1; cycle < CYCLE_COUNT; cycle++) {
         replaceHead(controller);
       }
+      replaceNode(controller);
       waitUntil("all entries are delivered", () -> deliveredCount.get() == appendedCount);
     } finally {
       runtime.closeImmediately();
@@ -135,6 +137,22 @@ public final class NodeWarmUp implements SubscriptionListener {
     appendEntries(() -> controller.publishChain(nodeIds, List.of()));
   }
 
+  /** Stops the head, and replaces it with an empty node, which copies every log. */
+  private void replaceNode(ScriptedController controller)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    String stoppedId = nodeIds.set(0, SPARE_ID);
+    cluster.startNode(SPARE_ID);
+    controller.rejectNode(stoppedId, "the warm-up simulates a crash");
+    waitUntil(
+        "nodeId=" + stoppedId + " is suspected and the spare polls",
+        () ->
+            controller.getPolls().containsKey(SPARE_ID)
+                && controller.getPolls().values().stream()
+                    .flatMap(poll -> poll.replicas().stream())
+                    .anyMatch(report -> !report.suspicions().isEmpty()));
+    replaceHead(controller);
+  }
+
   private void appendEntries(Runnable reconfiguration)
       throws InterruptedException, ExecutionException, TimeoutException {
     var results = new ArrayList<CompletableFuture<?>>();
@@ -143,21 +161,42 @@ public final class NodeWarmUp implements SubscriptionListener {
       LogName log = getLogName(index);
       client.dropConnections();
       CompletableFuture<?> result = CompletableFuture.completedFuture(true);
-      for (int count = 0; count < APPENDS_PER_CLIENT; count++) {
-        long requestId = appendedCount++;
-        result = result.thenCompose(_ -> client.append(log, requestId, new byte[PAYLOAD_BYTES]));
+      for (int count = 0; count < APPENDS_PER_CLIENT; count += 2) {
+        long requestId = appendedCount;
+        appendedCount += 2;
+        result = result.thenCompose(_ -> appendPair(client, log, requestId));
       }
-      results.add(result.thenCompose(_ -> client.getLatestOffset(log)));
+      // A new head finds a resent append in its cache, or else on its disk.
+      long resentId = index % 2 == 0 ? appendedCount - 2 : (long) index * APPENDS_PER_CLIENT;
+      result = result.thenCompose(_ -> appendPair(client, log, resentId));
+      results.add(index < LOG_COUNT ? result.thenCompose(_ -> queryLog(client, log)) : result);
     }
     reconfiguration.run();
     CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
         .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
+  /** The second append names the first as its predecessor. */
+  private static CompletableFuture<?> appendPair(
+      ChainlogClient client, LogName log, long firstRequestId) {
+    return CompletableFuture.allOf(
+        client.append(log, firstRequestId, new byte[PAYLOAD_BYTES]),
+        client.append(log, firstRequestId + 1, new byte[PAYLOAD_BYTES]));
+  }
+
+  private static CompletableFuture<?> queryLog(ChainlogClient client, LogName log) {
+    return CompletableFuture.allOf(
+        client.getLatestOffset(log),
+        client.read(log, 0, APPENDS_PER_CLIENT),
+        client.findRequest(log, client.getClientId(), 0));
+  }
+
   private static boolean isReadyToJoin(Poll poll) {
-    return poll.replicas().stream()
-        .allMatch(
-            report -> report.status() == ReplicaReport.Status.READY_TO_JOIN && report.complete());
+    return poll.replicas().size() == LOG_COUNT
+        && poll.replicas().stream()
+            .allMatch(
+                report ->
+                    report.status() == ReplicaReport.Status.READY_TO_JOIN && report.complete());
   }
 
   private static LogName getLogName(int index) {

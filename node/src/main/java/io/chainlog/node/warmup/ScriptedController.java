@@ -37,6 +37,7 @@ public class ScriptedController implements AutoCloseable {
   private final ListenAddress address = findFreeAddress();
   private final List<TopicDescriptor> topics;
   private volatile @Nullable TableUpdate table;
+  private final Map<String, String> nodeRejections = new ConcurrentHashMap<>();
   private volatile String rejection = "";
 
   public ScriptedController(SecurityContext security, List<TopicDescriptor> topics)
@@ -94,6 +95,11 @@ public class ScriptedController implements AutoCloseable {
     pushReplies();
   }
 
+  void rejectNode(String nodeId, String reason) {
+    nodeRejections.put(nodeId, reason);
+    pushReplies();
+  }
+
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
@@ -124,10 +130,11 @@ public class ScriptedController implements AutoCloseable {
 
   private void answerPoll(Channel channel, Poll poll) {
     long incarnation = poll.node().identity().incarnation();
+    String reason = nodeRejections.getOrDefault(poll.node().identity().nodeId(), rejection);
     PollReply reply =
-        rejection.isEmpty()
+        reason.isEmpty()
             ? new PollReply.Accepted(CLUSTER_ID, incarnation, poll.sequence(), table)
-            : new PollReply.Rejected(incarnation, rejection);
+            : new PollReply.Rejected(incarnation, reason);
     sendMessage(channel, new ControlMessage.PollResponse(reply));
   }
 
