@@ -37,6 +37,7 @@ final class LoopPacer {
   private long windowEntryCount;
   private long iterationStartNanos;
   private long iterationEntryCount;
+  private long delayNanos;
   private boolean loaded;
 
   LoopPacer(long intervalNanos, long nowNanos) {
@@ -50,10 +51,14 @@ final class LoopPacer {
     iterationEntryCount += entryCount;
   }
 
+  long getRunQueueDelayNanos() {
+    return delayNanos;
+  }
+
   /** Under load, returns no sooner than one interval after the previous call returned. */
   void awaitNextIteration() {
     long nowNanos = System.nanoTime();
-    long delayNanos = SHARES_PROCESSORS ? runQueueDelay.measureDelayNanos(nowNanos) : 0;
+    delayNanos = SHARES_PROCESSORS ? runQueueDelay.measureDelayNanos(nowNanos) : 0;
     long pauseNanos = iterationStartNanos + finishIteration(nowNanos, delayNanos) - nowNanos;
     if (pauseNanos > MIN_PAUSE_NANOS) {
       LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);

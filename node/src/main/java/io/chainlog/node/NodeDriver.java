@@ -96,6 +96,11 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
+  public long getRunQueueDelayNanos() {
+    return runtime.coreLoop().getRunQueueDelayNanos();
+  }
+
+  @Override
   public void stopWithError(String reason) {
     runtime.coreLoop().failNode(new IOException(reason));
   }

@@ -57,6 +57,10 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     pacer.recordEntries(entryCount);
   }
 
+  long getRunQueueDelayNanos() {
+    return pacer.getRunQueueDelayNanos();
+  }
+
   /** Stops the node. Any thread may call this. */
   public void failNode(Throwable cause) {
     stopRequest.completeExceptionally(cause);

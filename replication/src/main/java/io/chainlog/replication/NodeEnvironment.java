@@ -25,6 +25,11 @@ public interface NodeEnvironment {
     return Long.MAX_VALUE;
   }
 
+  /** Returns the core's mean wait for a processor if nodes outnumber the processors, else 0. */
+  default long getRunQueueDelayNanos() {
+    return 0;
+  }
+
   /** Ends the process with an error: its disk failed or the controller rejected it. */
   void stopWithError(String reason);
 }

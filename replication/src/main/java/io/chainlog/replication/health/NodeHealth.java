@@ -11,6 +11,11 @@ public final class NodeHealth {
   private static final long RECENT_CONTACT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /** The longest stalls on an oversubscribed machine, relative to the mean run-queue delay. */
+  private static final int STALL_FACTOR = 2000;
+
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final class PeerContact {
     final NodeIdentity identity;
     boolean disconnected;
@@ -31,6 +36,7 @@ public final class NodeHealth {
   private long nextTickNanos;
   private long pauseEndNanos;
   private long pauseDurationNanos;
+  private long minimumTimeoutNanos;
 
   public NodeHealth(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -76,6 +82,11 @@ public final class NodeHealth {
     silenceTimeout.recordDelay(roundTripNanos);
   }
 
+  /** A node that waits for processors shares them with its peers, whose stalls are no faults. */
+  public void setRunQueueDelay(long delayNanos) {
+    minimumTimeoutNanos = Math.min(STALL_FACTOR * delayNanos, MAX_STALL_NANOS);
+  }
+
   public void recordSync(long durationNanos) {
     delays.recordSync(durationNanos);
     diskTimeout.recordDelay(durationNanos);
@@ -105,7 +116,7 @@ public final class NodeHealth {
   }
 
   public long getSilenceTimeoutNanos() {
-    return silenceTimeout.getTimeoutNanos();
+    return Math.max(silenceTimeout.getTimeoutNanos(), minimumTimeoutNanos);
   }
 
   /**
@@ -113,7 +124,7 @@ public final class NodeHealth {
    * delay either, so a short stall counts only if this disk has completed a sync during it.
    */
   public boolean isPeerDiskStalled(long peerDelayNanos, long ownDelayNanos) {
-    long timeoutNanos = diskTimeout.getTimeoutNanos();
+    long timeoutNanos = Math.max(diskTimeout.getTimeoutNanos(), minimumTimeoutNanos);
     boolean syncedDuringStall = scheduler.getMonotonicNanos() - lastSyncNanos < peerDelayNanos / 4;
     return ownDelayNanos < peerDelayNanos / 4
         && peerDelayNanos > (syncedDuringStall ? timeoutNanos : 4 * timeoutNanos);
