@@ -9,13 +9,16 @@ import java.util.List;
  * time therefore costs a list element and no timer of its own, and an idle thread has no timer.
  */
 final class ActivityScheduler {
-  /** Bounds the cost of sweeps when thousands of activities have different deadlines. */
   private static final long MIN_SWEEP_DELAY_NANOS = 4_000_000;
+
+  /** A sweep visits every activity, so a large backlog would leave no time to work it off. */
+  private static final long SWEEP_DELAY_NANOS_PER_ACTIVITY = 5000;
 
   private static final long MAX_SWEEP_DELAY_NANOS = 1_000_000_000;
 
   private final Scheduler scheduler;
   private List<Activity> activities = new ArrayList<>();
+  private long minDelayNanos = MIN_SWEEP_DELAY_NANOS;
   private boolean isTimerSet;
   private long timerDeadlineNanos;
   private long timerGeneration;
@@ -46,8 +49,7 @@ final class ActivityScheduler {
       activity.isListed = true;
       activities.add(activity);
     }
-    long sweepDelayNanos =
-        Math.max(MIN_SWEEP_DELAY_NANOS, Math.min(delayNanos, MAX_SWEEP_DELAY_NANOS));
+    long sweepDelayNanos = Math.min(Math.max(delayNanos, minDelayNanos), MAX_SWEEP_DELAY_NANOS);
     // The slack keeps a series of slightly earlier deadlines from setting one timer each.
     if (!isTimerSet || timerDeadlineNanos - nowNanos > sweepDelayNanos + sweepDelayNanos / 4) {
       setTimer(nowNanos, sweepDelayNanos);
@@ -67,10 +69,15 @@ final class ActivityScheduler {
     timerGeneration++;
     List<Activity> dueActivities = activities;
     activities = new ArrayList<>(dueActivities.size());
+    minDelayNanos =
+        Math.max(MIN_SWEEP_DELAY_NANOS, dueActivities.size() * SWEEP_DELAY_NANOS_PER_ACTIVITY);
     long nowNanos = scheduler.getMonotonicNanos();
     for (Activity activity : dueActivities) {
       activity.isListed = false;
       runActivity(activity, nowNanos);
+    }
+    if (activities.isEmpty()) {
+      minDelayNanos = MIN_SWEEP_DELAY_NANOS;
     }
   }
 
