@@ -9,6 +9,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -142,6 +143,22 @@ class AvailabilityScenarioTest extends Scenario {
     appendEntries(1);
     assertThat(getMembers()).containsExactly(nodeA, nodeC);
     assertThat(getChain().epoch()).isEqualTo(2);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void replacesHeadWhoseDiskIsSlowButNeverStalls() {
+    startChain(3);
+    SimulatedNode spare = cluster.addNode();
+    // The mean is half of this, and a sync counts as stalled from 80 ms.
+    nodeA.setDiskLatencyNanos(EventLoop.convertMillis(70));
+
+    for (int index = 0; index < 500 && getMembers().contains(nodeA); index++) {
+      appendEntries(1);
+    }
+
+    assertThat(getMembers()).containsExactly(nodeB, nodeC, spare);
+    assertThat(getChain().epoch()).as("a handover, then a replacement").isEqualTo(3);
     assertRecovery();
   }
 
