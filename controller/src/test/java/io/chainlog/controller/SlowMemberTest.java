@@ -41,6 +41,16 @@ class SlowMemberTest {
   }
 
   @Test
+  void keepsSecondSlowMemberUntilTheFirstCopyEnds() {
+    tail.syncMicros = 50_000;
+    cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(tail.id));
+    middle.syncMicros = 50_000;
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getMemberIds()).startsWith(head.id, middle.id);
+  }
+
+  @Test
   void readmitsRecoveredMemberInPlaceOfLongCopy() {
     tail.syncMicros = 50_000;
     cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(tail.id));

@@ -179,18 +179,26 @@ final class ChainPlanner {
     }
   }
 
-  /** Returns whether the other members make a full chain with as many whole copies as it has. */
+  /** Returns whether the other members make a full chain with enough whole copies. */
   private boolean isReplaced(ReplicaView leaving) {
+    Predicate<ReplicaView> remains =
+        member ->
+            !member.getId().equals(leaving.getId())
+                && health.getDeparture(member) != Departure.IMMEDIATE;
+    return countMembers(remains) >= view.topic().chainLength()
+        && countMembers(remains.and(view::isServing).and(ReplicaView::holdsWholeLog))
+            >= countRequiredCopies(leaving);
+  }
+
+  private int countRequiredCopies(ReplicaView leaving) {
     NodeView node = leaving.node();
-    // A slow member keeps its replica until the chain is whole, so appends need not wait for it.
-    boolean leavesBeforeCopy = node.slowness() == Slowness.SLOW_MEMBER && !node.node().draining();
-    boolean needsWholeCopies = view.isServing(leaving) && node.isLive() && !leavesBeforeCopy;
-    return countMembers(
-            member ->
-                !member.getId().equals(leaving.getId())
-                    && health.getDeparture(member) != Departure.IMMEDIATE
-                    && (!needsWholeCopies || (view.isServing(member) && member.holdsWholeLog())))
-        >= view.topic().chainLength();
+    if (!view.isServing(leaving) || !node.isLive()) {
+      return 0;
+    }
+    // A slow member keeps its replica until the chain is whole, so it need not wait for the copy.
+    return node.slowness() == Slowness.SLOW_MEMBER && !node.node().draining()
+        ? view.topic().minChainLength()
+        : view.topic().chainLength();
   }
 
   private boolean isStaying(ReplicaView member) {
