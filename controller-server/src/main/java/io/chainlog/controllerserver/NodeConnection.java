@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection from a node, on the socket thread. Once the core has accepted the node, a poll is
+ * A connection from a node, on a socket thread. Once the core has accepted the node, a poll is
  * answered here and passed to the core afterwards.
  */
 final class NodeConnection extends ChannelInboundHandlerAdapter implements PollConnection {

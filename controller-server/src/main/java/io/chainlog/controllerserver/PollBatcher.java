@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Passes polls from the socket thread, to which it is confined, to the core's thread in groups.
+ * Passes polls from one socket thread, to which it is confined, to the core's thread in groups.
  * Waking that thread costs more than recording a poll.
  */
 final class PollBatcher {
