@@ -21,12 +21,7 @@ final class OpenFile {
 
   private static final int DIRECT_WRITE_BYTES = 1 << 20;
 
-  /** Above this rate, writing every page twice costs more than it saves. */
-  private static final long MAX_FILL_BYTES_PER_SECOND = 32 << 20;
-
-  private static final int RATE_SAMPLE_BYTES = 1 << 20;
-  private static final int ZERO_FILL_BYTES = 256 << 10;
-  private static final byte[] ZEROS = new byte[ZERO_FILL_BYTES + PAGE_BYTES];
+  private static final byte[] ZEROS = new byte[16 << 10];
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(
           () ->
@@ -47,6 +42,7 @@ final class OpenFile {
   volatile boolean unsynced;
 
   private final int alignment;
+  private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
 
   /** The bytes between the last page boundary and {@code tailPosition}, where a write ended. */
   private byte[] tailBytes = new byte[0];
@@ -55,12 +51,6 @@ final class OpenFile {
 
   /** The end of the pages that were written, zeros included. */
   private long filledPosition;
-
-  /** The start of the present sample of the write rate. */
-  private long samplePosition;
-
-  private long sampleNanos = System.nanoTime();
-  private boolean writesSlowly = true;
 
   OpenFile(FileChannel channel, boolean direct) {
     this.channel = channel;
@@ -107,38 +97,34 @@ final class OpenFile {
       }
     }
     int length = buffer.position();
-    sampleWriteRate(bufferPosition + length);
-    int paddedLength =
-        alignUp(length) + countFillBytes(bufferPosition + alignUp(length), buffer.remaining());
-    writeBuffer(buffer.put(ZEROS, 0, paddedLength - length), bufferPosition);
+    int alignedLength = alignUp(length);
+    long startNanos = System.nanoTime();
+    int fillBytes =
+        limitFillBytes(
+            bufferPosition + alignedLength,
+            Math.min(
+                fillPolicy.computeFillBytes(bufferPosition + length - position, startNanos),
+                buffer.capacity() - alignedLength));
+    int paddedLength = alignedLength + fillBytes;
+    while (buffer.position() < paddedLength) {
+      buffer.put(ZEROS, 0, Math.min(ZEROS.length, paddedLength - buffer.position()));
+    }
+    writeBuffer(buffer, bufferPosition);
+    if (fillBytes > 0) {
+      fillPolicy.recordFill(startNanos, System.nanoTime());
+    }
     filledPosition = Math.max(filledPosition, bufferPosition + paddedLength);
     tailBytes = new byte[length % alignment];
     buffer.get(length - tailBytes.length, tailBytes);
     tailPosition = bufferPosition + length;
   }
 
-  /**
-   * The first write to a preallocated page changes metadata, so its sync commits the file system's
-   * journal. At a low rate such a write also zeroes the following pages, so the next ones avoid
-   * that.
-   */
-  private int countFillBytes(long end, int freeBufferBytes) throws IOException {
-    if (alignment == 1 || end <= filledPosition || !writesSlowly) {
+  /** Only unwritten, preallocated pages of a direct file are filled. */
+  private int limitFillBytes(long end, int maxBytes) throws IOException {
+    if (alignment == 1 || end <= filledPosition || maxBytes == 0) {
       return 0;
     }
-    int maxBytes = Math.min(ZERO_FILL_BYTES, freeBufferBytes / PAGE_BYTES * PAGE_BYTES);
-    return Math.clamp((channel.size() - end) / PAGE_BYTES * PAGE_BYTES, 0, maxBytes);
-  }
-
-  private void sampleWriteRate(long end) {
-    if (end - samplePosition >= RATE_SAMPLE_BYTES) {
-      long nowNanos = System.nanoTime();
-      writesSlowly =
-          (double) (end - samplePosition) * 1e9
-              <= (double) MAX_FILL_BYTES_PER_SECOND * (double) (nowNanos - sampleNanos);
-      samplePosition = end;
-      sampleNanos = nowNanos;
-    }
+    return Math.clamp(channel.size() - end, 0, maxBytes) / PAGE_BYTES * PAGE_BYTES;
   }
 
   private void writeBuffer(ByteBuffer buffer, long position) throws IOException {

@@ -1,0 +1,34 @@
+package io.chainlog.storage.io;
+
+/**
+ * Decides how many zeros follow a direct write. The first write to a preallocated page changes
+ * metadata, which at least doubles the time of its sync. Zeros after it turn the next writes into
+ * overwrites, at the cost of writing each page twice. See {@code journal/storage-layout.md}.
+ */
+final class ZeroFillPolicy {
+  /** Writing more than this twice takes longer than the change of metadata. */
+  private static final int MAX_WRITE_BYTES = 320 << 10;
+
+  private static final int MIN_FILL_BYTES = 256 << 10;
+  private static final int WRITES_PER_FILL = 12;
+
+  /** Fills take at most a fifth of the writer's time, so a disk without spare bandwidth has few. */
+  private static final int PAUSE_FACTOR = 4;
+
+  private long nextFillNanos;
+
+  ZeroFillPolicy(long nowNanos) {
+    this.nextFillNanos = nowNanos;
+  }
+
+  /** Returns the zeros to add to a write of {@code writeBytes} that reaches an unwritten page. */
+  int computeFillBytes(long writeBytes, long nowNanos) {
+    return writeBytes > MAX_WRITE_BYTES || nowNanos - nextFillNanos < 0
+        ? 0
+        : Math.max(MIN_FILL_BYTES, WRITES_PER_FILL * (int) writeBytes);
+  }
+
+  void recordFill(long startNanos, long endNanos) {
+    nextFillNanos = endNanos + PAUSE_FACTOR * (endNanos - startNanos);
+  }
+}

@@ -1,0 +1,29 @@
+package io.chainlog.storage.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class ZeroFillPolicyTest {
+  private static final int WRITE_BYTES = 80 << 10;
+
+  private final ZeroFillPolicy policy = new ZeroFillPolicy(0);
+
+  @Test
+  void fillsForSeveralWritesOfTheSameSize() {
+    assertThat(policy.computeFillBytes(WRITE_BYTES, 0)).isGreaterThan(8 * WRITE_BYTES);
+  }
+
+  @Test
+  void doesNotFillAfterLargeWrite() {
+    assertThat(policy.computeFillBytes(1 << 20, 0)).isZero();
+  }
+
+  @Test
+  void pausesInProportionToTheDurationOfTheLastFill() {
+    policy.recordFill(0, 1000);
+
+    assertThat(policy.computeFillBytes(WRITE_BYTES, 4999)).isZero();
+    assertThat(policy.computeFillBytes(WRITE_BYTES, 5000)).isPositive();
+  }
+}
