@@ -1,6 +1,7 @@
 package io.chainlog.bench.agent;
 
 import io.chainlog.storage.io.DiskFullException;
+import io.chainlog.storage.io.FileRange;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -92,6 +93,11 @@ final class FaultyDirectory implements StorageDirectory {
   @Override
   public int readFile(String name, long position, byte[] buffer) throws IOException {
     return delegate.readFile(name, position, buffer);
+  }
+
+  @Override
+  public void readRanges(String name, List<FileRange> ranges) throws IOException {
+    delegate.readRanges(name, ranges);
   }
 
   /** As on a real full disk, a write within the allocated size succeeds. */

@@ -2,9 +2,9 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.index.BatchSpan;
 import io.chainlog.storage.index.Segment;
 import io.chainlog.storage.index.SegmentIndex;
+import io.chainlog.storage.index.StoredBatches;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LogReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
-  private static final int MAX_TASKS_PER_READ = 4;
 
   private interface SegmentTask<T> {
     T runOn(SegmentIndex index) throws IOException;
@@ -107,7 +106,6 @@ final class LogReader {
     private final List<RecordBatch> batches = new ArrayList<>();
     private long offset;
     private long remainingBytes;
-    private int runningTaskCount;
 
     BatchRead(long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
       this.offset = fromOffset;
@@ -138,48 +136,19 @@ final class LogReader {
       long maxBytes = remainingBytes;
       runOnSegment(
           segment,
-          index -> {
-            List<BatchSpan> spans = index.findSpans(fromOffset, limit, maxBytes);
-            if (spans.size() == 1) {
-              BatchSpan.loadSpans(store.directory, spans);
-            }
-            return spans;
-          },
-          spans -> loadSpans(segment, spans),
+          index -> index.readBatches(fromOffset, limit, maxBytes),
+          stored -> addStoredBatches(segment, stored),
           this::continueRead);
       return true;
     }
 
-    /** Direct I/O has no readahead, so a large read keeps several requests on the disk. */
-    private void loadSpans(Segment segment, List<BatchSpan> spans) {
-      if (spans.getFirst().isLoaded()) {
-        addSpans(segment, spans);
-        return;
-      }
-      int sliceSize = Math.ceilDiv(spans.size(), MAX_TASKS_PER_READ);
-      for (int from = 0; from < spans.size(); from += sliceSize) {
-        List<BatchSpan> slice = spans.subList(from, Math.min(spans.size(), from + sliceSize));
-        runningTaskCount++;
-        store.tasks.runAction(
-            Lane.READER,
-            () -> BatchSpan.loadSpans(store.directory, slice),
-            () -> {
-              if (--runningTaskCount == 0) {
-                log.runUnlessDeleted(() -> addSpans(segment, spans));
-              }
-            });
-      }
-    }
-
-    private void addSpans(Segment segment, List<BatchSpan> spans) {
-      for (BatchSpan span : spans) {
-        for (RecordBatch batch : span.getBatches()) {
-          if (batch.getFirstOffset() <= offset) {
-            addBatch(batch);
-          }
+    private void addStoredBatches(Segment segment, StoredBatches stored) {
+      for (RecordBatch batch : stored.intactBatches()) {
+        if (batch.getFirstOffset() <= offset) {
+          addBatch(batch);
         }
-        span.getDamagedRanges().forEach(range -> removeDamagedBatch(segment, range));
       }
+      stored.damagedRanges().forEach(range -> removeDamagedBatch(segment, range));
       continueRead();
     }
 

@@ -9,7 +9,6 @@ import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
-import io.chainlog.storage.index.BatchSpan;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.Segment;
 import io.chainlog.storage.index.SegmentIndex;
@@ -163,11 +162,9 @@ final class Recovery {
       throws IOException {
     DataFile dataFile = segment.getDataFile();
     try {
-      List<BatchSpan> spans =
-          new SegmentIndex(directory, segment)
-              .findSpans(fromOffset, Long.MAX_VALUE, Long.MAX_VALUE);
-      BatchSpan.loadSpans(directory, spans);
-      return spans.stream().flatMap(span -> span.getBatches().stream()).toList();
+      return new SegmentIndex(directory, segment)
+          .readBatches(fromOffset, Long.MAX_VALUE, Long.MAX_VALUE)
+          .intactBatches();
     } catch (MalformedDataException e) {
       LOGGER.warn("scanning a data file, because its index is damaged: {}", e.getMessage());
     }

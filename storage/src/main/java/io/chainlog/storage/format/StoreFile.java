@@ -1,12 +1,14 @@
 package io.chainlog.storage.format;
 
 import io.chainlog.protocol.BigEndian;
+import io.chainlog.storage.io.FileRange;
 import io.chainlog.storage.io.FileSource;
 import io.chainlog.storage.io.IoErrors;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,19 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
       IoErrors.rethrowIfTransient(e);
     }
     Arrays.fill(buffer, count, buffer.length, (byte) 0);
+  }
+
+  /** Fills new {@code ranges} as {@link #readBytes} would. */
+  public void readRanges(FileSource directory, List<FileRange> ranges) throws IOException {
+    try {
+      directory.readRanges(name, ranges);
+    } catch (IOException e) {
+      IoErrors.rethrowIfTransient(e);
+      // An unreadable sector must cost only the ranges that contain it.
+      for (FileRange range : ranges) {
+        readBytes(directory, range.position, range.bytes);
+      }
+    }
   }
 
   /** Returns the size, or 0 if the file is absent or unreadable. */

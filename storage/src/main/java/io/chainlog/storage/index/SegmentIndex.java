@@ -1,44 +1,60 @@
 package io.chainlog.storage.index;
 
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.RowTable;
-import io.chainlog.storage.index.BatchSpan.Location;
+import io.chainlog.storage.io.FileRange;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Searches the rows of one segment. It is created on the core thread and used by one blocking task.
  * Every method throws {@link io.chainlog.protocol.MalformedDataException} if the index is damaged.
  */
 public final class SegmentIndex {
+  private final StorageDirectory directory;
   private final Segment segment;
   private final RowTable rows;
   private final int rowCount;
   private final long runEndOffset;
 
   public SegmentIndex(StorageDirectory directory, Segment segment) {
+    this.directory = directory;
     this.segment = segment;
     this.rows = segment.run().openRows(directory);
     this.rowCount = segment.run().rowCount;
     this.runEndOffset = segment.run().endOffset;
   }
 
-  /** Locates batches from the one at {@code fromOffset} up to either limit or the segment's end. */
-  public List<BatchSpan> findSpans(long fromOffset, long toOffset, long maxBytes)
+  /** Reads batches from the one at {@code fromOffset} up to either limit or the segment's end. */
+  public StoredBatches readBatches(long fromOffset, long toOffset, long maxBytes)
       throws IOException {
-    var spans = new ArrayList<BatchSpan>();
+    var offsetRanges = new ArrayList<OffsetRange>();
+    var fileRanges = new ArrayList<FileRange>();
     long endOffset = Math.min(toOffset, segment.toOffset());
     long row = findRow(fromOffset);
-    Location location;
     do {
-      location = getLocation(row++);
-      if (spans.isEmpty() || !spans.getLast().tryAddLocation(location)) {
-        spans.add(new BatchSpan(segment.getDataFile().file, location));
+      offsetRanges.add(new OffsetRange(getFirstOffset(row), getFirstOffset(row + 1)));
+      fileRanges.add(createFileRange(row++));
+      maxBytes -= fileRanges.getLast().bytes.length;
+    } while (offsetRanges.getLast().toOffset() < endOffset && maxBytes > 0);
+    segment.getDataFile().file.readRanges(directory, fileRanges);
+
+    var result = new StoredBatches(new ArrayList<>(), new ArrayList<>());
+    for (int index = 0; index < fileRanges.size(); index++) {
+      OffsetRange expected = offsetRanges.get(index);
+      RecordBatch batch = RecordScanner.tryParseBatch(fileRanges.get(index).bytes);
+      if (batch != null
+          && batch.getFirstOffset() == expected.fromOffset()
+          && batch.getEndOffset() == expected.toOffset()) {
+        result.intactBatches().add(batch);
+      } else {
+        result.damagedRanges().add(expected);
       }
-      maxBytes -= location.length();
-    } while (location.endOffset() < endOffset && maxBytes > 0);
-    return spans;
+    }
+    return result;
   }
 
   /** Returns the first offset of the first batch at or after the time, or the segment's end. */
@@ -68,10 +84,10 @@ public final class SegmentIndex {
         (double) runEndOffset);
   }
 
-  private Location getLocation(long row) throws IOException {
+  private FileRange createFileRange(long row) throws IOException {
     long location = rows.getValue(row, BatchRun.LOCATION_COLUMN);
     int length = BatchRun.getEndBytes(location) - getPrecedingBytes(row);
-    return new Location(getFirstOffset(row), getFirstOffset(row + 1), (int) location, length);
+    return new FileRange((int) location, length);
   }
 
   private long getFirstOffset(long row) throws IOException {

@@ -42,6 +42,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   private final boolean direct;
   private final DirectoryLock lock;
   private final FileChannel directoryChannel;
+  private final RangeReader rangeReader;
 
   /** In order of last use. */
   private final LinkedHashMap<String, OpenFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
@@ -52,6 +53,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     this.direct = supportsDirectIo(path.resolve(PROBE_FILE), fileStore);
     this.lock = lock;
     this.directoryChannel = FileChannel.open(path, READ);
+    this.rangeReader = new RangeReader(path, this, direct);
     if (IS_LINUX) {
       // Linking the native calls takes about 100 ms, which the first append must not wait for.
       LinuxCalls.linkFunctions();
@@ -118,6 +120,11 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   }
 
   @Override
+  public void readRanges(String name, List<FileRange> ranges) throws IOException {
+    rangeReader.readRanges(name, ranges);
+  }
+
+  @Override
   public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
     try {
       useFile(
@@ -158,6 +165,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
       for (OpenFile file : openFiles.values()) {
         file.channel.close();
       }
+      rangeReader.close();
       directoryChannel.close();
       lock.close();
     }

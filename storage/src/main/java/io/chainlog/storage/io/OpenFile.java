@@ -31,7 +31,7 @@ final class OpenFile {
 
   /** In a huge page, a direct write is one segment for the device and pins one page, not 128. */
   private static final ThreadLocal<ByteBuffer> DIRECT_WRITE_BUFFER =
-      ThreadLocal.withInitial(OpenFile::allocateHugePageBuffer);
+      ThreadLocal.withInitial(() -> allocateHugePage().slice(0, DIRECT_WRITE_BYTES));
 
   final FileChannel channel;
 
@@ -135,14 +135,14 @@ final class OpenFile {
     buffer.clear();
   }
 
-  private static ByteBuffer allocateHugePageBuffer() {
+  static ByteBuffer allocateHugePage() {
     int pageBytes = LinuxCalls.HUGE_PAGE_BYTES;
     ByteBuffer page =
         ByteBuffer.allocateDirect(2 * pageBytes).alignedSlice(pageBytes).limit(pageBytes);
     if (DiskDirectory.IS_LINUX) {
       LinuxCalls.tryUseHugePage(MemorySegment.ofBuffer(page));
     }
-    return page.slice(0, DIRECT_WRITE_BYTES);
+    return page;
   }
 
   private int alignUp(int length) {

@@ -6,8 +6,8 @@ package io.chainlog.storage.io;
  * overwrites, at the cost of writing each page twice. See {@code journal/storage-layout.md}.
  */
 final class ZeroFillPolicy {
-  /** Writing more than this twice takes longer than the change of metadata. */
-  private static final int MAX_WRITE_BYTES = 320 << 10;
+  /** Larger writes mean that the node is busy, and then bandwidth matters more than metadata. */
+  private static final int MAX_WRITE_BYTES = 128 << 10;
 
   private static final int MIN_FILL_BYTES = 256 << 10;
   private static final int WRITES_PER_FILL = 12;

@@ -1,0 +1,110 @@
+package io.chainlog.storage.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.chainlog.linux.ReadRing;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RangeReaderTest {
+  private static final String FILE_NAME = "file.data";
+
+  private final byte[] content = new byte[(4 << 20) + 123];
+  @TempDir Path path;
+
+  @BeforeEach
+  void writeFile() throws IOException {
+    new Random(1).nextBytes(content);
+    Files.write(path.resolve(FILE_NAME), content);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readsRangesOfAnySizeAndOrderOnMoreThreadsThanQueues(boolean usesRings) throws Exception {
+    try (var directory = DiskDirectory.openDirectory(path);
+        var reader = new RangeReader(path, directory, usesRings);
+        var pool = Executors.newFixedThreadPool(8)) {
+      var tasks = new ArrayList<Callable<List<FileRange>>>();
+      for (int seed = 0; seed < 24; seed++) {
+        List<FileRange> ranges = createRanges(new Random(seed), 21);
+        tasks.add(
+            () -> {
+              reader.readRanges(FILE_NAME, ranges);
+              return ranges;
+            });
+      }
+      for (Future<List<FileRange>> result : pool.invokeAll(tasks)) {
+        assertContent(result.get());
+      }
+    }
+  }
+
+  @Test
+  void readsThroughTheRingAloneWhereTheSystemHasOne() throws IOException {
+    try (ReadRing ring = ReadRing.tryOpenRing().orElse(null);
+        Arena arena = Arena.ofConfined()) {
+      var read = new ReadRing.Read(0, arena.allocate(OpenFile.PAGE_BYTES, OpenFile.PAGE_BYTES));
+      assumeTrue(ring != null && ring.readFile(path.resolve(FILE_NAME), List.of(read))[0] > 0);
+    }
+    FileSource failingSource =
+        (_, position, _) -> {
+          throw new AssertionError("unexpected blocking read at position=" + position);
+        };
+    List<FileRange> ranges = createRanges(new Random(1), 17).subList(0, 200);
+
+    try (var reader = new RangeReader(path, failingSource, true)) {
+      reader.readRanges(FILE_NAME, ranges);
+    }
+
+    assertContent(ranges);
+  }
+
+  @Test
+  void reportsDeletedFile() throws IOException {
+    try (var directory = DiskDirectory.openDirectory(path)) {
+      directory.deleteFile(FILE_NAME);
+
+      assertThatThrownBy(() -> directory.readRanges(FILE_NAME, createRanges(new Random(1), 17)))
+          .isInstanceOf(NoSuchFileException.class);
+    }
+  }
+
+  /** Returns ascending ranges up to one past the end of the file, and then one at its start. */
+  private List<FileRange> createRanges(Random random, int maxLengthBits) {
+    var ranges = new ArrayList<FileRange>();
+    for (long position = 0; position < content.length; ) {
+      ranges.add(new FileRange(position, 1 + random.nextInt(1 << random.nextInt(maxLengthBits))));
+      position = ranges.getLast().getEndPosition() + random.nextInt(1 << random.nextInt(18));
+    }
+    ranges.add(new FileRange(content.length - 5, 9000));
+    ranges.add(new FileRange(7, 100));
+    return ranges;
+  }
+
+  private void assertContent(List<FileRange> ranges) {
+    for (FileRange range : ranges) {
+      byte[] expected =
+          Arrays.copyOfRange(content, (int) range.position, (int) range.getEndPosition());
+      assertThat(Arrays.mismatch(range.bytes, expected))
+          .as("position=%d", range.position)
+          .isEqualTo(-1);
+    }
+  }
+}
