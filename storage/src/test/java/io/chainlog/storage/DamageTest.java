@@ -196,6 +196,23 @@ final class DamageTest {
   }
 
   @Test
+  void neverReportsStoredRequestAsAbsentAfterHintFileOfRunningStoreIsDeleted() {
+    commitAndCheckpoint();
+    fixture.listFiles(".hints").forEach(fixture.disk::deleteFile);
+
+    assertThat(fixture.findRequest(getLog(), "c", 6)).isEqualTo(new LookupResult.Undetermined());
+    assertThat(getLog().isComplete()).isFalse();
+    fixture.losePowerAndRestart();
+    assertThat(fixture.findRequest(getLog(), "c", 6)).isNotEqualTo(new LookupResult.Absent());
+    fixture.runUntil(getLog()::isComplete);
+    // The rebuilt hints are only in memory until the next checkpoint.
+    fixture.losePowerAndRestart();
+    assertThat(fixture.findRequest(getLog(), "c", 6)).isNotEqualTo(new LookupResult.Absent());
+    fixture.runUntil(getLog()::isComplete);
+    assertHoldsAllBatches();
+  }
+
+  @Test
   void staysCompleteWhileOneDamagedHintPageIsRepaired() throws IOException {
     commitAndCheckpoint();
     String name = fixture.listFiles(".hints").getLast();

@@ -71,9 +71,14 @@ final class Checkpointer {
         || store.state.hints.getActiveHintCount() >= store.options.hintTableEntries();
   }
 
+  /** Returns whether a checkpoint starts as soon as no copy is being written. */
+  boolean isReadyToStart() {
+    return !running && isDue();
+  }
+
   /** Starts a checkpoint if one is due. No change to a log may be partly applied. */
   void startIfDue() {
-    if (running || store.copyWriter.isWriting() || !isDue()) {
+    if (store.copyWriter.isWriting() || !isReadyToStart()) {
       return;
     }
     StreamWriter stream = store.stream;

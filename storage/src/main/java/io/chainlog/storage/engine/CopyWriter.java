@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * syncs the file and makes the batches durable together with their deduplication state.
  */
 final class CopyWriter {
-  private static final int MAX_WRITE_BYTES = 2 << 20;
+  private static final int MAX_WRITE_BYTES = 768 << 10;
+
+  /** Bounds what the checkpoint's sync must flush, because appends wait behind it. */
+  private static final int SYNC_INTERVAL_BYTES = 16 << 20;
 
   /** Bounds the time for which one completion occupies the core thread. */
   private static final int MAX_WRITE_ENTRIES = 8192;
@@ -44,7 +47,11 @@ final class CopyWriter {
     }
   }
 
-  private record Placement(Request request, RecordBatch batch, int position) {}
+  private record Placement(Request request, RecordBatch batch, int position) {
+    int getEndPosition() {
+      return position + batch.getByteCount();
+    }
+  }
 
   private final SharedFileStore store;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
@@ -91,6 +98,10 @@ final class CopyWriter {
     var taken = new ArrayList<Request>();
     List<Placement> placements = takeRequests(dataFile.length, taken);
     int position = dataFile.length;
+    boolean syncs =
+        !placements.isEmpty()
+            && placements.getLast().getEndPosition() / SYNC_INTERVAL_BYTES
+                > position / SYNC_INTERVAL_BYTES;
     writing = true;
     store.tasks.runAction(
         Lane.COPY,
@@ -100,6 +111,9 @@ final class CopyWriter {
           }
           store.directory.writeFile(
               dataFile.file.name(), position, encodeParts(dataFile, placements));
+          if (syncs) {
+            store.directory.syncFile(dataFile.file.name());
+          }
         },
         () -> completeWrite(dataFile, placements, taken));
   }
@@ -148,8 +162,14 @@ final class CopyWriter {
   private void completeWrite(DataFile dataFile, List<Placement> placements, List<Request> taken) {
     writing = false;
     for (Placement placement : placements) {
-      dataFile.length = placement.position + placement.batch.getByteCount();
+      dataFile.length = placement.getEndPosition();
       recordCount++;
+    }
+    // The next write overlaps the indexing of this one's entries.
+    if (!store.checkpointer.isReadyToStart()) {
+      startWrite();
+    }
+    for (Placement placement : placements) {
       if (placement.request.needsBatch(placement.batch)) {
         placement.request.log.addCopiedBatch(placement.batch, dataFile, placement.position);
       }
