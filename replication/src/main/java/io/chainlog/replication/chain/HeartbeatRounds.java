@@ -170,6 +170,7 @@ public final class HeartbeatRounds {
             + TimeUnit.MILLISECONDS.toNanos(
                 requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)]);
     node.getHealth().recordRoundTrip(sender, node.getNowNanos() - sendNanos);
+    node.getBulkPacer().recordRoundTrip(node.getNowNanos() - sendNanos);
     peer.monitor.handleHeartbeatReply();
   }
 

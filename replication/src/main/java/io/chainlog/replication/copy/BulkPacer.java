@@ -8,40 +8,66 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces a node's copies and cold reads so that appends keep their latency. The rate rises while
- * syncs take about as long as they do without bulk transfers, and falls when they take longer.
+ * Paces a node's copies and cold reads so that appends keep their latency. An append waits for
+ * syncs and for messages between members. The rate rises while those take about as long as they do
+ * without bulk transfers, and falls when they take longer.
  *
- * <p>To measure the undisturbed sync time, transfers pause briefly every two seconds. The pauses
+ * <p>To measure the undisturbed times, transfers pause briefly every three seconds. The pauses
  * follow the wall clock, so that sources and targets pause together; only speed depends on that.
  */
 public final class BulkPacer {
-  /** The size of one transfer. */
-  public static final int CHUNK_BYTES = 1 << 20;
+  /** The usual size of a transfer. Netty does not pool buffers for frames of about 1 MiB. */
+  public static final int CHUNK_BYTES = 384 << 10;
+
+  /** A disk read or a fetch that waits for the rate. */
+  public interface Transfer {
+    /** Returns the expected size of the transfer, or 0 if it is no longer needed. */
+    long startTransfer();
+  }
 
   private static final double MIN_BYTES_PER_SECOND = 16e6;
   private static final double INITIAL_BYTES_PER_SECOND = 200e6;
-  private static final long PROBE_PERIOD_MS = 2000;
-  private static final long PROBE_DURATION_MS = 75;
-  private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long PROBE_PERIOD_MS = 3000;
+  private static final long PROBE_DURATION_MS = 100;
+  private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final double TOLERATED_SLOWDOWN = 1.6;
   private static final double TOLERATED_DELAY_NANOS = 500e3;
+
+  /** Without appends, only heartbeats must stay timely. */
+  private static final double IDLE_TOLERATED_DELAY_NANOS = 20e6;
+
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double RATE_STEP_FACTOR = 1.06;
+
+  /** One slow tick alone never lowers the rate, because most have another cause. */
+  private static final double MAX_TICK_SHARE = 3;
+
+  private static final int SMOOTHED_TICK_COUNT = 4;
 
   /** A source of a copy slows its own cold reads first, because redundancy is more urgent. */
   private static final double SOURCE_TOLERANCE_SHARE = 0.5;
 
-  private static final int MAX_SHARED_LANE_COUNT = 6;
-  private static final int MAX_LANE_COUNT = 16;
+  private static final int MAX_SHARED_LANE_COUNT = 12;
+  private static final int MAX_LANE_COUNT = 64;
 
   private final Scheduler scheduler;
-  private final ArrayDeque<Runnable> transfers = new ArrayDeque<>();
+  private final ArrayDeque<Transfer> fetches = new ArrayDeque<>();
+  private final ArrayDeque<Transfer> reads = new ArrayDeque<>();
+  private final DelayMeter syncs = new DelayMeter();
+  private final DelayMeter roundTrips = new DelayMeter();
+  private FetchWindow window = new FetchWindow();
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long nextStartNanos;
   private boolean timerPending;
+  private boolean lastWasFetch;
   private long lastTransferNanos;
-  private double undisturbedSyncNanos = 1e6;
-  private long tickSyncNanos;
-  private int tickSyncCount;
-  private boolean congested;
+  private long lastSyncNanos;
+
+  /** The last completed interval without transfers. */
+  private long quietStartNanos;
+
+  private long quietEndNanos;
+  private double usedToleranceShare;
   private boolean sourceCongested;
   private boolean rateLimited;
   private boolean servedCopy;
@@ -50,51 +76,85 @@ public final class BulkPacer {
   public BulkPacer(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.nextStartNanos = scheduler.getMonotonicNanos();
+    this.lastSyncNanos = nextStartNanos;
     this.lastTransferNanos = nextStartNanos - QUIET_NANOS;
   }
 
-  /** Runs {@code transfer} when the rate allows one more chunk, never inside this call. */
-  public void submitTransfer(Runnable transfer) {
-    transfers.add(transfer);
+  /** Starts {@code read} when the rate allows it, never inside this call. */
+  public void submitRead(Transfer read) {
+    reads.add(read);
     scheduleTransfers(0);
   }
 
-  /** Records a finished transfer, and returns the unused part of its chunk to the rate. */
-  public void recordTransfer(List<RecordBatch> batches) {
+  /** Records a finished transfer, and corrects the rate's account by its actual size. */
+  public void recordTransfer(long expectedBytes, List<RecordBatch> batches) {
     recordDiskUse();
-    nextStartNanos -= computeDurationNanos(CHUNK_BYTES - RecordBatch.countBytes(batches));
+    nextStartNanos += computeDurationNanos(RecordBatch.countBytes(batches) - expectedBytes);
   }
 
   public void recordSync(long durationNanos) {
-    if (scheduler.getMonotonicNanos() - durationNanos - lastTransferNanos >= QUIET_NANOS) {
-      undisturbedSyncNanos += (durationNanos - undisturbedSyncNanos) / 32;
-    } else {
-      tickSyncNanos += durationNanos;
-      tickSyncCount++;
-    }
+    lastSyncNanos = scheduler.getMonotonicNanos();
+    syncs.recordDuration(durationNanos, isDisturbed(durationNanos));
+  }
+
+  /** Records the time from a heartbeat to another member until its reply. */
+  public void recordRoundTrip(long durationNanos) {
+    roundTrips.recordDuration(durationNanos, isDisturbed(durationNanos));
   }
 
   public void handleTick() {
-    double addedNanos = tickSyncNanos - tickSyncCount * undisturbedSyncNanos;
+    double addedNanos = syncs.takeAddedNanos() + roundTrips.takeAddedNanos();
+    double undisturbedNanos = syncs.getUndisturbedNanos() + roundTrips.getUndisturbedNanos();
+    boolean idle = scheduler.getMonotonicNanos() - lastSyncNanos > IDLE_NANOS;
     double toleratedNanos =
-        tickSyncCount * (undisturbedSyncNanos * (TOLERATED_SLOWDOWN - 1) + TOLERATED_DELAY_NANOS);
-    congested = addedNanos > toleratedNanos;
-    boolean yielding =
-        servedCopy && laneCount == 0 && addedNanos > toleratedNanos * SOURCE_TOLERANCE_SHARE;
-    if (congested || sourceCongested || yielding) {
-      bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * 0.9);
-    } else if (rateLimited) {
-      bytesPerSecond *= 1.06;
+        undisturbedNanos * (TOLERATED_SLOWDOWN - 1)
+            + (idle ? IDLE_TOLERATED_DELAY_NANOS : TOLERATED_DELAY_NANOS);
+    double share = Math.clamp(addedNanos / toleratedNanos, -MAX_TICK_SHARE, MAX_TICK_SHARE);
+    usedToleranceShare += (share - usedToleranceShare) / SMOOTHED_TICK_COUNT;
+    boolean yielding = servedCopy && laneCount == 0 && usedToleranceShare > SOURCE_TOLERANCE_SHARE;
+    if (isCongested() || sourceCongested || yielding) {
+      bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond / RATE_STEP_FACTOR);
+    } else if (rateLimited || bytesPerSecond < INITIAL_BYTES_PER_SECOND) {
+      bytesPerSecond *= RATE_STEP_FACTOR;
     }
-    tickSyncNanos = 0;
-    tickSyncCount = 0;
     sourceCongested = false;
     rateLimited = false;
     servedCopy = false;
+    if (!fetches.isEmpty()) {
+      scheduleTransfers(0);
+    }
+  }
+
+  /** Like {@link #submitRead}, but gets every second turn however many reads wait. */
+  void submitFetch(Transfer fetch) {
+    fetches.add(fetch);
+    scheduleTransfers(0);
+  }
+
+  int getFetchBytes() {
+    return window.getFetchBytes();
+  }
+
+  void recordFetch(long startNanos) {
+    window.recordFetch(startNanos);
+  }
+
+  void recordFetchReply(long startNanos, long expectedBytes, List<RecordBatch> batches) {
+    recordTransfer(expectedBytes, batches);
+    // Slow fetches that delay nothing else wait for busy processors, not in a queue of their own.
+    window.setPathState(
+        roundTrips.getUndisturbedNanos(), isCongested() ? 0 : 2 * MIN_BYTES_PER_SECOND);
+    window.recordReply(startNanos, scheduler.getMonotonicNanos(), RecordBatch.countBytes(batches));
+    scheduleTransfers(0);
   }
 
   void recordDiskUse() {
-    lastTransferNanos = scheduler.getMonotonicNanos();
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (nowNanos - lastTransferNanos > QUIET_NANOS) {
+      quietStartNanos = lastTransferNanos + QUIET_NANOS;
+      quietEndNanos = nowNanos;
+    }
+    lastTransferNanos = nowNanos;
   }
 
   void recordServedCopy() {
@@ -107,7 +167,7 @@ public final class BulkPacer {
   }
 
   boolean isCongested() {
-    return congested;
+    return usedToleranceShare > 1;
   }
 
   /** Bounds the chunks in memory. A replica's first lane may use more of the limit. */
@@ -120,20 +180,32 @@ public final class BulkPacer {
   }
 
   void releaseLane() {
-    laneCount--;
+    if (--laneCount == 0) {
+      // The next copy may take another path.
+      window = new FetchWindow();
+    }
   }
 
   private void scheduleTransfers(long delayNanos) {
     if (!timerPending) {
       timerPending = true;
-      scheduler.schedule(delayNanos, this::startTransfers);
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            timerPending = false;
+            startTransfers();
+          });
     }
   }
 
   private void startTransfers() {
-    timerPending = false;
-    while (!transfers.isEmpty()) {
+    while (!fetches.isEmpty() || !reads.isEmpty()) {
       long nowNanos = scheduler.getMonotonicNanos();
+      boolean canFetch = !fetches.isEmpty() && window.hasCapacity(nowNanos);
+      if (!canFetch && reads.isEmpty()) {
+        // The next reply or tick continues.
+        return;
+      }
       long probeRemainingMs =
           PROBE_DURATION_MS - Math.floorMod(scheduler.getWallClockMillis(), PROBE_PERIOD_MS);
       if (probeRemainingMs > 0) {
@@ -145,12 +217,22 @@ public final class BulkPacer {
         scheduleTransfers(Math.min(nextStartNanos - nowNanos, NodeContext.TICK_NANOS));
         return;
       }
-      // A late timer may catch up by one chunk, and no more.
-      long chunkNanos = computeDurationNanos(CHUNK_BYTES);
-      nextStartNanos = nowNanos + Math.max(0, nextStartNanos - nowNanos + chunkNanos);
-      recordDiskUse();
-      transfers.remove().run();
+      lastWasFetch = reads.isEmpty() || (canFetch && !lastWasFetch);
+      long expectedBytes = (lastWasFetch ? fetches : reads).remove().startTransfer();
+      if (expectedBytes > 0) {
+        // A late timer may catch up by one chunk, and no more.
+        long lateNanos = Math.min(nowNanos - nextStartNanos, computeDurationNanos(CHUNK_BYTES));
+        nextStartNanos = nowNanos - lateNanos + computeDurationNanos(expectedBytes);
+        recordDiskUse();
+      }
     }
+  }
+
+  /** Only the start counts. Otherwise operations would look disturbed because they were slow. */
+  private boolean isDisturbed(long durationNanos) {
+    long startNanos = scheduler.getMonotonicNanos() - durationNanos;
+    return startNanos - lastTransferNanos < QUIET_NANOS
+        && (startNanos - quietStartNanos < 0 || startNanos - quietEndNanos >= 0);
   }
 
   private long computeDurationNanos(long byteCount) {

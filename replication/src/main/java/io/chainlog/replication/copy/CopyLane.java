@@ -19,6 +19,7 @@ final class CopyLane {
   int failureCount;
   long fetchId = NO_FETCH;
   long fetchStartNanos;
+  int fetchBytes;
   @Nullable NodeIdentity source;
 
   /** The pages received so far, when the source has trimmed {@code fromOffset}. */

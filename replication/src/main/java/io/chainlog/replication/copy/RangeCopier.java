@@ -95,7 +95,7 @@ public final class RangeCopier {
     if (lane == null) {
       return;
     }
-    pacer.recordTransfer(reply.batches());
+    pacer.recordFetchReply(lane.fetchStartNanos, lane.fetchBytes, reply.batches());
     if (reply.congested()) {
       pacer.recordSourceCongestion();
     }
@@ -226,28 +226,34 @@ public final class RangeCopier {
     } else if (waitNanos > 0) {
       node.getScheduler().schedule(waitNanos, () -> scheduleFetch(lane));
     } else {
-      pacer.submitTransfer(() -> sendFetch(lane));
+      pacer.submitFetch(() -> sendFetch(lane));
     }
   }
 
-  private void sendFetch(CopyLane lane) {
+  /** Returns the requested bytes, or 0 if the lane has closed. */
+  private int sendFetch(CopyLane lane) {
     List<NodeIdentity> sources = listSources();
     if (configuration == null || !lanes.contains(lane) || lane.countEntries() <= 0) {
       closeLane(lane);
-    } else if (lane.failureCount >= sources.size()) {
-      postponeLane(lane);
-    } else {
-      NodeIdentity source = sources.get(lane.sourceIndex % sources.size());
-      node.sendMessage(
-          source,
-          new PeerMessage.Fetch(
-              log.getLogId(),
-              configuration.epoch(),
-              startFetch(lane, source),
-              lane.fromOffset,
-              lane.toOffset,
-              BulkPacer.CHUNK_BYTES));
+      return 0;
     }
+    if (lane.failureCount >= sources.size()) {
+      postponeLane(lane);
+      return 0;
+    }
+    NodeIdentity source = sources.get(lane.sourceIndex % sources.size());
+    lane.fetchBytes = pacer.getFetchBytes();
+    node.sendMessage(
+        source,
+        new PeerMessage.Fetch(
+            log.getLogId(),
+            configuration.epoch(),
+            startFetch(lane, source),
+            lane.fromOffset,
+            lane.toOffset,
+            lane.fetchBytes));
+    pacer.recordFetch(lane.fetchStartNanos);
+    return lane.fetchBytes;
   }
 
   private void fetchTrimStatePage(CopyLane lane, NodeIdentity source) {

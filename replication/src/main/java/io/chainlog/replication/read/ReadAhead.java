@@ -5,6 +5,7 @@ import io.chainlog.replication.ReplicaContext;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  * of the entries read so far, so that the next read can start before it has finished.
  */
 final class ReadAhead {
-  private static final int MAX_READ_COUNT = 4;
+  private static final int MAX_READ_COUNT = 6;
 
   private static final class DiskRead {
     final long fromOffset;
     final long toOffset;
+    boolean started;
     @Nullable List<RecordBatch> batches;
 
     DiskRead(long fromOffset, long toOffset) {
@@ -29,12 +31,19 @@ final class ReadAhead {
   private final LogStore log;
   private final int readBytes;
   private final ArrayDeque<DiskRead> reads = new ArrayDeque<>();
-  private long entriesPerRead = Long.MAX_VALUE / 2;
+  private final CatchUpAllowance allowance;
+
+  /** The first read takes one batch, which shows the size of entries and the lag. */
+  private long entriesPerRead = 1;
+
+  private int maxReadCount = 1;
+  private boolean waitsForPacer;
 
   ReadAhead(ReplicaContext replica, int readBytes) {
     this.replica = replica;
     this.log = replica.getLog();
     this.readBytes = readBytes;
+    this.allowance = new CatchUpAllowance(log.getCommitOffset());
   }
 
   boolean isIdle() {
@@ -56,7 +65,8 @@ final class ReadAhead {
     if (!reads.isEmpty() && reads.element().fromOffset > offset) {
       reads.clear();
     }
-    startReads(offset);
+    queueReads(offset);
+    startNextRead();
     List<RecordBatch> batches = reads.element().batches;
     if (batches == null) {
       return null;
@@ -67,35 +77,70 @@ final class ReadAhead {
     return unsent.isEmpty() && !batches.isEmpty() ? pollBatches(offset) : unsent;
   }
 
-  private void startReads(long offset) {
+  private void queueReads(long offset) {
     long fromOffset = reads.isEmpty() ? offset : reads.getLast().toOffset;
     while (reads.isEmpty()
-        || (reads.size() < MAX_READ_COUNT
+        || (reads.size() < maxReadCount
             && fromOffset < log.getCommitOffset()
             && log.findCachedBatch(fromOffset) == null)) {
       var read =
           new DiskRead(fromOffset, Math.min(log.getCommitOffset(), fromOffset + entriesPerRead));
       reads.add(read);
-      replica.getNode().getBulkPacer().submitTransfer(() -> runRead(read));
       fromOffset = read.toOffset;
     }
   }
 
-  private void runRead(DiskRead read) {
-    if (!reads.contains(read)) {
-      return;
+  /** Starts a read when the allowance or the pacer permits it, whichever is first. */
+  private void startNextRead() {
+    DiskRead read = findUnstartedRead();
+    if (read != null
+        && allowance.tryAcquireEntries(read.toOffset - read.fromOffset, log.getCommitOffset())) {
+      runRead(read, _ -> {});
     }
+    if (!waitsForPacer && findUnstartedRead() != null) {
+      waitsForPacer = true;
+      replica.getNode().getBulkPacer().submitRead(this::startPacedRead);
+    }
+  }
+
+  private long startPacedRead() {
+    waitsForPacer = false;
+    DiskRead read = findUnstartedRead();
+    if (read == null) {
+      return 0;
+    }
+    long expectedBytes =
+        Math.clamp((read.toOffset - read.fromOffset) * readBytes / entriesPerRead, 1, readBytes);
+    runRead(
+        read, batches -> replica.getNode().getBulkPacer().recordTransfer(expectedBytes, batches));
+    startNextRead();
+    return expectedBytes;
+  }
+
+  private @Nullable DiskRead findUnstartedRead() {
+    for (DiskRead read : reads) {
+      if (!read.started) {
+        return read;
+      }
+    }
+    return null;
+  }
+
+  private void runRead(DiskRead read, Consumer<List<RecordBatch>> callback) {
+    read.started = true;
     // Twice the estimate, because a read that stops early voids the reads after it.
     log.readBatches(
         read.fromOffset,
         read.toOffset,
         2 * readBytes,
         batches -> {
-          replica.getNode().getBulkPacer().recordTransfer(batches);
+          callback.accept(batches);
           if (!batches.isEmpty()) {
             long entryCount =
                 batches.getLast().getEndOffset() - batches.getFirst().getFirstOffset();
             entriesPerRead = Math.max(1, entryCount * readBytes / RecordBatch.countBytes(batches));
+            maxReadCount = MAX_READ_COUNT;
+            allowance.recordLag(log.getLastTimestampMs() - batches.getLast().getTimestampMs());
           }
           read.batches = batches;
           replica.requestFlush();

@@ -1,14 +1,19 @@
 package io.chainlog.replication.read;
 
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Answers reads and queries. Every answer that depends on the end of the log passes the barrier.
@@ -16,6 +21,12 @@ import java.util.List;
 final class ReadQueries {
   /** An interleaved log costs a disk request for each batch, and other reads wait behind them. */
   private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** A smaller read occupies the disk about as long as a sync does, so it is not paced. */
+  private static final int MIN_PACED_BYTES = 32 << 10;
+
+  /** After this wait for the pacer the client has probably asked another member. */
+  private static final long PACING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_DISK_QUERY_COUNT = 4096;
 
@@ -84,20 +95,53 @@ final class ReadQueries {
       connection.sendResponse(new Response.Entries(correlationId, List.of(), latestOffset));
     } else if (beginDiskQuery(connection, correlationId)) {
       long toOffset = Math.min(log.getCommitOffset(), fromOffset + read.maxEntries());
-      log.readBatches(
-          fromOffset,
-          toOffset,
-          Math.min(read.maxBytes(), MAX_READ_BYTES),
-          batches -> {
+      scheduleRead(connection, read, toOffset, latestOffset);
+    }
+  }
+
+  private void scheduleRead(
+      ClientConnection connection, Request.Read read, long toOffset, long latestOffset) {
+    long fromOffset = read.fromOffset();
+    int maxBytes = Math.min(read.maxBytes(), MAX_READ_BYTES);
+    long entryBytes = log.getStoredBytes() / (log.getEndOffset() - log.getStartOffset());
+    long expectedBytes = Math.min(maxBytes, (toOffset - fromOffset) * entryBytes);
+    Consumer<List<RecordBatch>> respond =
+        batches -> completeRead(connection, read, batches, latestOffset);
+    if (expectedBytes < MIN_PACED_BYTES || log.findCachedBatch(fromOffset) != null) {
+      log.readBatches(fromOffset, toOffset, maxBytes, respond);
+      return;
+    }
+    NodeContext node = replica.getNode();
+    BulkPacer pacer = node.getBulkPacer();
+    long deadlineNanos = node.getNowNanos() + PACING_TIMEOUT_NANOS;
+    pacer.submitRead(
+        () -> {
+          if (node.getNowNanos() - deadlineNanos > 0 || !connection.isWritable()) {
             diskQueryCount--;
-            if (batches.isEmpty()) {
-              refusals.refuseOffset(connection, correlationId, fromOffset);
-            } else if (connection.isWritable()) {
-              connection.sendResponse(new Response.Entries(correlationId, batches, latestOffset));
-            } else {
-              refusals.refuseTemporarily(connection, correlationId, ErrorCode.OVERLOADED);
-            }
-          });
+            refusals.refuseTemporarily(connection, read.correlationId(), ErrorCode.OVERLOADED);
+            return 0;
+          }
+          log.readBatches(
+              fromOffset,
+              toOffset,
+              maxBytes,
+              respond.andThen(batches -> pacer.recordTransfer(expectedBytes, batches)));
+          return expectedBytes;
+        });
+  }
+
+  private void completeRead(
+      ClientConnection connection,
+      Request.Read read,
+      List<RecordBatch> batches,
+      long latestOffset) {
+    diskQueryCount--;
+    if (batches.isEmpty()) {
+      refusals.refuseOffset(connection, read.correlationId(), read.fromOffset());
+    } else if (connection.isWritable()) {
+      connection.sendResponse(new Response.Entries(read.correlationId(), batches, latestOffset));
+    } else {
+      refusals.refuseTemporarily(connection, read.correlationId(), ErrorCode.OVERLOADED);
     }
   }
 
