@@ -13,15 +13,9 @@ import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +33,6 @@ import org.slf4j.LoggerFactory;
 /** A controller process: a Raft replica, the core that it drives, and a listener for nodes. */
 public final class ControllerServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerServer.class);
-
-  /** A new leader answers all nodes at once, at 40 µs each. See journal/controller-scale.md. */
-  private static final int SOCKET_THREAD_COUNT = 2;
 
   /** Closed from the first to the last. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -101,7 +91,7 @@ public final class ControllerServer implements AutoCloseable {
       ControllerConfig config, ControllerInstrumentation instrumentation) throws IOException {
     SecurityContext security = SecurityContext.loadContext(config.security());
     resources.push(security);
-    EventLoopGroup socketGroup = createSocketGroup();
+    EventLoopGroup socketGroup = SocketLoop.createGroup();
     resources.push(() -> shutDownGroup(socketGroup));
     EventLoopGroup coreGroup = EventLoops.createGroup("controller-core", 1);
     resources.push(() -> shutDownGroup(coreGroup));
@@ -168,26 +158,6 @@ public final class ControllerServer implements AutoCloseable {
         LOGGER.warn("Error while the controller stops: {}", exception.toString());
       }
     }
-  }
-
-  /** By default Netty reads no socket until it has written all of a burst of queued replies. */
-  private static EventLoopGroup createSocketGroup() {
-    return new MultiThreadIoEventLoopGroup(
-        SOCKET_THREAD_COUNT,
-        new DefaultThreadFactory("controller-sockets", true),
-        EventLoops.createIoHandlerFactory()) {
-      @Override
-      protected IoEventLoop newChild(
-          Executor executor, IoHandlerFactory handlerFactory, Object... unused) {
-        return new SingleThreadIoEventLoop(
-            this,
-            executor,
-            handlerFactory,
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            /* maxTaskProcessingQuantumMs= */ 1);
-      }
-    };
   }
 
   private static void shutDownGroup(EventLoopGroup group) {

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * Waking that thread costs more than recording a poll.
  */
 final class PollBatcher {
-  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Scheduler socketScheduler;
   private final Executor coreExecutor;
