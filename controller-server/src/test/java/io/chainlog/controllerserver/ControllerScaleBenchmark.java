@@ -60,6 +60,10 @@ class ControllerScaleBenchmark {
   private final AtomicLong lastAnswerNanos = new AtomicLong();
   private final AtomicLong longestGapNanos = new AtomicLong();
   private final Histogram decisionTimesMicros = new SynchronizedHistogram(3);
+
+  /** The part of each latency that passed before the poller sent the poll. */
+  private final Histogram sendDelaysMicros = new SynchronizedHistogram(3);
+
   private volatile Histogram latenciesMicros = new ConcurrentHistogram(3);
 
   private interface Fault {
@@ -121,6 +125,7 @@ class ControllerScaleBenchmark {
     Histogram histogram = new ConcurrentHistogram(3);
     latenciesMicros = histogram;
     longestGapNanos.set(0);
+    sendDelaysMicros.reset();
     fault.injectFault();
     Thread.sleep(PHASE_DURATION);
     latenciesMicros = new ConcurrentHistogram(3);
@@ -129,13 +134,15 @@ class ControllerScaleBenchmark {
       cpu = cpu.plus(end.getValue().minus(startCpu.get(end.getKey())));
     }
     System.out.printf(
-        "%-14s polls=%d p50=%.2f p99=%.2f p99.9=%.1f max=%.0f longest_gap=%d ms, cores=%.2f%n",
+        "%-14s polls=%d p50=%.2f p99=%.2f p99.9=%.1f max=%.0f send_delay_p99=%.2f"
+            + " longest_gap=%d ms, cores=%.2f%n",
         name,
         histogram.getTotalCount(),
         histogram.getValueAtPercentile(50) / 1e3,
         histogram.getValueAtPercentile(99) / 1e3,
         histogram.getValueAtPercentile(99.9) / 1e3,
         histogram.getMaxValue() / 1e3,
+        sendDelaysMicros.getValueAtPercentile(99) / 1e3,
         longestGapNanos.get() / 1_000_000,
         (double) cpu.toMillis() / PHASE_DURATION.toMillis());
   }
@@ -172,6 +179,7 @@ class ControllerScaleBenchmark {
             new Sockets(SecurityContext.loadContext(SecurityConfig.LOOPBACK_ONLY)),
             deadIds,
             this::recordPoll,
+            nanos -> sendDelaysMicros.recordValue(Math.max(0, nanos / 1000)),
             nanos -> decisionTimesMicros.recordValue(Math.max(0, nanos / 1000)));
     for (int index = 0; index < POLLER_COUNT; index++) {
       nodes.add(new SimulatedNode(index, shared, loops.next()));

@@ -37,6 +37,7 @@ final class SimulatedNode {
       Sockets sockets,
       Set<String> deadIds,
       Recorder recorder,
+      LongConsumer sendDelayRecorder,
       LongConsumer decisionRecorder) {}
 
   interface Recorder {
@@ -112,6 +113,7 @@ final class SimulatedNode {
           && poll.replicas().stream().anyMatch(report -> !report.suspicions().isEmpty())) {
         reportNanos = System.nanoTime();
       }
+      shared.sendDelayRecorder().accept(System.nanoTime() - intendedNanos);
       leader.unanswered.add(new SentPoll(poll.sequence(), intendedNanos));
       leader.writePoll(poll);
       return;
