@@ -4,7 +4,6 @@ import io.chainlog.controllerserver.raft.RaftReplica;
 import io.chainlog.controllerserver.warmup.CoreWarmUp;
 import io.chainlog.http.monitoring.MonitoringEndpoints;
 import io.chainlog.http.server.HttpListener;
-import io.chainlog.linux.TimeSlice;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.EventLoopScheduler;
 import io.chainlog.transport.ListenAddress;
@@ -51,8 +50,6 @@ public final class ControllerServer implements AutoCloseable {
   public static ControllerServer startServer(
       ControllerConfig config, ControllerInstrumentation instrumentation) throws IOException {
     CoreWarmUp.startThread();
-    // A commit passes through a dozen threads, which all inherit this.
-    TimeSlice.requestShortSlice();
     var server = new ControllerServer();
     try {
       server.startComponents(config, instrumentation);
