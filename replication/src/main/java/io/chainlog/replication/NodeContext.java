@@ -40,7 +40,7 @@ public final class NodeContext {
     this.environment = environment;
     this.poller = poller;
     this.appendBudget = new AppendBudget(environment.getMaxHeapBytes());
-    this.health = new NodeHealth(scheduler);
+    this.health = new NodeHealth(scheduler, environment::getRunQueueDelayNanos);
     this.bulkPacer = new BulkPacer(scheduler);
   }
 

@@ -152,7 +152,6 @@ public final class NodeCore {
   /** Produces the output of all inputs since the last call, and starts the next sync. */
   public void flushOutput() {
     if (idleTickScheduled && !(isIdle() && poller.computeIdleDelayNanos() > 0)) {
-      context.getHealth().setRunQueueDelay(environment.getRunQueueDelayNanos());
       context.getHealth().handleTick();
       scheduleTick(0);
     }

@@ -5,6 +5,7 @@ import io.chainlog.protocol.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** What a node has observed of its own disk, the network and its peers, across all logs. */
 public final class NodeHealth {
@@ -28,6 +29,7 @@ public final class NodeHealth {
   }
 
   private final Scheduler scheduler;
+  private final LongSupplier runQueueDelayNanos;
   private final AdaptiveTimeout silenceTimeout;
   private final AdaptiveTimeout diskTimeout;
   private final DelayMeter delays;
@@ -36,10 +38,10 @@ public final class NodeHealth {
   private long nextTickNanos;
   private long pauseEndNanos;
   private long pauseDurationNanos;
-  private long minimumTimeoutNanos;
 
-  public NodeHealth(Scheduler scheduler) {
+  public NodeHealth(Scheduler scheduler, LongSupplier runQueueDelayNanos) {
     this.scheduler = scheduler;
+    this.runQueueDelayNanos = runQueueDelayNanos;
     this.lastSyncNanos = scheduler.getMonotonicNanos();
     this.nextTickNanos = lastSyncNanos;
     this.pauseEndNanos = lastSyncNanos;
@@ -82,11 +84,6 @@ public final class NodeHealth {
     silenceTimeout.recordDelay(roundTripNanos);
   }
 
-  /** A node that waits for processors shares them with its peers, whose stalls are no faults. */
-  public void setRunQueueDelay(long delayNanos) {
-    minimumTimeoutNanos = Math.min(STALL_FACTOR * delayNanos, MAX_STALL_NANOS);
-  }
-
   public void recordSync(long durationNanos) {
     delays.recordSync(durationNanos);
     diskTimeout.recordDelay(durationNanos);
@@ -116,7 +113,7 @@ public final class NodeHealth {
   }
 
   public long getSilenceTimeoutNanos() {
-    return Math.max(silenceTimeout.getTimeoutNanos(), minimumTimeoutNanos);
+    return Math.max(silenceTimeout.getTimeoutNanos(), computeMinimumTimeoutNanos());
   }
 
   /**
@@ -124,10 +121,15 @@ public final class NodeHealth {
    * delay either, so a short stall counts only if this disk has completed a sync during it.
    */
   public boolean isPeerDiskStalled(long peerDelayNanos, long ownDelayNanos) {
-    long timeoutNanos = Math.max(diskTimeout.getTimeoutNanos(), minimumTimeoutNanos);
+    long timeoutNanos = Math.max(diskTimeout.getTimeoutNanos(), computeMinimumTimeoutNanos());
     boolean syncedDuringStall = scheduler.getMonotonicNanos() - lastSyncNanos < peerDelayNanos / 4;
     return ownDelayNanos < peerDelayNanos / 4
         && peerDelayNanos > (syncedDuringStall ? timeoutNanos : 4 * timeoutNanos);
+  }
+
+  /** A node that waits for processors shares them with its peers, whose stalls are no faults. */
+  private long computeMinimumTimeoutNanos() {
+    return Math.min(STALL_FACTOR * runQueueDelayNanos.getAsLong(), MAX_STALL_NANOS);
   }
 
   private void detectPause(long nowNanos) {

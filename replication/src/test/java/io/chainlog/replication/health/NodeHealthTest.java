@@ -13,13 +13,12 @@ final class NodeHealthTest implements Scheduler {
   @ParameterizedTest
   @CsvSource({"0, 75, true", "200, 400, false", "50000, 1000, false"})
   void timeoutsFollowTheRunQueueDelay(long delayMicros, long silenceTimeoutMs, boolean isStalled) {
-    var health = new NodeHealth(this);
+    var health = new NodeHealth(this, () -> TimeUnit.MICROSECONDS.toNanos(delayMicros));
     for (int second = 0; second < 20; second++) {
       nowNanos += TimeUnit.SECONDS.toNanos(1);
       health.handleTick();
     }
     health.recordSync(0);
-    health.setRunQueueDelay(TimeUnit.MICROSECONDS.toNanos(delayMicros));
 
     assertThat(health.getSilenceTimeoutNanos())
         .isEqualTo(TimeUnit.MILLISECONDS.toNanos(silenceTimeoutMs));
