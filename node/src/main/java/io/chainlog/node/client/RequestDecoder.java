@@ -104,6 +104,11 @@ final class RequestDecoder extends ByteToMessageDecoder {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
+    ByteBuf partialFrame = internalBuffer();
+    // The start of a small frame must not keep a large read buffer on each connection.
+    if (partialFrame.capacity() > LargeFrameBudget.MIN_FRAME_BYTES && !hasRequestedReservation()) {
+      partialFrame.discardReadBytes().capacity(partialFrame.readableBytes());
+    }
     updateReadInterest();
   }
 

@@ -11,12 +11,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class ResponseBacklogTest {
+final class ClientMemoryTest {
   private final AtomicReference<Channel> clientChannel = new AtomicReference<>();
   private final NodeInstrumentation instrumentation =
       new NodeInstrumentation() {
@@ -52,6 +53,26 @@ final class ResponseBacklogTest {
       } finally {
         iterationEnd.release();
       }
+    }
+  }
+
+  @Test
+  void shrinksAReadBufferThatHoldsOnlyTheStartOfASmallFrame(@TempDir Path directory)
+      throws Exception {
+    byte[] frame = WireClient.encodeFrame(new Request.Ping(1));
+    ByteBuf readBuffer = Unpooled.buffer(128 << 10).writeBytes(frame, 0, 6);
+    try (var cluster =
+            new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, instrumentation, "head");
+        WireClient client = cluster.connectClient("head", "")) {
+      Channel channel = clientChannel.get();
+      channel
+          .eventLoop()
+          .submit(() -> channel.pipeline().fireChannelRead(readBuffer).fireChannelReadComplete())
+          .get();
+      assertThat(readBuffer.capacity()).isEqualTo(6);
+
+      client.sendBytes(Arrays.copyOfRange(frame, 6, frame.length));
+      assertThat(client.receiveResponse()).isEqualTo(new Response.Pong(1));
     }
   }
 }
