@@ -8,6 +8,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.health.DelayMeter;
@@ -41,13 +42,10 @@ public final class NodeCore {
   private final FlushQueue flushQueue;
   private final TableBarrier tableBarrier;
   private final RequestRouter router;
+  private final ReplaceableTimer tickTimer;
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private boolean syncInFlight;
   private long syncStartNanos;
-
-  /** Identifies the tick timer that counts. An earlier one does nothing when it fires. */
-  private long tickTimerId;
-
   private boolean idleTickScheduled;
   private boolean stopping;
   private long shutdownStartNanos;
@@ -62,6 +60,7 @@ public final class NodeCore {
     this.descriptor = descriptor;
     this.store = store;
     this.scheduler = scheduler;
+    this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
     this.environment = environment;
     this.poller =
         new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
@@ -255,15 +254,8 @@ public final class NodeCore {
   private void scheduleTick(long idleDelayNanos) {
     idleTickScheduled = idleDelayNanos > NodeContext.TICK_NANOS;
     long delayNanos = Math.max(idleDelayNanos, NodeContext.TICK_NANOS);
-    long timerId = ++tickTimerId;
     context.getHealth().expectTick(delayNanos);
-    scheduler.schedule(
-        delayNanos,
-        () -> {
-          if (timerId == tickTimerId) {
-            handleTick();
-          }
-        });
+    tickTimer.setDelay(delayNanos);
   }
 
   private void finishShutdownIfSafe() {

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
@@ -45,6 +46,7 @@ public final class SharedFileStore implements NodeStore {
   final Compactor compactor;
   final HintMerger hintMerger;
   private final Scrubber scrubber;
+  private final ReplaceableTimer tickTimer;
   private final TreeMap<Integer, SharedFileLog> logs = new TreeMap<>();
   private @Nullable Listener listener;
 
@@ -52,10 +54,6 @@ public final class SharedFileStore implements NodeStore {
   private long freeDiskBytes;
 
   private boolean measuringFreeBytes;
-
-  /** Identifies the tick timer that counts. An earlier one does nothing when it fires. */
-  private long tickTimerId;
-
   private long ticksSinceSync;
 
   private SharedFileStore(
@@ -67,6 +65,7 @@ public final class SharedFileStore implements NodeStore {
       throws IOException {
     this.directory = directory;
     this.scheduler = scheduler;
+    this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
     this.options = options;
     this.state = new Recovery(directory).recoverState(random);
     this.freeDiskBytes = directory.getFreeBytes();
@@ -103,7 +102,7 @@ public final class SharedFileStore implements NodeStore {
     if (isFirst) {
       checkpointer.requestCheckpoint(Priority.NOW);
       checkpointer.startIfDue();
-      scheduleTick(TICK_NANOS);
+      tickTimer.setDelay(TICK_NANOS);
       scheduleFileChecks();
     }
   }
@@ -199,7 +198,7 @@ public final class SharedFileStore implements NodeStore {
   void handleSync(long batchBytes) {
     freeDiskBytes = Math.max(0, freeDiskBytes - batchBytes);
     if (isIdle()) {
-      scheduleTick(TICK_NANOS);
+      tickTimer.setDelay(TICK_NANOS);
     }
     ticksSinceSync = 0;
     cache.evictBatches();
@@ -219,20 +218,9 @@ public final class SharedFileStore implements NodeStore {
     return ticksSinceSync * TICK_NANOS > IDLE_TICK_NANOS;
   }
 
-  private void scheduleTick(long delayNanos) {
-    long timerId = ++tickTimerId;
-    scheduler.schedule(
-        delayNanos,
-        () -> {
-          if (timerId == tickTimerId) {
-            handleTick();
-          }
-        });
-  }
-
   private void handleTick() {
     ticksSinceSync++;
-    scheduleTick(isIdle() && !isDiskFull() ? IDLE_TICK_NANOS : TICK_NANOS);
+    tickTimer.setDelay(isIdle() && !isDiskFull() ? IDLE_TICK_NANOS : TICK_NANOS);
     logs.values().forEach(SharedFileLog::recordCommitOffset);
     stream.appendSyncProof();
     resumeBackgroundWork();
