@@ -24,6 +24,8 @@ final class LoopPacer {
   /** An iteration of this size has amortized its wake-up, and may have left work behind. */
   private static final int FULL_ITERATION_ENTRY_COUNT = 100;
 
+  private static final int FULL_ITERATION_BYTES = 100 << 10;
+
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The kernel's timer slack makes a shorter pause overshoot. */
@@ -37,6 +39,7 @@ final class LoopPacer {
   private long windowEntryCount;
   private long iterationStartNanos;
   private long iterationEntryCount;
+  private long iterationBytes;
   private long delayNanos;
   private boolean loaded;
 
@@ -47,7 +50,8 @@ final class LoopPacer {
     this.iterationStartNanos = nowNanos;
   }
 
-  void recordEntries(int entryCount) {
+  void recordEntries(int entryCount, int byteCount) {
+    iterationBytes += byteCount;
     iterationEntryCount += entryCount;
   }
 
@@ -69,9 +73,11 @@ final class LoopPacer {
 
   /** Returns the least nanoseconds from the start of this iteration to the start of the next. */
   long finishIteration(long nowNanos, long runQueueDelayNanos) {
-    boolean isFull = iterationEntryCount >= FULL_ITERATION_ENTRY_COUNT;
+    boolean isFull =
+        iterationEntryCount >= FULL_ITERATION_ENTRY_COUNT || iterationBytes >= FULL_ITERATION_BYTES;
     windowEntryCount += iterationEntryCount;
     iterationEntryCount = 0;
+    iterationBytes = 0;
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos >= WINDOW_NANOS) {
       loaded = windowEntryCount * THRESHOLD_ENTRY_GAP_NANOS >= windowNanos;

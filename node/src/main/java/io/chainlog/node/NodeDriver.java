@@ -107,7 +107,9 @@ final class NodeDriver implements NodeEnvironment {
 
   private void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
     if (message instanceof PeerMessage.Replicate replicate) {
-      runtime.coreLoop().recordEntries(replicate.batch().getEntryCount());
+      runtime
+          .coreLoop()
+          .recordEntries(replicate.batch().getEntryCount(), replicate.batch().getByteCount());
     }
     core.handlePeerMessage(sender, message);
   }

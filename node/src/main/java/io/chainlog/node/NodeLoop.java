@@ -53,8 +53,8 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   /** Counts entries toward the load at which iterations are paced. The caller is on this loop. */
-  public void recordEntries(int entryCount) {
-    pacer.recordEntries(entryCount);
+  public void recordEntries(int entryCount, int byteCount) {
+    pacer.recordEntries(entryCount, byteCount);
   }
 
   long getRunQueueDelayNanos() {

@@ -8,18 +8,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class LoopPacerTest {
   @ParameterizedTest
   @CsvSource({
-    "1, 0, 0",
-    "10, 0, 250",
-    "1, 80, 2500",
-    "1, 5000, 12500",
-    "100, 5000, 250",
+    "1, 16, 0, 0",
+    "10, 16, 0, 250",
+    "1, 16, 80, 2500",
+    "1, 16, 5000, 12500",
+    "100, 16, 5000, 250",
+    "1, 1048576, 5000, 0",
   })
   void intervalFollowsTheRateAndTheRunQueueDelay(
-      int entriesPerMs, long runQueueDelayMicros, long expectedIntervalMicros) {
+      int entriesPerMs, int entryBytes, long runQueueDelayMicros, long expectedIntervalMicros) {
     var pacer = new LoopPacer(250_000, 0);
     long intervalNanos = 0;
     for (long timeMs = 1; timeMs <= 30; timeMs++) {
-      pacer.recordEntries(entriesPerMs);
+      pacer.recordEntries(entriesPerMs, entriesPerMs * entryBytes);
       intervalNanos = pacer.finishIteration(timeMs * 1_000_000, runQueueDelayMicros * 1000);
     }
 

@@ -120,7 +120,7 @@ final class ClientLoop {
     if (requests == null) {
       requests = takeFreeChunk();
     }
-    loop.recordEntries(1);
+    loop.recordEntries(1, frameBytes);
     return requests;
   }
 
@@ -172,7 +172,8 @@ final class ClientLoop {
   /** The core's queue holds one chunk at a time, so a backlog delays no timer and no sync. */
   private void dispatchNextChunk() {
     RequestChunk chunk = submittedChunks.remove();
-    coreLoop.recordEntries(chunk.dispatchEvents(dispatcher, appendView));
+    int byteCount = chunk.getUsedBytes();
+    coreLoop.recordEntries(chunk.dispatchEvents(dispatcher, appendView), byteCount);
     // The most recently used chunk is the one most likely to be in a CPU cache.
     freeChunks.addFirst(chunk);
     if (submittedCount.decrementAndGet() > 0) {

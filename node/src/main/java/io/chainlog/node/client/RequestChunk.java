@@ -35,6 +35,10 @@ final class RequestChunk {
     return eventCount < MAX_EVENT_COUNT && usedBytes + frameBytes <= CAPACITY_BYTES;
   }
 
+  int getUsedBytes() {
+    return usedBytes;
+  }
+
   byte[] getFrames() {
     return frames;
   }
