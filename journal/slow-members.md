@@ -1,0 +1,56 @@
+# Members that are slow but never stall
+
+## Problem
+
+In the first full-size run one head was overloaded for a minute and set the cluster's p99 to 473 ms
+([real-machines.md](real-machines.md)). It answered every heartbeat, so nothing replaced it. The rules are in
+[docs/membership.md](../docs/membership.md#slow-members).
+
+## Options
+
+Only the chosen one was built.
+
+| Signal | Weakness |
+| --- | --- |
+| Shorter stall timeouts | One outlier would remove a member. |
+| Append latency, reported by clients | A device's radio link is slower than any node. |
+| Commit latency at the head | Names no member, and misses the queue in front of the head. |
+| The machine's CPU pressure | Blind to disks and links. |
+| Each node's mean sync, round trip and client-thread delay, compared within a chain | Chosen. Needs no timeout that fits all hardware. |
+
+| Action | Weakness |
+| --- | --- |
+| Remove it like a failed member | The chain is short, and it rejoins 200 ms later. |
+| Replace it like a draining member | Appends stay slow for the whole copy, which takes hours. |
+| Always replace it | A log that overloads every head would be copied again and again. |
+| Hand over its heads, then replace it if it is still slow, without waiting for the copy | Chosen. |
+
+## Measured
+
+`slow-member.json` on one 4-core AMD EPYC VM, every member syncing, in three alternating runs. The head's syncs take 40 ms longer.
+
+| From 12 s after the fault | p50 ms | p99 ms | Worst wait before that, ms |
+| --- | --- | --- | --- |
+| Before (`b736bed`) | 64, 65, 65 | 84, 85, 85 | 107, 95, 106 |
+| After, with other changes of the same hour | 1.5, 1.7, 1.5 | 5.0, 8.0, 6.0 | 221, 190, 162 |
+
+The handover came after 4 to 5 s. As a middle, the node then had writes waiting for two syncs, and was removed as stalled.
+
+On separate 4-core machines, CPU-bound processes were started beside the head. These runs were too noisy to compare.
+With three of them at a high priority, the head's client delay rose from under 1 to 130 ms and its round trip only from 5 to 14 ms, which is
+why the client threads are timed. Hard starvation mostly trips the stall detector first. **Mild starvation was missed**: in one
+run p50 went from 20 to 60 ms with no handover. An overloaded network path shows only in part: at a p50 of 28 ms in one run, the
+head's nearest round trip in another at the same rate was 5 ms.
+
+## Mistakes
+
+- A node that had been an outlier as head, and had just lost that role, was replaced at once. The count now starts again.
+- A reviewing model found that two slow members could leave during one copy, so that one member held the whole log. There is now a
+  floor of `min_chain_length`.
+- On a machine at a load average near 90, a node without a fault gave up its heads for a client delay of 22 ms.
+
+## Removals under overload were not slowness
+
+`overload.json` removed 20 to 50 members a run, and I had blamed the shortage of CPU. The collector's log showed pauses of 130 to
+1,280 ms, each in a collection that enlarged the heap: with `AlwaysPreTouch`, the new pages are touched inside the pause. The
+detector was right, and the fix is a heap of fixed size.
