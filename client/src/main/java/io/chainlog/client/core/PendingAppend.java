@@ -22,6 +22,9 @@ final class PendingAppend implements ResponseHandler {
 
   int attemptCount;
 
+  /** Whether the tail acknowledges the attempt in flight. */
+  boolean awaitsTail;
+
   /** An attempt ended without an answer that says whether it was admitted. */
   boolean hasUnresolvedAttempt;
 
