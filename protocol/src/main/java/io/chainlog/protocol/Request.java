@@ -67,13 +67,6 @@ public sealed interface Request {
   /** Ends the subscription with this correlation id. It has no response. */
   record Unsubscribe(int correlationId, int logId) implements LogRequest {}
 
-  /**
-   * Answered by {@link Response.Pong}, and then by {@link Response.Acknowledged} for each entry of
-   * the client that commits. The head does not acknowledge a new entry whose append has a negative
-   * correlation id.
-   */
-  record WatchCommits(int correlationId, int logId, String clientId) implements LogRequest {}
-
   /** An operator's request, which the node relays to the controller leader. */
   record Admin(int correlationId, String json) implements Request {}
 }

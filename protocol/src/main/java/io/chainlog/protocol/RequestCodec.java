@@ -35,7 +35,6 @@ public final class RequestCodec {
   private static final int GRANT_CREDIT = 12;
   private static final int UNSUBSCRIBE = 13;
   private static final int ADMIN = 14;
-  private static final int WATCH_COMMITS = 31;
 
   private RequestCodec() {}
 
@@ -76,8 +75,6 @@ public final class RequestCodec {
           .writeInt(subscribe.creditBytes());
     } else if (request instanceof Request.GrantCredit grant) {
       beginLogFrame(output, GRANT_CREDIT, grant).writeInt(grant.creditBytes());
-    } else if (request instanceof Request.WatchCommits watch) {
-      writeString(beginLogFrame(output, WATCH_COMMITS, watch), watch.clientId());
     } else if (request instanceof Request.Unsubscribe unsubscribe) {
       beginLogFrame(output, UNSUBSCRIBE, unsubscribe);
     } else {
@@ -135,7 +132,6 @@ public final class RequestCodec {
           new Request.Subscribe(id, frame.readInt(), frame.readLong(), frame.readInt());
       case GRANT_CREDIT -> new Request.GrantCredit(id, frame.readInt(), frame.readInt());
       case UNSUBSCRIBE -> new Request.Unsubscribe(id, frame.readInt());
-      case WATCH_COMMITS -> new Request.WatchCommits(id, frame.readInt(), readString(frame));
       case ADMIN -> new Request.Admin(id, readString(frame));
       default -> throw new MalformedDataException("unknown request type=" + type);
     };

@@ -90,7 +90,7 @@ final class RequestRouter {
   private void routeRead(ClientConnection connection, Request.LogRequest request) {
     Replica replica = replicaFinder.apply(request.logId());
     if (replica != null) {
-      if (request instanceof Request.Subscribe || request instanceof Request.WatchCommits) {
+      if (request instanceof Request.Subscribe) {
         subscribedLogIds
             .computeIfAbsent(connection, _ -> new LinkedHashSet<>())
             .add(request.logId());

@@ -46,7 +46,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
     int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     // One more than the heads, for the member that a client asks during a failover.
     long connectionsPerClient =
-        Math.min(2 * workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
+        Math.min(workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
     long connectionCount =
         Math.ceilDiv(workload.clients().count(), shard.count()) * connectionsPerClient;
     int processCount = (int) Math.ceilDiv(connectionCount, findDescriptorLimit() * 4 / 5);

@@ -51,8 +51,6 @@ final class AppendStream extends Activity {
   /** The last retryable failure since an acknowledgement. */
   private @Nullable ChainlogException lastFailure;
 
-  private @Nullable TailWatch tailWatch;
-  private boolean isWatchLost;
   private boolean isDraining;
   private int inFlightCount;
   private int window = MAX_WINDOW;
@@ -99,7 +97,6 @@ final class AppendStream extends Activity {
       failAppend(oldest, CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
     }
     if (oldest != null) {
-      updateTailWatch(nowNanos);
       followRoute(nowNanos);
       sendAppends(nowNanos);
     }
@@ -175,43 +172,6 @@ final class AppendStream extends Activity {
         log.targetHead(),
         id -> factory.createRequest(id, log.getLogId(), producer.getClientId()),
         Response.QueryResult.class);
-  }
-
-  void handleTailAcknowledgement(Response.Acknowledged acknowledged) {
-    for (PendingAppend append = oldest; append != null; append = append.next) {
-      if (append.awaitsTail
-          && append.correlationId != 0
-          && append.getRequestId() == acknowledged.requestId()) {
-        Objects.requireNonNull(session).removeHandler(append.correlationId);
-        handleResponse(append, acknowledged);
-        return;
-      }
-    }
-  }
-
-  void handleWatchLoss() {
-    isWatchLost = true;
-    runLater();
-  }
-
-  /** After the loss of a watch all attempts are sent again, and the head answers them. */
-  private void updateTailWatch(long nowNanos) {
-    if (tailWatch != null && (isWatchLost || log.getEpoch() != routeEpoch)) {
-      tailWatch.cancelWatch();
-      tailWatch = null;
-      isWatchLost = false;
-      for (PendingAppend append = oldest; append != null; append = append.next) {
-        cancelAttempt(append);
-      }
-      isDraining = true;
-    }
-    var addresses = log.getAddresses();
-    if (TailWatch.ENABLED && tailWatch == null && addresses.size() > 1) {
-      NodeSession tail = producer.getPool().getSession(addresses.get(addresses.size() - 1));
-      if (tail.ensureReady(this, nowNanos)) {
-        tailWatch = new TailWatch(this, tail, log.getLogId(), producer.getClientId(), nowNanos);
-      }
-    }
   }
 
   void runLater() {
@@ -306,10 +266,8 @@ final class AppendStream extends Activity {
   private void sendAppend(NodeSession head, PendingAppend append, long nowNanos) {
     long previousRequestId = linkTarget == null ? Request.NO_REQUEST_ID : linkTarget.getRequestId();
     append.correlationId = head.addHandler(append, nowNanos);
-    append.awaitsTail = tailWatch != null && tailWatch.isConfirmed();
-    int correlationId = append.awaitsTail ? -append.correlationId : append.correlationId;
     head.sendRequest(
-        new Request.Append(correlationId, log.getLogId(), previousRequestId, append.entry));
+        new Request.Append(append.correlationId, log.getLogId(), previousRequestId, append.entry));
     if (append.attemptCount++ > 0) {
       context.resendCount.incrementAndGet();
     }

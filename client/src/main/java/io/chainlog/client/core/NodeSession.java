@@ -305,7 +305,7 @@ final class NodeSession extends Activity {
   }
 
   private void dispatchResponse(Response response) {
-    int key = computeHandlerKey(Math.abs(response.correlationId()));
+    int key = computeHandlerKey(response.correlationId());
     ResponseHandler handler = handlers.get(key);
     if (handler == null) {
       return;

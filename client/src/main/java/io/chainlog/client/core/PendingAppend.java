@@ -22,9 +22,6 @@ final class PendingAppend implements ResponseHandler {
 
   int attemptCount;
 
-  /** Whether the tail acknowledges the attempt in flight. */
-  boolean awaitsTail;
-
   /** An attempt ended without an answer that says whether it was admitted. */
   boolean hasUnresolvedAttempt;
 

@@ -104,10 +104,8 @@ final class UncommittedEntries {
     long byteCount = 0;
     for (; firstOffset < commitOffset; firstOffset++) {
       Slot slot = getSlot(firstOffset);
-      if (slot.correlationId >= 0) {
-        Objects.requireNonNull(slot.connection)
-            .sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
-      }
+      Objects.requireNonNull(slot.connection)
+          .sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
       byteCount += slot.entryLength;
       slot.connection = null;
       slot.buffer = NO_BUFFER;

@@ -19,14 +19,12 @@ public final class ReadService {
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
   private final ReadQueries queries;
-  private final CommitWatchers watchers;
   private final Map<SubscriptionKey, Subscription> subscriptions = new LinkedHashMap<>();
 
   public ReadService(ReplicaContext replica) {
     this.replica = replica;
     this.barrier = new ReadBarrier(replica.getNode());
     this.refusals = new ReadRefusals(replica);
-    this.watchers = new CommitWatchers(replica.getLog(), refusals);
     this.queries = new ReadQueries(replica, barrier, refusals);
   }
 
@@ -38,7 +36,6 @@ public final class ReadService {
           .values()
           .forEach(subscription -> subscription.failSubscription(ErrorCode.NOT_SERVING));
       subscriptions.clear();
-      watchers.refuseWatchers();
       replica.getLog().retainCachedBatches(Long.MAX_VALUE);
     }
   }
@@ -55,14 +52,12 @@ public final class ReadService {
       case Request.Unsubscribe _ -> removeSubscription(key);
       case Request.LogRequest _ when !barrier.isServing() ->
           refusals.refuseTemporarily(connection, request.correlationId(), ErrorCode.NOT_SERVING);
-      case Request.WatchCommits watch -> watchers.addWatcher(connection, watch);
       case Request.Subscribe subscribe -> addSubscription(key, subscribe);
       default -> queries.handleQuery(connection, request);
     }
   }
 
   public void handleClientClose(ClientConnection connection) {
-    watchers.handleClientClose(connection);
     subscriptions.keySet().stream()
         .filter(key -> key.connection().equals(connection))
         .toList()
@@ -80,7 +75,6 @@ public final class ReadService {
   }
 
   public void flushReads() {
-    watchers.acknowledgeCommitted();
     long neededOffset = Long.MAX_VALUE;
     for (Subscription subscription : subscriptions.values()) {
       subscription.pushBatches();
