@@ -29,7 +29,21 @@ On a real clock a new session did not connect on its first use, because its reco
 caller's time. That cost 100 to 200 ms per address. The scripted clock stood still within a call, so no test saw it; it
 now advances at every reading.
 
-## Measurement
+## A lost SYN
+
+On real machines one lost SYN made a head change take a second, which is TCP's first retransmission timeout. After 100 ms without a
+TCP handshake the client now opens a second socket, and keeps whichever connects first. Replacing the first socket would never succeed on
+a link with a longer round trip. Waiting for `Welcome` instead of the handshake would double the connections to an overloaded node. The
+gain is shown only in simulated time.
+
+## Sweeps in a reconnection storm
+
+A profile of the 3 s after all clients of `by-parcel.json` reconnect had a third of the client threads' time in sweeps, which visited
+thousands of waiting operations every 4 ms. The interval now grows by 5 µs for each operation, and a new route still causes a sweep at once.
+Its gain was not measured alone. A wrong guess was the kernel's search for free ports among sockets in `TIME_WAIT`: `connect` took 21 µs, and
+a whole reconnection about 80 µs.
+
+## First measurement
 
 One run of a shortened `failover.json` (6,000 appends/s, 2,000 clients, three synced copies on one virtual disk) on a shared
 32-core machine at a load average of about 48. The load generator's own delay was 21 ms at p99, and the waits were not

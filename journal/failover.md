@@ -3,7 +3,7 @@
 Current figures are in [docs/failover.md](../docs/failover.md). The figures here are from a 32-vCPU AMD EPYC VM with one
 virtual ext4 disk, 6,000 appends/s from 2,000 clients on one log, every member syncing. Builds ran beside them, and each is
 **one** run unless it says otherwise, so only large differences count. [culprit-selection.md](culprit-selection.md) has the
-controller's side, and [client-failover.md](client-failover.md) the client's.
+controller's side, [client-failover.md](client-failover.md) the client's, and [copy-pacing.md](copy-pacing.md) the copies.
 
 ## The failure detector
 
@@ -81,17 +81,65 @@ The glibc setting was not chosen, because one arena would serialize the TLS libr
 small pages, 61 of them the class cache. A head also closes its client sockets first, at about 30 µs each, so with thousands of
 clients its silence is noticed before its connections close.
 
-## Copy pacing
+### A socket that closes first
+
+Smaller memory could not reach 50 ms: among 64 logs every node has thousands of client sockets, and its peers saw the close after
+100 to 120 ms. The kernel closes a descriptor table when its last thread exits, and that thread frees the memory first. A thread with a
+table of its own (`close_range` with `CLOSE_RANGE_UNSHARE`) does not wait for either. Each peer now keeps two idle connections that two
+such threads hold. There are two because any one thread may be the last to exit.
+
+This and the following tables use a dense workload of six faults, 7 s apart, and give three alternating runs of each version on an
+8-core AMD EPYC VM. The times within a failover come from temporary timestamps in all processes.
+
+| ms | Before | After |
+| --- | --- | --- |
+| From SIGKILL until the first peer reports it, all traced runs | 33 to 77 | 1 to 3 |
+| Middle crashes | 106, 74, 105 | 53, 42, 37 |
+| Tail crashes | 65, 59, 71 | 54, 25, 21 |
+| Head crashes | 332, 238, 217 | 178, 163, 167 |
+
+The first row is this change alone. The second version also has the stop notice, which no crash uses, and faster polls.
+
+The first version crashed the JVM. I believed that the JDK's classes are read from a memory map, but the JVM reads them with `pread`, and
+in the private table that descriptor number was a socket. The table now keeps that file. Keeping the memory alive in a second process
+would close all sockets early, and was not built, because a node should be one process.
+
+With the close out of the way, the controller's commit was most of the wait: 9 to 36 ms of interpreted Ratis code, now 4 ms.
+
+## A planned stop
+
+Servers switched heads within 10 ms, and the first acknowledgement came 80 ms later.
 
 | Option | Outcome |
 | --- | --- |
-| A fixed rate | Remains as the operator's limit. No one value suits both an idle and a busy disk. |
-| Follow append latency | Not built. Only the head sees it, and it mixes in every other cause. |
-| Follow the node's own sync time against its undisturbed one | Chosen: +6% a tick while it is within 1.6 times plus 0.5 ms, else -10%, at least 16 MB/s. Transfers pause for 75 ms every 2 s to measure the undisturbed time. |
+| Each client always keeps a connection to the next head | Not built. It doubles the connections, and a middle's crash would close thousands of them. |
+| The old head forwards appends | Not built. It adds a second path on which a client's order must hold. |
+| The head announces its stop, serves on while clients connect to its successor, and closes their sockets gradually afterwards | Chosen. Appends take the same path as before. A stop takes 1 ms longer for each connection, at most 6 s. |
 
-Without a limit, 4.2 GB were copied at 490 MB/s, read from and written to the same disk, with p99 near 8 ms against 3 to 5 ms
-before. In `replacement.json` the copy reached only 106 of its 200 MB/s, because the replaying reader took the source's allowance
-and the target backed off. A source now slows its own cold reads at half the tolerated delay.
+| ms | Before | With the notice |
+| --- | --- | --- |
+| The first head stop of a run | 338, 242, 270 | 64, 75, 58 |
+| The second | 95, 118, 68 | 46, 46, 69 |
+| Middle stops, which the notice does not affect | 36, 46, 93 | 116, 82, 52 |
+
+Stack samples of the remaining time showed the new head's core thread linking lambdas for the deduplication lookup, which the first
+resent append needs, and a copy's source doing the same for disk reads. The warm-up had no resends, no cold reads and no empty node. It has
+them now, and the class cache records it.
+
+| ms | Before | With the wider warm-up |
+| --- | --- | --- |
+| From a stop's marker to the first acknowledgement | 28 to 45, once 4 | 8 to 20 |
+| The second head stop | 56, 51, 100 | 29, 20, 26 |
+| The first head stop | 63, 96, 35 | 112, 55, 68 |
+| Head crashes | 187, 191, 150 | 135, 102, 118 |
+
+On 8 cores the worst wait of a first stop is no longer the handover. It comes while the replacement copies the log and the node restarts,
+when compiler threads of five processes share the cores. On a quiet 32-core machine the same stops took 19 and 13 ms in one run.
+
+| Other attempt | Outcome |
+| --- | --- |
+| No deoptimization in nodes (`-XX:PerMethodTrapLimit=0`) | First head stop 66, 34, 41 against 45, 59, 81, on a host with much steal time. Within the noise; not kept. |
+| String concatenation without `invokedynamic` | Kept, because it removes linking from error paths. Its gain was not measured alone. |
 
 ## Searching for the controller leader
 
