@@ -39,6 +39,9 @@ public final class BulkPacer {
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final double RATE_STEP_FACTOR = 1.06;
 
+  /** Unused time counts up to this. Otherwise every burst would wait, and so raise the rate. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   /** One slow tick alone never lowers the rate, because most have another cause. */
   private static final double MAX_TICK_SHARE = 3;
 
@@ -220,8 +223,8 @@ public final class BulkPacer {
       lastWasFetch = reads.isEmpty() || (canFetch && !lastWasFetch);
       long expectedBytes = (lastWasFetch ? fetches : reads).remove().startTransfer();
       if (expectedBytes > 0) {
-        // A late timer may catch up by one chunk, and no more.
-        long lateNanos = Math.min(nowNanos - nextStartNanos, computeDurationNanos(CHUNK_BYTES));
+        long burstNanos = Math.max(BURST_NANOS, computeDurationNanos(CHUNK_BYTES));
+        long lateNanos = Math.min(nowNanos - nextStartNanos, burstNanos);
         nextStartNanos = nowNanos - lateNanos + computeDurationNanos(expectedBytes);
         recordDiskUse();
       }

@@ -105,6 +105,19 @@ class BulkPacerTest {
   }
 
   @Test
+  void keepsRateNearDemandThatArrivesInBursts() {
+    for (int burst = 0; burst < 400; burst++) {
+      for (int count = 0; count < 4; count++) {
+        pacer.submitRead(() -> BulkPacer.CHUNK_BYTES);
+      }
+      runFor(10);
+    }
+    submitEndlessReads();
+
+    assertThat(runFor(10)).isLessThan(50);
+  }
+
+  @Test
   void ignoresOneSlowSync() {
     submitEndlessReads();
     runFor(500);

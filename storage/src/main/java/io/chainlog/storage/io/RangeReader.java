@@ -23,7 +23,7 @@ final class RangeReader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RangeReader.class);
 
   /** Bounds the bytes of other logs that a read takes from the disk's bandwidth. */
-  private static final int MAX_GAP_BYTES = 16 << 10;
+  private static final int MAX_GAP_BYTES = 32 << 10;
 
   /** Bounds the requests and the bytes that are on the disk ahead of an append. */
   private static final int QUEUE_COUNT = 4;
