@@ -30,7 +30,7 @@ public final class BulkPacer {
   private static final long PROBE_PERIOD_MS = 3000;
   private static final long PROBE_DURATION_MS = 100;
   private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final double TOLERATED_SLOWDOWN = 1.6;
+  private static final double TOLERATED_SLOWDOWN = 1.8;
   private static final double TOLERATED_DELAY_NANOS = 500e3;
 
   /** Without appends, only heartbeats must stay timely. */
@@ -56,8 +56,8 @@ public final class BulkPacer {
   private final Scheduler scheduler;
   private final ArrayDeque<Transfer> fetches = new ArrayDeque<>();
   private final ArrayDeque<Transfer> reads = new ArrayDeque<>();
-  private final DelayMeter syncs = new DelayMeter();
-  private final DelayMeter roundTrips = new DelayMeter();
+  private final SlowdownMeter syncs = new SlowdownMeter();
+  private final SlowdownMeter roundTrips = new SlowdownMeter();
   private FetchWindow window = new FetchWindow();
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long nextStartNanos;

@@ -1,7 +1,7 @@
 package io.chainlog.replication.copy;
 
 /** Compares the duration of one kind of operation during bulk transfers with that without them. */
-final class DelayMeter {
+final class SlowdownMeter {
   private static final int AVERAGED_SAMPLE_COUNT = 64;
 
   /** The mean of the first samples, and then an exponential moving average. */
