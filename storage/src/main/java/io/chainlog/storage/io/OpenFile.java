@@ -121,7 +121,8 @@ final class OpenFile {
 
   /** Only unwritten, preallocated pages of a direct file are filled. */
   private int limitFillBytes(long end, int maxBytes) throws IOException {
-    if (alignment == 1 || end <= filledPosition || maxBytes == 0) {
+    if (alignment == 1 || end <= filledPosition || maxBytes == 0
+        || List.of("preallocated", "recycled").contains(LayoutPrototype.LAYOUT)) {
       return 0;
     }
     return Math.clamp(channel.size() - end, 0, maxBytes) / PAGE_BYTES * PAGE_BYTES;
