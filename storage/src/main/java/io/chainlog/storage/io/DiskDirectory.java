@@ -40,8 +40,6 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   private final Path path;
   private final FileStore fileStore;
   private final boolean direct;
-  private final LayoutPrototype prototype;
-  private int spareFileCount;
   private final DirectoryLock lock;
   private final FileChannel directoryChannel;
   private final RangeReader rangeReader;
@@ -52,24 +50,13 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   private DiskDirectory(Path path, DirectoryLock lock) throws IOException {
     this.path = path;
     this.fileStore = Files.getFileStore(path);
-    this.prototype = new LayoutPrototype(path);
-    this.direct =
-        !List.of("buffered", "per-log").contains(LayoutPrototype.LAYOUT)
-            && supportsDirectIo(path.resolve(PROBE_FILE), fileStore);
+    this.direct = supportsDirectIo(path.resolve(PROBE_FILE), fileStore);
     this.lock = lock;
     this.directoryChannel = FileChannel.open(path, READ);
     this.rangeReader = new RangeReader(path, this, direct);
     if (IS_LINUX) {
       // Linking the native calls takes about 100 ms, which the first append must not wait for.
       LinuxCalls.linkFunctions();
-    }
-    // Stands in for the files that retention would free.
-    while (LayoutPrototype.LAYOUT.equals("recycled")
-        && spareFileCount < LayoutPrototype.SPARE_FILE_COUNT) {
-      String name = "spare-" + spareFileCount++ + ".data";
-      createFile(name);
-      writeFile(name, 0, java.util.Collections.nCopies(260, new byte[1 << 20]));
-      syncFile(name);
     }
   }
 
@@ -99,11 +86,6 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   @Override
   public void createFile(String name) throws IOException {
     forgetFile(name);
-    if (spareFileCount > 0 && name.endsWith("stream.data")) {
-      Files.deleteIfExists(path.resolve(name));
-      Files.move(path.resolve("spare-" + --spareFileCount + ".data"), path.resolve(name));
-      return;
-    }
     try {
       Files.write(path.resolve(name), new byte[0]);
     } catch (IOException e) {
@@ -114,7 +96,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   @Override
   public void resizeFile(String name, long size) throws IOException {
     long oldSize = getFileSize(name);
-    if (size < oldSize && !LayoutPrototype.LAYOUT.equals("recycled")) {
+    if (size < oldSize) {
       useFile(name, file -> file.channel.truncate(size));
     } else if (size > oldSize && IS_LINUX) {
       LinuxCalls.tryAllocate(path.resolve(name), oldSize, size - oldSize);
@@ -149,9 +131,6 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
           name,
           file -> {
             file.writeBytes(position, parts);
-            if (name.endsWith("stream.data")) {
-              prototype.writeLogFiles(parts);
-            }
             return file;
           });
     } catch (IOException e) {
@@ -164,9 +143,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     useFile(
         name,
         file -> {
-          if (!LayoutPrototype.LAYOUT.equals("per-log") || !name.endsWith("stream.data")) {
-            file.channel.force(false);
-          }
+          file.channel.force(false);
           file.unsynced = false;
           return file;
         });

@@ -121,8 +121,7 @@ final class OpenFile {
 
   /** Only unwritten, preallocated pages of a direct file are filled. */
   private int limitFillBytes(long end, int maxBytes) throws IOException {
-    if (alignment == 1 || end <= filledPosition || maxBytes == 0
-        || List.of("preallocated", "recycled").contains(LayoutPrototype.LAYOUT)) {
+    if (alignment == 1 || end <= filledPosition || maxBytes == 0) {
       return 0;
     }
     return Math.clamp(channel.size() - end, 0, maxBytes) / PAGE_BYTES * PAGE_BYTES;
