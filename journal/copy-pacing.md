@@ -1,0 +1,91 @@
+# Pacing copies and replays
+
+**Problem.** An unlimited copy should reach 80% of the disk or the network while append p99 stays within twice its steady value,
+and replaying readers must keep the same bound. [docs/replacement.md](../docs/replacement.md) has the result.
+
+*Separate machines* are 4-core AMD EPYC virtual machines behind a user-space tunnel. *One machine* is an 8-core one with all
+processes. Every member syncs, and the load is 6,000 appends/s from 2,000 clients. Each figure is one run unless stated. The hosts
+were shared: the same tunnel measurement gave 102, 130, 156, 185 and 316 MB/s within an hour, and steal time voided several runs.
+
+## The signal
+
+| Option | Outcome |
+| --- | --- |
+| A fixed rate | Remains as the operator's limit. No one value suits both an idle and a busy disk. |
+| Follow append latency | Not built. Only the head sees it, and it mixes in every other cause. |
+| Follow the node's own sync time against its undisturbed one | The first choice: +6% a tick within 1.6 times plus 0.5 ms, else -10%. It copied 490 MB/s on 32 cores, with p99 near 8 ms against 3 to 5. It is blind to the network. |
+| The same with the heartbeats' round trip added | Chosen. |
+
+In `replacement.json` the first version reached only 106 of its 200 MB/s, because the replaying reader took the source's allowance
+and the target backed off. Since then a source slows its own cold reads at half the tolerated delay.
+
+## Defects that a trace of the rate showed
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| With the round trip added, a read-back of an idle log stayed at the floor of 16 MB/s for minutes | Every noisy tick lowered the rate, and only a saturated one raised it | The signal is clipped and smoothed over four ticks, and the rate returns to 200 MB/s without demand |
+| The same | An operation counted as disturbed if it overlapped a transfer, which selects the slow ones | Only its start counts |
+| A new member's undisturbed round trip was 28 ms for seconds | Its first samples came from the reconfiguration | The disturbed average is an upper bound for it |
+| The rate reached 96 GB/s during a replay | Each burst of three reads waited for a timer, which counted as demand | A burst may use 2 ms of unused time |
+| The target was removed as silent: once in each of three runs, and three times in a run with a tunnel of 102 MB/s | Six fetches of 1 MiB queue up to 60 ms ahead of heartbeats. Probably also the test's own stalls; see "Wrong guesses" | `FetchWindow`: it starts at 256 KiB, and shrinks when a fetch takes more than two round trips plus 10 ms |
+| A restarted node with 32 replicas was replaced for "no progress" | Probably that only 16 replicas could have a lane | 64 lanes, since the window now bounds the bytes in flight |
+
+The changes were not measured one by one. In a model of a link (`FetchWindowTest`), the window uses over 90% of 12 to 1,000 MB/s
+with a queue under 30 ms plus one round trip.
+
+## The tolerance
+
+Separate machines, 2 to 3 GB, in this order. The tunnel carried 130 MB/s between the third and the fourth run.
+
+| Pacer | MB/s | Append p99 before; over 7 s of the copy |
+| --- | --- | --- |
+| 1.6 times plus 0.5 ms | 85 | 14.3; 19.6 ms |
+| The previous one (`6ceb08c`) | 122 | 13.1; 19.2 ms, but 30 to 50 ms in the copy's first 4 s |
+| 1.3 times plus 0.15 ms | 61 | 16.5; 22.3 ms |
+| 2.0 times plus 0.5 ms | 136 | 11.8; 26.2 ms |
+| 2.5 times plus 0.5 ms | 109 | 28.5; 26.9 ms |
+
+Two earlier runs at 1.6, with other windows, gave 75 and 87 MB/s at 5.1 and 2.7 times the steady p99. The choice is 1.8, between
+the first and the fourth row. **These runs show no gain in rate over the previous pacer.** The tunnel's processor time is shared by
+the copy and the appends, so the copy cannot have 80% of it for free.
+
+One machine, 4.7 GB, where the disk alone copies 2,170 MB/s:
+
+| Build, at 1.6 times unless stated | MB/s | Append p99 before; during |
+| --- | --- | --- |
+| Chunks of 1 MiB, under a profiler | 665 | 4.2; 10.6 ms |
+| Chunks of 384 KiB, and the next write overlaps indexing (chosen) | 651 | 3.1; 10.6 ms |
+| Chunks of 192 KiB | 551 | 3.0; 12.3 ms |
+| Chunks of 384 KiB at 1.3 times plus 0.15 ms | 349 | 4.4; 13.2 ms |
+
+Half the rate did not lower p99, so the mean delay that the pacer controls is not what sets it. At 650 MB/s the target collects
+garbage every 0.6 s, for 2 to 11 ms, and the sources half as often; together that covers about 1% of the time. The target's copy
+thread was in `pwrite` for 45% of the time, and its core thread spent a fifth on deduplication state. With 1 MiB chunks, its
+background loop spent a tenth zeroing unpooled Netty buffers, which decided the chunk size. A copy that keeps batches off the heap
+and indexes them on another thread is the next step. It was not built.
+
+## Late readers
+
+A reader that left the cache shared the paced rate, which under load is below the append rate. Each small read was also charged a
+whole chunk until it finished. Now a subscription less than 60 s behind may read three times its log's rate without the pacer.
+Exempting it altogether was rejected, because a replay of a freshly loaded log would then be unpaced.
+
+One machine, three nodes, 32 logs, 40,000 appends/s; the readers' process is stopped for 5 s. Three alternating runs:
+
+| | `6ceb08c` | With the allowance and io_uring |
+| --- | --- | --- |
+| Seconds from resuming to normal delivery latency | 5, 5, 8 | 2, 3, 3 |
+| Append p99 of the worst second, ms | 279, 231, 141 | 159, 147, 249 |
+
+On eight cores the catch-up saturates the processors in both versions, so it breaks the bound on append p99.
+
+## Wrong guesses
+
+**Stalls of 60 to 150 ms every 2.1 s** in a copy's first eight seconds looked like checkpoints. Syncing the copy file every 8 MiB
+changed nothing, and syncs and ticks were on time; only round trips were late. The test had killed the old member on the spare's
+own machine. The period is that of the kernel's reporting of freed pages to the hypervisor, and the pattern ended once the test
+paused the member instead. The copy file is still synced every 16 MiB, as a bound for disks with a large volatile cache; that has
+no measured gain here.
+
+**Smaller chunks and more read-ahead do not speed up one replay.** On one machine the previous code gave 944, 809 and 729 MB/s. Six
+reads of 384 KiB gave 538 before the fix for bursts and 691 after it, ten gave 595, and four of 768 KiB gave 673.
