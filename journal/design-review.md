@@ -144,6 +144,22 @@ The duplicate finder reported 217 pairs, 205 of them by shape alone, mostly fiel
 | The lookup of C functions in `storage`, `transport` and `node` | Merged into the new module `linux`. `platform` targets Java 17, which lacks the API. |
 | Recursive deletion in `launcher`, `bench` and `node` | Merged into `platform.FileTrees` |
 
+## The last round
+
+Each change after `b736bed` was read by a model that did not write it, together with every changed assertion. No test was
+weakened. One changed with the behaviour: an idle head no longer holds a lease, so `sendsFewHeartbeatsWhileIdle` accepts an idle head.
+
+| Change | Question | Result |
+| --- | --- | --- |
+| Polls answered on socket threads | Can a confirmation precede its table, or rest on a command submitted before the poll? | No: the sequence is allocated before submission, and the table is published before it |
+| Slow members leave before the copy ends | How few whole copies can remain in the chain? | One, after two left in turn. Fixed in `1413f78` |
+| Timeouts follow the run-queue delay | Is the delay current? | It was read only on waking from idleness. Fixed in `5aff41f` |
+| Threads with a private descriptor table | Does closing their copy of the lock file release the directory lock? | No; a second process was still refused |
+| Acknowledgements that bypass the pipeline | Can they pass queued bytes, or be sent in part? | No; a remainder goes to the pipeline first |
+| Reads through io_uring | Can a short or failed read be taken for damage? | No; such spans are read again without the ring |
+| The next copy write overlaps indexing | Can a checkpoint cover a batch that is not indexed? | No; none starts during a write or inside the completion |
+| A fixed heap of 2 GiB | Do the tests fit a small machine? | Those that use `node run` did not, and now skip touching the heap |
+
 ## Open findings
 
 - If no replica is complete and every live node is a holder, `accept-data-loss` needs a new node, and the fenced log may

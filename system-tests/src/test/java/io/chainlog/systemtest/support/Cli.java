@@ -69,6 +69,8 @@ public record Cli(Path installation, Path workingDirectory, Map<String, String> 
     variables.keySet().removeIf(name -> name.startsWith("CHAINLOG_"));
     variables.put("JAVA_HOME", System.getProperty("java.home"));
     variables.put("XDG_STATE_HOME", workingDirectory.resolve("state").toString());
+    // Otherwise each node touches 2 GiB at its start, and a cluster exceeds a small machine.
+    variables.put("CHAINLOG_JAVA_OPTS", "-XX:-AlwaysPreTouch");
     variables.putAll(environment);
     return builder;
   }
