@@ -70,6 +70,7 @@ final class NodeDriver implements NodeEnvironment {
 
   /** Peers come first, because their messages are on the critical path of every append. */
   void flushOutput() {
+    clientListener.dispatchSharedRequests();
     core.flushOutput();
     peerSender.flushMessages();
     clientListener.flushResponses();

@@ -65,6 +65,10 @@ public final class ClientListener {
     return drainer;
   }
 
+  public void dispatchSharedRequests() {
+    loops.values().forEach(ClientLoop::dispatchSharedRequests);
+  }
+
   public int getConnectionCount() {
     return connectionCount.get();
   }

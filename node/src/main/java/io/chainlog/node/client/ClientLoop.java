@@ -69,7 +69,9 @@ final class ClientLoop {
 
   void startLoop() {
     loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
-    loop.startLoop(this::flushIteration);
+    if (loop != coreLoop) {
+      loop.startLoop(this::flushIteration);
+    }
   }
 
   /** Returns the chunk that collects responses. Runs on the core loop. */
@@ -85,8 +87,21 @@ final class ClientLoop {
     ResponseChunk responses = coreResponses;
     if (responses != null) {
       coreResponses = null;
-      pendingResponses.add(responses);
-      loop.execute(responseEncoder);
+      if (loop == coreLoop) {
+        responses.encodeResponses();
+      } else {
+        pendingResponses.add(responses);
+        loop.execute(responseEncoder);
+      }
+    }
+    if (loop == coreLoop) {
+      flushChannels();
+    }
+  }
+
+  void dispatchSharedRequests() {
+    if (loop == coreLoop) {
+      submitRequests();
     }
   }
 
@@ -162,6 +177,11 @@ final class ClientLoop {
     RequestChunk chunk = requests;
     if (chunk != null) {
       requests = null;
+      if (loop == coreLoop) {
+        chunk.dispatchEvents(dispatcher, appendView);
+        freeChunks.addFirst(chunk);
+        return;
+      }
       submittedChunks.add(chunk);
       if (submittedCount.getAndIncrement() == 0) {
         coreLoop.execute(this::dispatchNextChunk);

@@ -18,6 +18,8 @@ import java.util.ArrayDeque;
  * while that client has a lookup in progress. Both keep the order of arrival.
  */
 public final class AppendPipeline {
+  private static final String SEAL_POLICY = System.getProperty("chainlog.seal.policy", "sync");
+
   private final ReplicaContext replica;
   private final NodeContext node;
   private final LogStore log;
@@ -100,7 +102,12 @@ public final class AppendPipeline {
     }
     if (sequencer.hasOpenBatch()
         && role.hasAppendedMarker()
-        && (sealDue || !node.getStore().isWriterBusy())) {
+        && (sealDue
+            || switch (SEAL_POLICY) {
+              case "now" -> true;
+              case "commit" -> log.getCommitOffset() == log.getEndOffset();
+              default -> !node.getStore().isWriterBusy();
+            })) {
       sequencer.sealBatch();
     }
     sealDue = false;
