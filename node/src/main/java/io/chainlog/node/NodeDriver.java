@@ -70,7 +70,6 @@ final class NodeDriver implements NodeEnvironment {
 
   /** Peers come first, because their messages are on the critical path of every append. */
   void flushOutput() {
-    clientListener.dispatchSharedRequests();
     core.flushOutput();
     peerSender.flushMessages();
     clientListener.flushResponses();

@@ -137,12 +137,9 @@ public final class NodeServer implements AutoCloseable {
     EventLoopGroup backgroundGroup = EventLoops.createGroup("background", 1);
     resources.push(() -> backgroundGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
     List<NodeLoop> clientLoops =
-        Boolean.getBoolean("chainlog.single.loop")
-            ? List.of(coreLoop)
-            : IntStream.range(0, config.clientThreadCount())
-                .mapToObj(
-                    index -> new NodeLoop("client-" + index, CLIENT_INTERVAL_NANOS, stopRequest))
-                .toList();
+        IntStream.range(0, config.clientThreadCount())
+            .mapToObj(index -> new NodeLoop("client-" + index, CLIENT_INTERVAL_NANOS, stopRequest))
+            .toList();
     clientLoops.forEach(resources::push);
     var runtime =
         new NodeRuntime(

@@ -65,10 +65,6 @@ public final class ClientListener {
     return drainer;
   }
 
-  public void dispatchSharedRequests() {
-    loops.values().forEach(ClientLoop::dispatchSharedRequests);
-  }
-
   public int getConnectionCount() {
     return connectionCount.get();
   }

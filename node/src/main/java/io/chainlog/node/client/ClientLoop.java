@@ -69,9 +69,7 @@ final class ClientLoop {
 
   void startLoop() {
     loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
-    if (loop != coreLoop) {
-      loop.startLoop(this::flushIteration);
-    }
+    loop.startLoop(this::flushIteration);
   }
 
   /** Returns the chunk that collects responses. Runs on the core loop. */
@@ -87,21 +85,8 @@ final class ClientLoop {
     ResponseChunk responses = coreResponses;
     if (responses != null) {
       coreResponses = null;
-      if (loop == coreLoop) {
-        responses.encodeResponses();
-      } else {
-        pendingResponses.add(responses);
-        loop.execute(responseEncoder);
-      }
-    }
-    if (loop == coreLoop) {
-      flushChannels();
-    }
-  }
-
-  void dispatchSharedRequests() {
-    if (loop == coreLoop) {
-      submitRequests();
+      pendingResponses.add(responses);
+      loop.execute(responseEncoder);
     }
   }
 
@@ -177,11 +162,6 @@ final class ClientLoop {
     RequestChunk chunk = requests;
     if (chunk != null) {
       requests = null;
-      if (loop == coreLoop) {
-        chunk.dispatchEvents(dispatcher, appendView);
-        freeChunks.addFirst(chunk);
-        return;
-      }
       submittedChunks.add(chunk);
       if (submittedCount.getAndIncrement() == 0) {
         coreLoop.execute(this::dispatchNextChunk);

@@ -18,8 +18,6 @@ import java.util.ArrayDeque;
  * while that client has a lookup in progress. Both keep the order of arrival.
  */
 public final class AppendPipeline {
-  private static final String SEAL_POLICY = System.getProperty("chainlog.seal.policy", "sync");
-
   private final ReplicaContext replica;
   private final NodeContext node;
   private final LogStore log;
@@ -102,12 +100,7 @@ public final class AppendPipeline {
     }
     if (sequencer.hasOpenBatch()
         && role.hasAppendedMarker()
-        && (sealDue
-            || switch (SEAL_POLICY) {
-              case "now" -> true;
-              case "commit" -> log.getCommitOffset() == log.getEndOffset();
-              default -> !node.getStore().isWriterBusy();
-            })) {
+        && (sealDue || !node.getStore().isWriterBusy())) {
       sequencer.sealBatch();
     }
     sealDue = false;
