@@ -1,7 +1,11 @@
 # 300 nodes on one machine
 
-`300-processes.json` asks 32 cores for 150,000 appends/s through 192 busy nodes. It is **not reached**. Each row is one run on a
-32-vCPU AMD EPYC VM with one disk, shared with builds. No run had a violation.
+`300-processes.json` asks 32 cores for 150,000 appends/s through 192 busy nodes. The first round missed that and the
+second reached it; [the manual](../docs/many-processes.md) has the present figures.
+
+## First round
+
+Each row is one run on a 32-vCPU AMD EPYC VM with one disk, shared with builds. No run had a violation.
 
 | Nodes run with | Acknowledged/s of 150,000 | CPU µs per append | Unnecessary removals | Largest RSS MiB | Nodes out of memory |
 | --- | --- | --- | --- | --- | --- |
@@ -22,7 +26,7 @@ generator to the nodes. The backlog did move, and starved nodes were removed or 
 were heads of the busiest logs. Reading the code showed one queue without a bound: a client loop read all ready sockets but
 encoded responses for only 1 ms an iteration. It now encodes all of them. No heap dump confirmed that this was the cause.
 
-## Idle
+### Idle
 
 | 305 processes | Cores |
 | --- | --- |
@@ -32,4 +36,101 @@ encoded responses for only 1 ms an iteration. It now encodes all of them. No hea
 
 The first row is not comparable with the others. Of the last 4.0 cores, 3.2 are the nodes' core threads: about 1 ms for each poll
 and tick, in code that runs ten times a second and so stays out of the processor's caches. A longer poll interval for idle nodes
-would be the next step. It was not tried, because the controller's timeouts assume 100 ms.
+came later, with [the controllers' changes](controller-scale.md).
+
+## Second round
+
+All machines are AMD EPYC VMs with one ext4 disk, and every member syncs. The *short* workload has 15 s of warm-up, 15 s at the full
+rate and no faults. The *quarter* workload is that with 75 nodes, 16 logs and 37,500 appends/s, on 8 cores. No run had a violation.
+
+### Where the CPU went
+
+`b736bed` with the short workload, at 64,000 appends/s, while builds took 4 cores:
+
+| Threads | User cores | Kernel cores | Threads waiting for a processor | Time slices/s |
+| --- | --- | --- | --- | --- |
+| Nodes: core | 8.9 | 2.0 | 155 | 56,000 |
+| Nodes: client loop | 3.1 | 1.6 | 63 | 32,000 |
+| Nodes: writer | 1.7 | 1.6 | 36 | 55,000 |
+| Nodes: collector, mostly faults on new pages | 0.1 | 0.9 | 5 | 1,300 |
+| Nodes: compiler | 0.6 | 0.1 | 10 | 1,700 |
+| Generators, 15 threads | 1.1 | 1.2 | 12.5 | 10,000 |
+
+I expected the kernel to dominate. It is Java code, at about 200 µs for each time slice of a core thread. The profile is flat, and its largest entry is
+the stubs of virtual calls. That points to cold caches and branch predictors, since each process has its own copy of the compiled code; I did not
+confirm it with hardware counters. So the number of iterations matters more than their content. Heartbeats alone wake a member 200 times a second.
+
+Batches already grow when syncs are late, but only once the run queues are long, and then the generators get too small a share.
+
+### Attempts
+
+One run each, with the quarter workload. Compare rows only within a machine.
+
+| Machine | Change | Acknowledged/s | p50 ms | CPU µs per append | RSS MiB |
+| --- | --- | --- | --- | --- | --- |
+| A | None | 36,000 | 659 | 160 | 254 |
+| A | Client loops paced by their run-queue delay | 33,000 | 1,253 | 178 | 233 |
+| B | The same | 37,300 | 89 | 158 | 226 |
+| B | Plus huge pages | 37,400 | 45 | 151 | 228 |
+| B | Plus no zero-fill | 37,300 | 72 | 152 | 233 |
+| B | Plus a pretouched heap whose survivor space holds the batch cache | 37,500 | 43 | 150 | 173 |
+| B | Plus fewer route queries | 37,400 | 66 | 155 | 173 |
+| B | That, with 8 generator threads in place of 3 | 37,300 | 55 | 147 | 173 |
+| B | That, with `SCHED_BATCH` in place of more threads | 37,400 | 43 | 144 | 172 |
+| A | All up to fewer route queries | 37,400 | 39 | 153 | 173 |
+| A | Plus the core loop paced, and longer client pauses (chosen) | 37,400 | 98 | 131 | 172 |
+| A | One paced thread for clients and core (`003fdee`) | 37,300 | 247 | 143 | 171 |
+| C | Client loops paced | 32,700 | 2,130 | 169 | 225 |
+| C | Plus the optimizing compiler, which took 2.4 of 8 cores | 8,400 | 11,862 | 771 | 208 |
+
+Compile thresholds of 1 and 0.05 times the default were no better than 0.2. The optimizing compiler for single methods was not tried, because no method is hot.
+
+One run each of the short workload on an otherwise idle 32-core machine, with the new heap and no zero-fill:
+
+| Pacing | Appending generator threads | Acknowledged/s | p99 ms | CPU µs | Removals at the full rate |
+| --- | --- | --- | --- | --- | --- |
+| None | 32 | 135,300 | 9,503 | 164 | 2 |
+| Client loops | 32 | 136,300 | 7,668 | 169 | 5 |
+| Client loops, and `SCHED_BATCH` for all processes | 32 | 149,600 | 287 | 147 | 0 |
+| One thread | 32 | 149,300 | 1,679 | 129 | 3 |
+| Both loops, while the host took a core | 32 | 141,700 | 4,653 | 143 | 3 |
+| Both loops | 12 | 149,400 | 565 | 134 | 0 |
+
+**Wrong guesses.** Pacing only the head's client loop should have been enough, because it sets the number of batches. It leaves the heartbeats' wake-ups.
+More generator threads were not needed, so the benchmark is unchanged.
+
+### Changes
+
+| Change | Reason | Evidence for it alone |
+| --- | --- | --- |
+| Pacing by the run-queue delay, with `SCHED_BATCH` | Above | Three alternating quarter runs: 37,100 to 37,400/s with them; 26,000, 27,500 and 36,100 without |
+| A 96 MiB heap with large survivor spaces | Every cached batch was promoted into new pages | 233 to 173 MiB, above, measured with 112 MiB |
+| No zero-fill | It doubles 450 MB/s, on a disk that has been seen to sustain 440 | None in speed. Three alternating quarter runs: p50 57 to 64 ms without, 59 to 66 with |
+| Failure timeouts of at least 2,000 run-queue delays, up to 1 s | Members stalled for 160 to 600 ms when the load rose, before the adaptive timeouts had seen it twice | Beside builds: 8 removals in a short run before, and none in two full runs after |
+| No route query while the head acknowledges other clients | After 50 ms of latency, each client process polled every log every 4 ms | None measured, above |
+
+Together, in three alternating quarter runs on one machine:
+
+| | Acknowledged/s | p99 s | CPU µs | RSS MiB | Removals, with the warm-up |
+| --- | --- | --- | --- | --- | --- |
+| `b736bed` | 26,000, 31,200, 26,600 | 7.9, 5.9, 8.8 | 220, 183, 223 | 228, 237, 220 | 6, 4, 6 |
+| `490be25` without zero-fill, which has other changes too | 37,200, 37,200, 37,300 | 0.9, 1.2, 0.9 | 129, 131, 132 | 171, 171, 170 | 0, 0, 0 |
+
+The pacing adds tens of milliseconds, so only the launcher turns it on, when nodes outnumber processors. Other nodes do not read the delay.
+
+The margin is a few cores. While builds took 8 cores, a full run held 98,000/s, fell to 56,000 and left 647,000 appends unacknowledged.
+Another beside more builds did not finish in 175 s.
+
+### Memory under overload
+
+A run with a 112 MiB heap beside builds lost six heads to `OutOfMemoryError`. To provoke that, one log with 2,000 clients was offered several
+times what it could store, after a pause of all nodes that filled the sockets.
+
+| Finding | Fix |
+| --- | --- |
+| The append queues could take 32 MiB of any heap for one log | Their limits follow a heap below 256 MiB |
+| One iteration of a client loop read all sockets while the core's answers waited: a heap histogram had 170,824 refusals | The loop sends responses after every 16 chunks |
+| The start of a frame kept a read buffer of up to 128 KiB on each connection | The buffer shrinks: 410 to 231 MiB resident, one run each |
+
+With 16-byte and 1 KB payloads, at most 60 MiB then survived a full collection. **With 1 MiB payloads and 100 point reads a second, a 96 MiB heap still runs out.**
+Without the point reads, or with 256 MiB, it did not, but nodes reached 290 to 430 MiB and stored under a quarter of the 400 appends/s offered. The limits on reads and large frames do not follow the heap.
