@@ -13,7 +13,7 @@ final class ZeroFillPolicy {
   private static final boolean DISABLED = Boolean.getBoolean("chainlog.skip.zero.fill");
 
   /** Larger writes mean that the node is busy, and then bandwidth matters more than metadata. */
-  private static final int MAX_WRITE_BYTES = 128 << 10;
+  private static final int MAX_WRITE_BYTES = 32 << 10;
 
   private static final int MIN_FILL_BYTES = 256 << 10;
   private static final int WRITES_PER_FILL = 12;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 final class ZeroFillPolicyTest {
-  private static final int WRITE_BYTES = 80 << 10;
+  private static final int WRITE_BYTES = 32 << 10;
 
   private final ZeroFillPolicy policy = new ZeroFillPolicy(0);
 
@@ -16,7 +16,7 @@ final class ZeroFillPolicyTest {
 
   @Test
   void doesNotFillAfterLargeWrite() {
-    assertThat(policy.computeFillBytes(1 << 20, 0)).isZero();
+    assertThat(policy.computeFillBytes(WRITE_BYTES + 1, 0)).isZero();
   }
 
   @Test
