@@ -3,7 +3,6 @@ package io.chainlog.node;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
 import io.chainlog.linux.BatchScheduling;
-import io.chainlog.linux.TimeSlice;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;
@@ -119,11 +118,9 @@ public final class NodeServer implements AutoCloseable {
     resources.push(directory);
     var stopRequest = new CompletableFuture<Boolean>();
     var coreLoop = new NodeLoop("core", CORE_INTERVAL_NANOS, stopRequest);
-    // The first task, so that the storage threads inherit it. An append waits for each of them.
-    coreLoop.execute(
-        LoopPacer.SHARES_PROCESSORS
-            ? BatchScheduling::requestBatchPolicy
-            : TimeSlice::requestShortSlice);
+    if (LoopPacer.SHARES_PROCESSORS) {
+      coreLoop.execute(BatchScheduling::requestBatchPolicy);
+    }
     var storageExecutor = new ThreadedExecutor(coreLoop);
     resources.push(storageExecutor);
     NodeStore store =
