@@ -39,6 +39,11 @@ final class LoopPacer {
       windowStartNanos = nowNanos;
       windowEntryCount = 0;
     }
+    long intervalNanos = this.intervalNanos;
+    if (intervalNanos == 250_000) {
+      io.chainlog.protocol.Ablation.applySlice();
+      intervalNanos = switch (io.chainlog.protocol.Ablation.variant) { case "core0" -> 0; case "core500" -> 500_000; default -> 250_000; };
+    }
     long pauseNanos = iterationStartNanos + intervalNanos - nowNanos;
     if (loaded && pauseNanos > MIN_PAUSE_NANOS) {
       LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);

@@ -33,6 +33,11 @@ final class TimeSlice {
 
   /** Applies to the calling thread and those that it starts later. A refusal only costs speed. */
   static void requestShortSlice() {
+    io.chainlog.protocol.Ablation.sliceSetter = TimeSlice::setSlice;
+    setSlice(SHORT_SLICE_NANOS);
+  }
+
+  static void setSlice(long nanos) {
     Long setCall = SCHED_SETATTR.get(System.getProperty("os.arch"));
     if (setCall == null || !"Linux".equals(System.getProperty("os.name"))) {
       return;
@@ -49,7 +54,7 @@ final class TimeSlice {
       long result =
           (long) syscall.invokeExact(setCall + 1, 0L, attributes, (long) ATTRIBUTES_BYTES, 0L);
       if (result == 0 && attributes.get(JAVA_INT, POLICY_INDEX) == SCHED_OTHER) {
-        attributes.set(JAVA_LONG, RUNTIME_INDEX, SHORT_SLICE_NANOS);
+        attributes.set(JAVA_LONG, RUNTIME_INDEX, nanos);
         long _ = (long) syscall.invokeExact((long) setCall, 0L, attributes, 0L, 0L);
       }
     } catch (Throwable failure) {

@@ -165,6 +165,7 @@ public final class BenchRun {
       throws InterruptedException {
     for (Workload.Phase phase : workload.phases()) {
       clock.sleepUntil(phase.startNanos());
+      try { java.nio.file.Files.writeString(java.nio.file.Path.of(System.getenv("ABLATION_FILE")), phase.name()); } catch (Exception _) {}
       progress.accept(describePhase(phase));
       for (long timeNanos = phase.startNanos();
           timeNanos < phase.endNanos();

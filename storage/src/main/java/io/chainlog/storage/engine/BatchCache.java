@@ -12,7 +12,7 @@ final class BatchCache {
    * How far the cache grows for a late reader. One that fell out of it would add small disk reads
    * when the node is busiest. A cache that was always this large would lengthen every GC pause.
    */
-  private static final int MAX_GROWTH_FACTOR = 8;
+  private static final int MAX_GROWTH_FACTOR = Integer.getInteger("ablation.growth", 8);
 
   private final long capacityBytes;
 

@@ -38,6 +38,7 @@ final class OpenFile {
   private static final ThreadLocal<ByteBuffer> DIRECT_WRITE_BUFFER =
       ThreadLocal.withInitial(OpenFile::allocateHugePageBuffer);
 
+  private static final ThreadLocal<ByteBuffer> SMALL_PAGES = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(DIRECT_WRITE_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES).slice(0, DIRECT_WRITE_BYTES));
   final FileChannel channel;
 
   /** The number of running operations. Guarded by the directory's lock. */
@@ -86,6 +87,7 @@ final class OpenFile {
 
   synchronized void writeBytes(long position, List<byte[]> parts) throws IOException {
     unsynced = true;
+    io.chainlog.protocol.Ablation.applySlice();
     if (position != tailPosition) {
       var storedBytes = new byte[(int) (position % alignment)];
       readBytes(position - storedBytes.length, storedBytes);
@@ -94,7 +96,7 @@ final class OpenFile {
     }
     long bufferPosition = position - tailBytes.length;
     ByteBuffer buffer =
-        (alignment == 1 ? BUFFER : DIRECT_WRITE_BUFFER).get().clear().put(tailBytes);
+        (alignment == 1 ? BUFFER : io.chainlog.protocol.Ablation.variant.equals("nohuge") ? SMALL_PAGES : DIRECT_WRITE_BUFFER).get().clear().put(tailBytes);
     for (byte[] part : parts) {
       for (int index = 0; index < part.length; ) {
         if (!buffer.hasRemaining()) {
