@@ -9,7 +9,9 @@ import io.chainlog.replication.DroppedAppends;
 import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +48,18 @@ final class ClientChannel implements ClientConnection {
   /** The bytes of batches that the core has sent and the client loop has not encoded yet. */
   private final AtomicLong transitBytes = new AtomicLong();
 
-  /** The responses since the last flush; not null exactly while the loop lists this as dirty. */
+  /** The encoded responses since the last flush. */
   private @Nullable ByteBuf output;
+
+  /** Not null only while no bytes wait in {@code output} or in the pipeline. */
+  private @Nullable Socket idleSocket;
+
+  /** Whether the only response since the last flush is the acknowledgement in the next fields. */
+  private boolean holdsAcknowledgement;
+
+  private int heldCorrelationId;
+  private long heldRequestId;
+  private long heldOffset;
 
   ClientChannel(Channel channel, ClientLoop loop) {
     this.channel = channel;
@@ -85,8 +97,19 @@ final class ClientChannel implements ClientConnection {
   }
 
   void encodeAcknowledgement(int correlationId, long requestId, long offset) {
-    ByteBuf buffer = reserveBuffer(ResponseCodec.ACKNOWLEDGED_FRAME_BYTES);
-    ResponseCodec.encodeAcknowledgement(correlationId, requestId, offset, buffer);
+    if (idleSocket == null && output == null) {
+      idleSocket = DirectSender.findIdleSocket(channel);
+    }
+    if (idleSocket == null || holdsAcknowledgement) {
+      ByteBuf buffer = reserveBuffer(ResponseCodec.ACKNOWLEDGED_FRAME_BYTES);
+      ResponseCodec.encodeAcknowledgement(correlationId, requestId, offset, buffer);
+      return;
+    }
+    holdsAcknowledgement = true;
+    heldCorrelationId = correlationId;
+    heldRequestId = requestId;
+    heldOffset = offset;
+    loop.addDirtyChannel(this);
   }
 
   void encodeCoreResponse(Response response) {
@@ -117,12 +140,26 @@ final class ClientChannel implements ClientConnection {
   }
 
   void flushOutput() {
+    if (holdsAcknowledgement) {
+      sendHeldAcknowledgement();
+    }
     ByteBuf buffer = output;
     if (buffer != null) {
       output = null;
       int byteCount = buffer.readableBytes();
       var _ = channel.writeAndFlush(buffer, channel.voidPromise());
       loop.getResponseBudget().recordResponse(this, byteCount);
+    }
+  }
+
+  private void sendHeldAcknowledgement() {
+    holdsAcknowledgement = false;
+    ByteBuf remainder =
+        loop.getDirectSender()
+            .sendAcknowledgement(
+                Objects.requireNonNull(idleSocket), heldCorrelationId, heldRequestId, heldOffset);
+    if (remainder.isReadable()) {
+      reserveBuffer(remainder.readableBytes()).writeBytes(remainder);
     }
   }
 
@@ -136,6 +173,11 @@ final class ClientChannel implements ClientConnection {
       var _ = channel.write(output, channel.voidPromise());
     }
     output = channel.alloc().directBuffer(Math.max(byteCount, MIN_BUFFER_BYTES));
+    idleSocket = null;
+    if (holdsAcknowledgement) {
+      holdsAcknowledgement = false;
+      ResponseCodec.encodeAcknowledgement(heldCorrelationId, heldRequestId, heldOffset, output);
+    }
     return output;
   }
 

@@ -49,6 +49,7 @@ final class ClientLoop {
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final LargeFrameBudget largeFrameBudget = new LargeFrameBudget();
+  private final DirectSender directSender = new DirectSender();
   private @Nullable RequestChunk requests;
   private int chunkCountSinceFlush;
 
@@ -129,6 +130,10 @@ final class ClientLoop {
 
   ResponseBudget getResponseBudget() {
     return responseBudget;
+  }
+
+  DirectSender getDirectSender() {
+    return directSender;
   }
 
   LargeFrameBudget getLargeFrameBudget() {

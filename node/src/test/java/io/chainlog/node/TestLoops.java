@@ -1,0 +1,12 @@
+package io.chainlog.node;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Loops without a node, for the tests of other packages. */
+public final class TestLoops {
+  private TestLoops() {}
+
+  public static NodeLoop createLoop() {
+    return new NodeLoop("test-loop", 0, new CompletableFuture<>());
+  }
+}
