@@ -36,7 +36,7 @@ public final class NodeServer implements AutoCloseable {
   // A longer pacing interval saves CPU and adds latency, and an append passes a core loop five
   // times. See journal/node-threads.md.
   private static final long CORE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
-  private static final long CLIENT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long CLIENT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("ablation.interval", 500));
 
   private final NodeLoop coreLoop;
   private final NodeDriver driver;

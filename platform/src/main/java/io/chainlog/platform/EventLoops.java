@@ -18,6 +18,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
  * Event loops and their channel types, on epoll, or on NIO where the native library does not load.
  */
 public final class EventLoops {
+  private static final boolean URING = Boolean.getBoolean("ablation.uring");
+
   private EventLoops() {}
 
   /** Returns a group of daemon threads, each of which starts with its first task. */
@@ -27,14 +29,14 @@ public final class EventLoops {
   }
 
   public static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return URING ? io.netty.channel.uring.IoUringIoHandler.newFactory(4096) : Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   public static SocketChannel createSocketChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    return URING ? new io.netty.channel.uring.IoUringSocketChannel() : Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
   public static ServerSocketChannel createServerSocketChannel() {
-    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    return URING ? new io.netty.channel.uring.IoUringServerSocketChannel() : Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 }

@@ -19,7 +19,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
   /**
    * An append costs a thread about 30 µs, mostly in the kernel, so this keeps it under half busy.
    */
-  private static final double APPENDS_PER_THREAD_PER_S = 15_000;
+  private static final double APPENDS_PER_THREAD_PER_S = Integer.getInteger("ablation.rate", 15_000);
 
   /** A payload of this size costs as much again as the append's system calls. */
   private static final double BYTES_PER_APPEND_COST = 16_384;

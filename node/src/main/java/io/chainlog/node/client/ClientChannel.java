@@ -23,6 +23,7 @@ final class ClientChannel implements ClientConnection {
   /** With this many unsent bytes, subscriptions pause and no more requests are read. */
   static final long UNSENT_LIMIT_BYTES = 1 << 20;
 
+  private static final boolean NO_DIRECT = Boolean.getBoolean("ablation.nodirect");
   private static final int MIN_BUFFER_BYTES = 256;
   private static final int MAX_BUFFER_GROWTH_BYTES = 16 << 10;
 
@@ -97,7 +98,7 @@ final class ClientChannel implements ClientConnection {
   }
 
   void encodeAcknowledgement(int correlationId, long requestId, long offset) {
-    if (idleSocket == null && output == null) {
+    if (!NO_DIRECT && idleSocket == null && output == null) {
       idleSocket = DirectSender.findIdleSocket(channel);
     }
     if (idleSocket == null || holdsAcknowledgement) {
