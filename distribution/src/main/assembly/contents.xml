@@ -27,6 +27,7 @@
       <outputDirectory>conf/jvm</outputDirectory>
       <excludes>
         <exclude>small-node.options</exclude>
+        <exclude>low-memory.options</exclude>
         <exclude>few-processors.options</exclude>
       </excludes>
     </fileSet>

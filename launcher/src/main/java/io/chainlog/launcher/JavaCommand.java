@@ -3,11 +3,13 @@ package io.chainlog.launcher;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.chainlog.launcher.LocalClusterOptions.ProcessOptions;
 import io.chainlog.server.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,24 +31,45 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private static final int MAX_FULL_SIZE_NODE_COUNT = 8;
+  private static final long FULL_SIZE_NODE_BYTES = 3L << 30;
+
+  /** Up to this count each node holds many replicas, and needs more than the smallest heap. */
+  private static final int MAX_DENSE_NODE_COUNT = 64;
 
   static JavaCommand createNodeCommand(LocalClusterOptions options, int nodeCount) {
-    int processorCount = Runtime.getRuntime().availableProcessors();
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    List<String> sizing =
+        listNodeOptions(nodeCount, Runtime.getRuntime().availableProcessors(), memoryBytes);
+    return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
+  }
+
+  /** A later option overrides an earlier one. */
+  static List<String> listNodeOptions(int nodeCount, int processorCount, long memoryBytes) {
     // The JVM and the node size their thread pools by the processor count, so each node gets a
     // share of the machine, with some overcommitment because load is uneven.
     int processorShare =
         Math.clamp(2L * processorCount / nodeCount, 2, Math.max(2, processorCount));
     List<String> sizing = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + processorShare));
-    boolean isOversubscribed = nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
-    sizing.addAll(
-        isOversubscribed ? readOptions("small-node") : readRoleOptions("node", nodeCount));
-    return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
+    if (nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT)) {
+      sizing.addAll(readOptions("small-node"));
+      if (nodeCount <= MAX_DENSE_NODE_COUNT) {
+        sizing.add("-Xmx256m");
+      }
+      return sizing;
+    }
+    sizing.addAll(readOptions("node"));
+    if (memoryBytes < nodeCount * FULL_SIZE_NODE_BYTES) {
+      sizing.addAll(readOptions("low-memory"));
+    }
+    return adaptToProcessors(sizing, nodeCount, processorCount);
   }
 
   static JavaCommand createControllerCommand(LocalClusterOptions options, int nodeCount) {
     return createCommand(
         options.detached(),
-        readRoleOptions("controller", nodeCount),
+        adaptToProcessors(
+            readOptions("controller"), nodeCount, Runtime.getRuntime().availableProcessors()),
         options.controller(),
         "io.chainlog.server.ControllerMain");
   }
@@ -71,10 +94,10 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
         requireNonNullElse(options.mainClass(), defaultMainClass));
   }
 
-  private static List<String> readRoleOptions(String role, int nodeCount) {
-    var options = new ArrayList<>(readOptions(role));
-    if (nodeCount > Runtime.getRuntime().availableProcessors()
-        && nodeCount <= MAX_FULL_SIZE_NODE_COUNT) {
+  private static List<String> adaptToProcessors(
+      List<String> roleOptions, int nodeCount, int processorCount) {
+    var options = new ArrayList<>(roleOptions);
+    if (nodeCount > processorCount && nodeCount <= MAX_FULL_SIZE_NODE_COUNT) {
       options.addAll(readOptions("few-processors"));
     }
     return options;
