@@ -7,7 +7,7 @@ package io.chainlog.storage.io;
  */
 final class ZeroFillPolicy {
   /** Larger writes mean that the node is busy, and then bandwidth matters more than metadata. */
-  private static final int MAX_WRITE_BYTES = 128 << 10;
+  private static final int MAX_WRITE_BYTES = Integer.getInteger("ablation.fill", 128) << 10;
 
   private static final int MIN_FILL_BYTES = 256 << 10;
   private static final int WRITES_PER_FILL = 12;
