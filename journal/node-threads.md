@@ -3,7 +3,7 @@
 **Problem.** The targets at 150,000 appends/s are 44 µs of server CPU per append and a p99 of 5 ms. Both are missed.
 
 The sections up to "What failed" were measured before [a defect of the class cache](jit-and-class-cache.md) was found, so the
-serial collector's figures in them are those of unoptimized code. "Second round" has the present choices.
+serial collector's figures in them are those of unoptimized code. "Second round" and "Third round" have the present choices.
 
 All figures come from a 32-vCPU AMD EPYC VM with one virtual ext4 disk, and `steady.json`'s cluster and clients, with
 every member syncing and the generators on the same VM. The VM was otherwise idle unless marked. Each figure is **one**
@@ -153,3 +153,104 @@ measured only [in the storage benchmark](storage-layout.md), and none of these s
 A client loop now encodes all pending responses in each iteration ([many-processes.md](many-processes.md)). In three alternating
 runs of `average.json`, p99 was 26, 16 and 15 ms before and 19, 17 and 16 ms after, at 71 to 74 µs an append: no change.
 Its effect under overload was not measured.
+
+## Third round
+
+Commits `418d95d`, `c44dcf2` and `fda2848` hold the switches and the driver script, `ablate.py`. Variants ran in turn, three
+times, on the 32-vCPU VM at 150,000/s, and cells list the runs in order. A dagger marks a run that lost over 50 s of CPU time
+to the host. Steal time raises latency and *lowers* CPU per append, because batches grow, so compare only like with like.
+
+### Each earlier change alone
+
+The first four variants were switched inside one run, in the order ABCDEEDCBA, with 2 s a window. A cell is the mean of a
+run's two windows. All runs had the history check.
+
+| `418d95d` | p50 ms | p99 ms | CPU µs | Decision |
+| --- | --- | --- | --- | --- |
+| Unchanged | 12.1†, 7.8†, 5.9 | 29†, 23†, 13 | 70, 74, 77 | |
+| No short time slice | 12.3†, 7.7†, 6.1 | 25†, 15†, 12 | 69, 73, 76 | No gain: **deleted**. Not measured under overload |
+| Write buffer in small pages | 13.9†, 7.6†, 6.3 | 38†, 16†, 12 | 68, 72, 74 | No gain here; kept for bulk writes |
+| Core unpaced | 11.2†, 7.7†, 5.9 | 23†, 16†, 12 | 72, 76, 80 | 250 µs saves 2 to 3 µs: kept |
+| Core at 500 µs | 12.7†, 7.9†, 6.7 | 25†, 16†, 12 | 66, 70, 72 | Saves 4 µs more, for up to 0.8 ms |
+
+Six writers of 512 KiB direct writes, with a sync after every second one, reached 1,310 to 1,876 MB/s from a huge page and 943 to
+1,256 MB/s from small pages, in six alternating pairs of 0.5 s.
+
+The other variants were separate runs, with 5 s at 150,000/s and 4 s at 250,000/s.
+
+| `418d95d` | p99 ms | CPU µs | At 250,000/s: p99 ms | Delivery p99 ms |
+| --- | --- | --- | --- | --- |
+| Unchanged: G1, two client loops | 134†, 23, 14 | 66, 76, 80 | 586†, 111, 103 | 2,851†, 141, 274 |
+| Serial | 27, 23†, 15 | 75, 73, 77 | | |
+| ZGC (the benchmark's time limit ended the second run) | 19†, 10 | 75, 79 | | |
+| Four client loops | 214†, 46, 20 | 70, 78, 88 | 500†, 140, 46 | 1,901†, 195, 75 |
+| No cache growth for late readers | 43†, 25†, 13 | 73, 75, 80 | 130†, 97†, 36 | 342†, 141†, 37 |
+
+G1 gains nothing over Serial at this rate. It stays because it needs no full collection: Serial paused 96 ms for one on a
+nearly empty heap. **The cache growth showed no gain**, and its runs were the worse ones. It acts only on a reader that is over
+100 ms late, which the runs without it seldom had, so they do not refute the second round's collapse. It stays, unconfirmed.
+
+### Profile
+
+Shares of the nodes' CPU time, from async-profiler with kernel stacks, on a shared VM.
+
+| Threads | Share | Of which |
+| --- | --- | --- |
+| Client loops | 49% | Sends 27, receives 5, epoll and sleeping 5, Netty's outbound path and buffers 5, its inbound path 3 |
+| Core | 32% | Peer sockets 9, sleeping and waking 4; no Java method above 2 |
+| Writer | 10% | |
+| JIT compilers | 6% | |
+
+Socket calls, wake-ups and the writer are 60%, or 44 µs: the whole target. A loopback send includes the receiver's TCP
+input and its wake-up. Three guesses were wrong: heartbeats and the wake-up task of each response chunk take under 1% each,
+and neither `epoll_ctl` nor a second `recv` for each request stands out. ACK packets sent from `recv` take 3%, mostly on
+the peer connections, which carry data in one direction. Sharing a connection between both directions was not built.
+
+### Changes
+
+These runs skipped the history check, and measured 7 s after 9 s of warm-up. "Other" is the CPU per append outside the loops and
+the storage threads, which is mostly the JIT.
+
+| `c44dcf2` | p50 ms | p99 ms | CPU µs | Other µs |
+| --- | --- | --- | --- | --- |
+| Before | 13.1†, 5.9, 6.0 | 40†, 14, 21 | 71, 77, 80 | 7.1, 6.3, 8.7 |
+| Direct acknowledgements and limited inlining (**chosen**) | 12.9†, 7.2, 6.6 | 48†, 16, 14 | 67, 74, 76 | 4.0, 3.6, 3.4 |
+| and a young generation of 1 GiB | 18.6†, 6.0, 5.6 | 61†, 15, 14 | 65, 76, 76 | 4.1, 3.4, 3.2 |
+| and Shenandoah in place of G1 | 14.1†, 6.0, 5.6 | 37†, 12, 11 | 70, 78, 79 | 6.0, 5.1, 5.0 |
+
+The generators had limited inlining too. That alone changed nothing (last table), so they keep the defaults.
+The two chosen changes save 3 to 5 µs and **no latency**. Each alone, on 8-vCPU VMs with three nodes at 20,000/s:
+
+- **Limited inlining.** The nodes' other CPU time until the end of the warm-up was 33, 33, 35 and 36 s against 54, 57, 58 and
+  50 s, and the loops became about 2% slower. Tighter limits saved no more. Without C2 the loops were 16% slower.
+- **Direct acknowledgements** (`DirectSender`). On the two VMs with little steal time the client loops took 64, 67, 65 and
+  68 µs against 71, 68, 68 and 68. On 32 vCPUs they are unchanged in total: the gain only pays for the limited inlining.
+
+**The heap is fixed at 2 GiB.** Under overload G1 had paused for 130 to 1,280 ms, each time to touch the memory of an expansion.
+With a fixed heap, and 1 GiB of it young, three nodes at four times their saturation rate paused at most 59 ms, in one run.
+It costs 1 GiB of RSS.
+
+With 14 s measured and the collector's first, long pauses mostly past:
+
+| `fda2848` | p50 ms | p99 ms | CPU µs | Disk MB/s |
+| --- | --- | --- | --- | --- |
+| Zero fill after writes of up to 128 KiB | 6.0, 4.9, 4.8 | 15.2, 11.2, 11.1 | 75, 75, 74 | 944 to 984 |
+| and Shenandoah | 5.3, 5.0, 5.0 | 11.1, 10.3, 10.6 | 78, 78, 76 | 979 to 988 |
+| No zero fill | 5.8, 5.4, 5.2 | 12.0, 13.1, 10.7 | 75, 75, 74 | 548 to 556 |
+| and a young generation of 1 GiB | 5.4, 5.2, 5.1 | 13.8, 10.8, 11.6 | 75, 75, 74 | 551 to 556 |
+| and limited inlining in the generators, at 512 MiB | 5.3, 5.5, 5.0 | 12.5, 12.0, 10.6 | 74, 74, 74 | 551 to 562 |
+
+The fill gains 0.4 ms of p50 for more than twice the disk's sustained bandwidth, so it now ends at writes of 32 KiB.
+I expected G1's pauses of 5 to 16 ms to decide the p99. They add about 1 ms: with Shenandoah's pauses of 1 ms it is still above 10.
+
+### What failed
+
+| Attempt | Result |
+| --- | --- |
+| Shenandoah | 1 to 3 ms less p99 for 3 µs. On 8 vCPUs, one run each: 65,000 against 76,000/s under overload, with 16 removals against none, and 26,000 against 32,000 bulk appends/s. Its generational mode was no better |
+| Two GC threads | Pauses of 9 to 37 ms against 6 to 31 on 8 vCPUs. About 20 MB survive a collection, mostly the batch cache; one thread copies that in 9 ms, but took 61 and 32 ms for the two collections after the clients connected |
+| Tenuring threshold 0 | Pauses of 10 to 12 ms against 10 to 18; p99 12.5 and 12.7 ms, with more generator threads |
+| Three client loops; a client interval of 250 µs | 6 and 3 µs more, up to 0.5 ms less p50, no gain in p99 (two runs each) |
+| Compact object headers; no uncommon traps | No change in the loops' CPU time on 8 vCPUs |
+| Shenandoah with huge pages in the generators | No change |
+| Netty's io_uring transport | **Not measured**: links between nodes kept breaking, and I did not find the cause. System call entry and JNI, which batching would save, are under 3% of the profile |
