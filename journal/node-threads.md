@@ -241,7 +241,7 @@ With 14 s measured and the collector's first, long pauses mostly past:
 | and limited inlining in the generators, at 512 MiB | 5.3, 5.5, 5.0 | 12.5, 12.0, 10.6 | 74, 74, 74 | 551 to 562 |
 
 The fill gains 0.4 ms of p50 for more than twice the disk's sustained bandwidth, so it now ends at writes of 32 KiB.
-I expected G1's pauses of 5 to 16 ms to decide the p99. They add about 1 ms: with Shenandoah's pauses of 1 ms it is still above 10.
+I expected G1's pauses of 5 to 16 ms to decide the p99. They add 1 to 3 ms: with Shenandoah's pauses of 1 ms it is still above 10.
 
 ### What failed
 

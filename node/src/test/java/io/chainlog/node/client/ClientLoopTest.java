@@ -108,6 +108,19 @@ class ClientLoopTest {
   }
 
   @Test
+  void sendsAcknowledgementAfterQueuedBytesWhenSocketHasCapacity() throws IOException {
+    ByteBuf queuedFrame = Unpooled.buffer();
+    ResponseCodec.encodeAcknowledgement(0, 0, 0, queuedFrame);
+    runOnLoop(
+        () -> {
+          var _ = channel.write(queuedFrame);
+          client.encodeAcknowledgement(1, 1, 1);
+        });
+
+    assertAcknowledgements(0, 2);
+  }
+
+  @Test
   void discardsAcknowledgementOfClosedConnection() throws IOException {
     runOnLoop(
         () -> {
