@@ -52,8 +52,8 @@ all chains had a replacement after 1.7 to 2.5 s, and the 93 or 94 replacements w
 ## Second round
 
 The controllers and pollers had 24 of the 32 cores, apart from unrelated builds on the other 8 and on the same disk. Each
-row is one run with phases of 4 or 5 s, and the runs were not alternated. [docs/controllers.md](../docs/controllers.md)
-has the final figures. **The target is still missed during both faults.**
+row is one run with phases of 4 or 5 s, and the runs were not alternated.
+**The target was still missed during both faults.**
 
 | Poll p99 in ms at 1,000 nodes | Steady | Leader killed | 30 nodes lost | Collector pauses, p50 / max |
 | --- | --- | --- | --- | --- |
@@ -95,3 +95,80 @@ the compilers then took 0.4 to 1.9 cores for longer, so it is not used.
 
 **The first decision of a leader** takes 11 to 14 ms from the report to the pushed epoch, where a few were expected. The
 time was not broken down. Ratis is not part of the warm-up, and is the first suspect.
+
+## Third round
+
+Controllers and pollers shared one 8-vCPU AMD EPYC virtual machine with nothing else on it. Its host was busy: steal time
+was an eighth of the CPU time used, and the same build's p99 varied severalfold between runs. A cell lists every run.
+[docs/controllers.md](../docs/controllers.md) has the final figures on 32 cores.
+
+| Poll p99 in ms, each row with the changes above it | Commit | Steady | Leader killed | 30 nodes lost |
+| --- | --- | --- | --- | --- |
+| Before | `b736bed` | 8.5 | 91 | 97 |
+| A hand-written codec | `a59d451` | 4.8 | 316 | 38 |
+| Answers from a socket thread | `0de7f99` | 2.0 | 174 | 8.3 |
+| The winner of an election notifies the nodes; a short time slice | `dd98974` | 2.4 | 56 | 13 |
+| Only the C1 compiler, at a twentieth of its thresholds | `3587964` | 1.9, 4.0 | 13, 35 | 5.5, 13 |
+| Sockets are read during a burst of replies | `aee85ab` | 5.5, 12, 58, 6.5 | 19, 25, 59, 37 | 14, 19, 19, 22 |
+| Two socket threads | `360e37d` | 5.4, 6.7, 4.3; 5.4, 2.9, 2.3 | 4.2, 29, 19; 6.9, 3.4, 4.2 | 6.2, 10, 6.0; 6.4, 7.7, 7.4 |
+| A read at most every 2 ms | `8e16941` | 4.5, 5.8, 4.2 | 7.0, 7.4, 6.2 | 7.1, 6.7, 6.4 |
+
+The first three runs with two threads alternated with the last three of the row above, while the host was at its busiest.
+The other three alternated with the row below. The remaining rows were not alternated, and the reads during a burst show no
+gain by themselves. The following three did alternate:
+
+| | Steady | Leader killed | 30 nodes lost | Failover in ms |
+| --- | --- | --- | --- | --- |
+| Before (`b736bed`) | 12, 9.9, 12 | 465, 142, 165 | 106, 136, 168 | 1,256, 1,072, 1,105 |
+| After (`2b8ebf0`) | 3.0, 4.1, 9.8 | 7.7, 5.1, **15** | 6.0, 7.7, **92** | 338, 459, 561 |
+| After, with the default compilers | 4.0, 3.7, 4.1 | 11, 11, 6.3 | 6.0, 9.0, 8.5 | 706, 701, 555 |
+
+In the run with 92 ms the pollers themselves sent 46 ms late at p99, which points to a stall of the machine.
+
+**Changes to the benchmark.** Every poller now decodes its own updates; before, they shared one decoded copy. They probe as
+real nodes now do, and send a first poll as soon as a connection opens. They never use the idle interval.
+
+### What each change does
+
+- **Codec.** Jackson's Smile gave way to fixed binary fields. Decoding is now 16% of a socket thread under C1, about 6 µs a
+  poll, and the kernel is 59%. A short "nothing changed" poll could save only that 16%, and would need state on both
+  ends of a connection, so it was not built.
+- **Socket threads.** The first round rejected them because each poll woke two threads. Now a `PollResponder` answers from
+  a published table snapshot and two sequence numbers, and the core gets routine polls in groups. A poll with a suspicion
+  wakes it at once. The confirmation rule is the same: the responder reads the next command's sequence after the poll has
+  arrived, and the core raises that sequence before it submits. The simulator runs the same class.
+- **The election notice.** While there was no leader, 1,000 nodes sent 90,000 probes a second to the controllers that were
+  trying to elect one. They now probe every 200 ms, and the winner tells them.
+- **C1 alone** collapsed in the second round, under Jackson. With the cheap codec it carries the load, and takes 1.3 to 1.6
+  cores during a failover instead of 2.2 to 2.4. The larger gain is in the next section.
+- **Reads every 2 ms,** and groups for the core every 10 ms instead of 5, cost 1.2 ms of median latency in clusters of more
+  than about 128 nodes. They save CPU: 1.41, 1.19 and 1.18 cores became 1.08, 1.14 and 0.99 at 1,000 nodes. At 200 nodes
+  the gain is within the noise (0.48, 0.58, 0.59 against 0.53, 0.50, 0.52).
+
+| Rejected | Result |
+| --- | --- |
+| A time slice of 0.1 ms for all threads (`dd98974`, removed in `b579f62`) | Median commit 9.6, 10.7, 7.2 ms with it and 10.8, 7.7, 6.7 without |
+| A young generation of 96 MiB instead of 32 | Leader killed: 7.7, 8.8, 28 ms against 6.5, 8.9, 6.7 |
+| One thread for everything, with the codec and C1 | 10, 26 and 125 ms in the three phases (one run) |
+
+What remains above p99: G1 pauses of 5 ms about three times a second, and of 10 to 35 ms during faults.
+
+### The first decision
+
+Timers around each step, with 34 nodes and 32 logs, 6 s after an election. Ranges are over four decisions in one run each.
+
+| Milliseconds | Default compilers | C1 at a twentieth of its thresholds |
+| --- | --- | --- |
+| Planning | 0.7 to 1.1 | 0.5 to 0.7 |
+| Encoding the command | 0.3 to 0.5 | 0.1 to 0.5 |
+| From the submission to Ratis until the core applies it | 6.7 to 15.5 | 3.7 to 4.3 |
+| The same for a no-op, median of 150 | 9.3 | 3.7 |
+
+The second run also had the short time slice. Without it, and at a tenth of the thresholds, a no-op took 4.4 ms, and at a
+fiftieth 3.8 ms.
+
+So the time was in interpreted Ratis and gRPC code, and not in the syncs, which are the same in both columns. At 7 commands
+a second a method needs half a minute to reach the default threshold, and a follower has never run the leader's half.
+From a failure report to the pushed epoch, the slowest decision after one crash took 39, 25 and 17 ms before this round and 14, 14
+and 10 ms after it (alternating runs). That includes waiting for the decision about another log, because only one is in
+flight.
