@@ -26,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     modes = parser.add_subparsers(dest="mode", required=True)
     local = modes.add_parser("local", help="start a cluster on loopback and inject faults")
-    local.add_argument("--base-port", type=int, default=22100, help="the first of 27 ports")
+    local.add_argument("--base-port", type=int, default=12100, help="the first of 27 ports")
     local.add_argument("--controllers", type=int, choices=[3, 5], default=3)
     local.add_argument("--scenario", action="append", default=[], help="only this one; repeatable")
     record = modes.add_parser("record", help="use a running cluster, with faults from outside")
