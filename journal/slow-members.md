@@ -47,6 +47,8 @@ head's nearest round trip in another at the same rate was 5 ms.
 - A node that had been an outlier as head, and had just lost that role, was replaced at once. The count now starts again.
 - A reviewing model found that two slow members could leave during one copy, so that one member held the whole log. There is now a
   floor of `min_chain_length`.
+- Every head went to the next member. After three faults among 64 logs, two nodes were slow only because they had 21 heads each. A third
+  then got 38 and fell 7 s behind. The target is now the member with the fewest heads, up to a limit.
 - On a machine at a load average near 90, a node without a fault gave up its heads for a client delay of 22 ms.
 
 ## Removals under overload were not slowness

@@ -30,6 +30,29 @@ class SlowMemberTest {
   }
 
   @Test
+  void gathersNoHeadsOnOneNode() {
+    var denseCluster = ModelCluster.startCluster(6, 64, 0);
+    denseCluster.nodes.subList(0, 3).forEach(node -> pauseBriefly(denseCluster, node));
+    var headCounts = denseCluster.getStatus().nodes().stream().map(NodeStatus::headCount).toList();
+    denseCluster.nodes.subList(3, 5).forEach(node -> node.headMicros = 100_000);
+    denseCluster.runFor(6000);
+
+    var nodes = denseCluster.getStatus().nodes();
+    assertThat(nodes.get(3).headCount()).isLessThan(headCounts.get(3) / 2);
+    for (int index = 0; index < nodes.size(); index++) {
+      assertThat(nodes.get(index).headCount())
+          .isLessThanOrEqualTo(Math.max(16, headCounts.get(index)));
+    }
+  }
+
+  private static void pauseBriefly(ModelCluster cluster, ModelNode node) {
+    node.paused = true;
+    cluster.runFor(600);
+    node.paused = false;
+    cluster.waitUntilWhole(2000);
+  }
+
+  @Test
   void removesSlowMemberOnceSpareJoinsAndKeepsItsReplica() {
     head.syncMicros = 50_000;
     cluster.waitUntil(8000, () -> !cluster.getMemberIds().contains(head.id));

@@ -41,6 +41,43 @@ public final class Balancer {
     return changes;
   }
 
+  /**
+   * Returns a handover from a slow head, or null. Heads that gather on one node would make it
+   * slower than the first, so the target gets at most one and a half times the mean number.
+   */
+  static Change.@Nullable PutLog planSlowHeadHandover(ChainHealth health, Placement placement) {
+    ChainView view = health.getView();
+    List<ReplicaView> members = health.getWorkingMembers();
+    if (!view.log().isActive()
+        || !health.getFailures().isEmpty()
+        || !members.getFirst().node().isSlow()
+        || !members.stream().allMatch(member -> member.node().isLive())) {
+      return null;
+    }
+    NodeLoads loads = placement.getLoads();
+    double maxHeadCount =
+        1.5
+            * placement.getNodes().stream()
+                .filter(NodeView::isLive)
+                .mapToInt(node -> loads.countHeads(node.getId()))
+                .average()
+                .orElseThrow();
+    NodeView head = members.getFirst().node();
+    return health.getStayingMembers().stream()
+        .filter(member -> !member.node().isSlow() && member.holdsWholeLog())
+        .filter(member -> CoverageRule.coversAlone(view.log().epochs(), member.getIdentity()))
+        .filter(member -> loads.countHeads(member.getId()) < maxHeadCount)
+        .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
+        .map(
+            target ->
+                moveHead(
+                    health,
+                    target,
+                    loads,
+                    "head %s %s".formatted(head.getId(), head.formatSlowness())))
+        .orElse(null);
+  }
+
   /** Half of the log, or an amount that takes a few seconds. */
   private static long getMaxReturnBytes(ChainView view) {
     return Math.max(view.getLogBytes() / 2, 256L << 20);
@@ -75,9 +112,14 @@ public final class Balancer {
     String reason =
         "balance: %s has %d heads and %s has %d"
             .formatted(headId, headCount, target.getId(), loads.countHeads(target.getId()));
-    loads.addHeads(headId, -1);
+    return moveHead(new ChainHealth(view), target, loads, reason);
+  }
+
+  private static Change.PutLog moveHead(
+      ChainHealth health, ReplicaView target, NodeLoads loads, String reason) {
+    loads.addHeads(health.getWorkingMembers().getFirst().getId(), -1);
     loads.addHeads(target.getId(), 1);
-    return ChainPlanner.planHandover(new ChainHealth(view), target, reason);
+    return ChainPlanner.planHandover(health, target, reason);
   }
 
   private static Change.@Nullable PutLog planMove(

@@ -54,7 +54,7 @@ final class ChainPlanner {
         : null;
   }
 
-  /** Returns an epoch with the same members and {@code head} first. The chain must be whole. */
+  /** Returns an epoch with the same members and {@code head} first. All must be working. */
   static Change.PutLog planHandover(ChainHealth health, ReplicaView head, String reason) {
     var planner = new ChainPlanner(health);
     planner.moveToFront(head);
@@ -120,13 +120,6 @@ final class ChainPlanner {
     if (health.getDeparture(successor).compareTo(departure) < 0
         && (departure == Departure.IMMEDIATE || isReplaced(head))) {
       reasons.add("head %s %s".formatted(head.getId(), health.getIntent(head).reason()));
-      return successor;
-    }
-    if (head.node().isSlow()
-        && !successor.node().isSlow()
-        && isStaying(successor)
-        && view.log().isActive()) {
-      reasons.add("head %s %s".formatted(head.getId(), head.node().formatSlowness()));
       return successor;
     }
     return head;

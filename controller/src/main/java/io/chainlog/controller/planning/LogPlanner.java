@@ -27,6 +27,9 @@ public final class LogPlanner {
             ? new RecoveryPlanner(view).planRecovery()
             : ChainPlanner.planEpoch(health);
     if (change == null) {
+      change = Balancer.planSlowHeadHandover(health, placement);
+    }
+    if (change == null) {
       LogRecord log =
           view.log()
               .editLog()
