@@ -27,7 +27,7 @@ and the target backed off. Since then a source slows its own cold reads at half 
 | The same | An operation counted as disturbed if it overlapped a transfer, which selects the slow ones | Only its start counts |
 | A new member's undisturbed round trip was 28 ms for seconds | Its first samples came from the reconfiguration | The disturbed average is an upper bound for it |
 | The rate reached 96 GB/s during a replay | Each burst of three reads waited for a timer, which counted as demand | A burst may use 2 ms of unused time |
-| The target was removed as silent: once in each of three runs, and three times in a run with a tunnel of 102 MB/s | Six fetches of 1 MiB queue up to 60 ms ahead of heartbeats. Probably also the test's own stalls; see "Wrong guesses" | `FetchWindow`: it starts at 256 KiB, and shrinks when a fetch takes more than two round trips plus 10 ms |
+| The target was removed as silent: once in each of two runs, and three times in a run with a tunnel of 102 MB/s | Six fetches of 1 MiB queue up to 60 ms ahead of heartbeats. The test's own stalls had a part, since one removal recurred with the window; see "Wrong guesses" | `FetchWindow`: it starts at 256 KiB, and shrinks when a fetch takes more than two round trips plus 10 ms |
 | A restarted node with 32 replicas was replaced for "no progress" | Probably that only 16 replicas could have a lane | 64 lanes, since the window now bounds the bytes in flight |
 
 The changes were not measured one by one. In a model of a link (`FetchWindowTest`), the window uses over 90% of 12 to 1,000 MB/s
@@ -77,7 +77,7 @@ One machine, three nodes, 32 logs, 40,000 appends/s; the readers' process is sto
 | Seconds from resuming to normal delivery latency | 5, 5, 8 | 2, 3, 3 |
 | Append p99 of the worst second, ms | 279, 231, 141 | 159, 147, 249 |
 
-On eight cores the catch-up saturates the processors in both versions, so it breaks the bound on append p99.
+In both versions the catch-up breaks the bound on append p99, probably because it saturates the eight cores.
 
 ## Wrong guesses
 

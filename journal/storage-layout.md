@@ -47,7 +47,7 @@ measured: a slow disk has larger rounds, so it would turn off where it gains mos
 
 ### Zero-filling on dense nodes
 
-A C program writes 80 KiB and syncs, in a closed loop, on this machine and two 4-core ones. Mean ms a round:
+A C program writes 80 KiB and syncs, in a closed loop, on the 32-core machine and two 4-core ones. Mean ms a round:
 
 | | Preallocated | With 1 MiB of zeros when needed | Overwriting |
 | --- | --- | --- | --- |
