@@ -45,6 +45,7 @@ On 8-core AMD EPYC virtual machines, a seed takes 17 ms of one core.
 | 75e8608 | 3,000,000 | 1,000,000 | 5 | A leader discounts its own pause by moving each node's last poll forward. A dead process then seemed to poll, and its successor was told to exit as a duplicate. The test is `acceptsNodeThatRestartsJustBeforeLeaderPause`. |
 | **072d22b** | 4,000,000 | **1,000,000** | **0** | |
 | 62609d5 | 5,000,000 | 210,000 | 0 | |
+| **a3f4f40** | 22 ranges from 11,400,000 | **1,000,000** | **0** | |
 
 At these rates, CI's 4,000 seeds would miss each of the three defects in most runs.
 
