@@ -10,4 +10,7 @@ package io.chainlog.cluster;
 public record CopyProgress(
     long remainingBytes, long copiedBytes, long bytesPerSecond, String blocker) {
   public static final CopyProgress NONE = new CopyProgress(0, 0, 0, "");
+
+  /** The blocker of a copy that waits for its turn, and so is not stalled. */
+  public static final String QUEUED_BLOCKER = "other copies on this node";
 }

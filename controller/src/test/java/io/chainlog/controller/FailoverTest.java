@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.util.List;
@@ -35,6 +36,20 @@ class FailoverTest {
     assertThat(cluster.getLog().members().getLast().state())
         .isEqualTo(LogStatus.ReplicaState.SYNCING);
     cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void keepsMemberWhoseCopyWaitsForOtherCopies() {
+    for (ModelNode node : cluster.nodes) {
+      node.copyBytesPerSecond = 0;
+      node.copyBlocker = CopyProgress.QUEUED_BLOCKER;
+    }
+    middle.killProcess();
+    cluster.runFor(120_000);
+
+    assertThat(cluster.getChanges())
+        .extracting(Reconfiguration::kind)
+        .containsExactly(Reconfiguration.Kind.FAILURE, Reconfiguration.Kind.JOIN);
   }
 
   @Test

@@ -60,6 +60,7 @@ final class ModelNode implements PollConnection {
   boolean majorityContact = true;
   boolean diskStalled;
   boolean cutOffFromController;
+  String copyBlocker = "";
   long copyBytesPerSecond = 1L << 30;
   int extraDelayMs;
   int syncMicros = 1000;
@@ -291,7 +292,10 @@ final class ModelNode implements PollConnection {
                     0,
                     0,
                     new CopyProgress(
-                        cluster.logBytes - replica.storedBytes, replica.storedBytes, 0, ""),
+                        cluster.logBytes - replica.storedBytes,
+                        replica.storedBytes,
+                        0,
+                        copyBlocker),
                     replica.suspicions)));
     var descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", "", rack);
     return new Poll(

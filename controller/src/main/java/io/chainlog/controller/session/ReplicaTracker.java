@@ -1,5 +1,6 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.planning.ReplicaView;
@@ -33,6 +34,7 @@ final class ReplicaTracker {
     }
     if (previous.missingRanges().isEmpty()
         || next.epoch() != previous.epoch()
+        || next.copy().blocker().equals(CopyProgress.QUEUED_BLOCKER)
         || next.copy().copiedBytes() != previous.copy().copiedBytes()) {
       copyProgressTimeMs = nowMs;
     }

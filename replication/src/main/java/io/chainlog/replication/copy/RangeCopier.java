@@ -151,7 +151,7 @@ public final class RangeCopier {
     } else if (limitedUntilNanos - node.getNowNanos() > 0) {
       return "the copy limit of " + node.getTable().getCopyLimitBytesPerSecond() + " bytes/s";
     } else if (lanes.isEmpty()) {
-      return "other copies on this node";
+      return CopyProgress.QUEUED_BLOCKER;
     }
     return pacer.isCongested() ? "paced to keep append latency" : "";
   }
