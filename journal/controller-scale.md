@@ -7,11 +7,7 @@ The target is a poll p99 under 10 ms for 1,000 nodes and 1,024 logs, through a l
 (11,000 polls/s). A poll is timed from its intended send time. Polls sent while no leader is known count in the failover
 time instead ([controller-raft.md](controller-raft.md)).
 
-```sh
-./mvnw -pl controller-server -am test -Dtest=ControllerScaleBenchmark -Dsurefire.failIfNoSpecifiedTests=false \
-  -Dseconds=5 -Dwarmups=2 -Dfailovers=1 \
-  "-Djvm=$(grep -hv '^#' server/src/main/resources/jvm/{common,controller}.options | xargs)"
-```
+[docs/controllers.md](../docs/controllers.md) has the command.
 
 ## First round
 

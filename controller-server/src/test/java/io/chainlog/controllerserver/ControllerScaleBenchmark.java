@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures 5 controller processes under 1,000 simulated nodes and 1,024 logs. It is not part of the
- * test suite; journal/controller-scale.md has the command.
+ * test suite; docs/controllers.md has the command.
  */
 class ControllerScaleBenchmark {
   private static final int POLLER_COUNT = Integer.getInteger("nodes", 1000);
