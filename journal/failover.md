@@ -21,8 +21,8 @@ I believed that this made a pause of all nodes harmless, and 5 of 11 runs then r
 spanned the pause, and it sent a heartbeat before it saw the completion. A node now leaves its own pauses out of the delay
 that it reports.
 
-An idle chain sends heartbeats every 200 ms instead, with a lease that covers the gap. A request, a record or one unanswered
-heartbeat restores the full rate. The price is up to 200 ms more for a fault that precedes the first append after 2 s of silence.
+An idle chain sends fewer heartbeats, so a fault that precedes its first append is found later; see
+[controller-idle-nodes.md](controller-idle-nodes.md).
 
 ## The lease
 
@@ -140,6 +140,30 @@ when compiler threads of five processes share the cores. On a quiet 32-core mach
 | --- | --- |
 | No deoptimization in nodes (`-XX:PerMethodTrapLimit=0`) | First head stop 66, 34, 41 against 45, 59, 81, on a host with much steal time. Within the noise; not kept. |
 | String concatenation without `invokedynamic` | Kept, because it removes linking from error paths. Its gain was not measured alone. |
+
+The dense workload flatters a head's crash, because an earlier head stop has warmed the clients' reconnection code. In `failover.json`
+the crash is their first head change, and it took 126 to 354 ms on 8 cores. The client library has no warm-up.
+
+## Among 64 logs
+
+One traced run on a quiet 32-core machine, in ms after the fault:
+
+| | First report | First decision, of 5 logs, commits | The other logs commit | The busiest log is active | Waits are over |
+| --- | --- | --- | --- | --- | --- |
+| Tail crashes | 3 | 12 | 25 | 32 | 130 |
+| Middle pauses; it heads other logs | 84 | 102 | 126 | 134 | 320 |
+
+Only one decision is in flight at a time, so the first small one delays the rest by about 8 ms. Collecting reports for a millisecond
+was not tried.
+
+The generator had 6 threads for over 3,000 reconnections, because its rule of 250 for each thread counted the clients of one log and not of a
+node. Correcting that is a change of the measurement and not a gain of the product, and it applies to `by-parcel.json` too.
+
+That run also had waits of 2 to 3 s after its fourth fault. I guessed that the disk was throttled, but another run moved 850 MB/s without them. A run
+that was short of CPU then showed a cause. Three faults had left all heads on three nodes. Two of them counted as slow and handed over all their heads,
+so the third had 38 of 64 and fell 7 s behind. A slow node's heads now spread up to a limit for each node. On the same overloaded host the
+worst wait of the full workload was 25 s before that change (one run), and 1.5, 1.9, 3.6 and 6.6 s after it. A failed head's successor is
+still chosen without regard to load.
 
 ## Searching for the controller leader
 
