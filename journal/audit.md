@@ -62,6 +62,12 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | 62609d5 | `local`, 36 | 35, all kinds, 5 controllers | 109,550 | 654,161 | 275 | 0 |
 | 62609d5 | `record`, 15 | 30, with pauses of all nodes | 163,315 | 884,512 | 95 | 0 |
 | 18f02b2 (code of 9334b79) | `local`, 91 | 48, all kinds, on the shared 32-core VM | 162,490 | 950,245 | 387 | 0 |
+| Shortly before 65fc8c9 | `record`, 20 | 31 | 563,133 | 2,739,254 | 231 | 0 |
+| 65fc8c9 | `local`, 41 | 57, all 26 kinds | 204,133 | 1,038,376 | 507 | 0 |
+| 65fc8c9 | `local`, 42 | 52, all 26 kinds, 5 controllers | 190,966 | 1,129,757 | 394 | 0 |
+| 65fc8c9 | `local`, 43 | 56, all 26 kinds | 194,038 | 1,014,946 | 394 | 0 |
+| a3f4f40 | `local`, 44 | 47, all 26 kinds | 174,797 | 872,404 | 353 | 0 |
+| a3f4f40 | `record`, 21 | 44, with power loss of all nodes and of all controllers | 664,547 | 3,087,812 | 206 | 0 |
 
 ## Findings
 
@@ -80,6 +86,10 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 4. **A restarted node could be told to exit as a duplicate of itself. Fixed in `072d22b`.** 5 of 1,000,000 seeds showed
    it; see [simulation.md](simulation.md). The auditing model wrote this four-line fix and its test, and the model that
    owns the controller's rules applied it.
+5. **Balancing can repeat without end. Open.** In the soak of 65fc8c9, 254 epochs followed in 124 s without a fault or an
+   append. The balancer moves a replica to a node that has most of a small log to copy. `LearnerPlanner.chooseCheaperReplica`
+   ignores the move, so a former member displaces its target. The move ends, the former member is surplus, and 10 s later
+   the balancer starts again. No promise was broken, so no checker reported it; it showed in the progress output.
 
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.

@@ -158,10 +158,13 @@ weakened. One changed with the behaviour: an idle head no longer holds a lease, 
 | Acknowledgements that bypass the pipeline | Can they pass queued bytes, or be sent in part? | No; a remainder goes to the pipeline first |
 | Reads through io_uring | Can a short or failed read be taken for damage? | No; such spans are read again without the ring |
 | The next copy write overlaps indexing | Can a checkpoint cover a batch that is not indexed? | No; none starts during a write or inside the completion |
+| A slow node's heads are spread | Can the target lack entries or coverage? | No; it holds the whole log and covers alone |
 | A fixed heap of 2 GiB | Do the tests fit a small machine? | Those that use `node run` did not, and now skip touching the heap |
 
 ## Open findings
 
+- HTTP `follow` of old 1 KB entries ran at 125 to 153 MB/s on 8 cores, against 390 to 490 MB/s for older code on 32 cores. The
+  machines differ, and the cause is not known. The new pacing of cold reads is the first candidate.
 - If no replica is complete and every live node is a holder, `accept-data-loss` needs a new node, and the fenced log may
   recruit the first ones as learners. The refusal now says to add a node.
 - `NodeServer` and `ControllerServer` each close a stack of resources in a few similar lines.
