@@ -36,7 +36,7 @@ encoded responses for only 1 ms an iteration. It now encodes all of them. No hea
 
 The first row is not comparable with the others. Of the last 4.0 cores, 3.2 are the nodes' core threads: about 1 ms for each poll
 and tick, in code that runs ten times a second and so stays out of the processor's caches. A longer poll interval for idle nodes
-came later, with [the controllers' changes](controller-scale.md).
+came later, with [the controllers' changes](controller-idle-nodes.md).
 
 ## Second round
 

@@ -4,7 +4,7 @@
 p99 of 29 ms against a floor of 16, and a user-space tunnel took over half of a busy node's CPU, by packet count.
 I expected fewer, larger batches to help.
 
-**Result: no variant beat the defaults by more than the machines' noise, so none was adopted.**
+**Result: no variant beat the defaults by more than the machines' noise, so none was adopted.** The short time slice, which gained nothing on dense nodes either, was removed.
 
 ## Method
 
