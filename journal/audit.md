@@ -86,10 +86,11 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 4. **A restarted node could be told to exit as a duplicate of itself. Fixed in `072d22b`.** 5 of 1,000,000 seeds showed
    it; see [simulation.md](simulation.md). The auditing model wrote this four-line fix and its test, and the model that
    owns the controller's rules applied it.
-5. **Balancing can repeat without end. Open.** In the soak of 65fc8c9, 254 epochs followed in 124 s without a fault or an
+5. **Balancing could repeat without end. Fixed.** In the soak of 65fc8c9, 254 epochs followed in 124 s without a fault or an
    append. The balancer moves a replica to a node that has most of a small log to copy. `LearnerPlanner.chooseCheaperReplica`
    ignores the move, so a former member displaces its target. The move ends, the former member is surplus, and 10 s later
    the balancer starts again. No promise was broken, so no checker reported it; it showed in the progress output.
+   No replica now displaces another during a move; the test is `finishesMovesAlthoughFormerMembersHoldTheLogs`.
 
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.

@@ -106,6 +106,24 @@ class OperationsTest {
   }
 
   @Test
+  void finishesMovesAlthoughFormerMembersHoldTheLogs() {
+    var cluster = ModelCluster.startCluster(4, 16, 1L << 30);
+    ModelNode paused = cluster.getMember(2);
+    paused.paused = true;
+    cluster.runFor(5000);
+    paused.paused = false;
+    cluster.runFor(25_000);
+    cluster.addNode();
+    cluster.runFor(1000);
+
+    cluster.sendAdmin(new AdminRequest.Rebalance(false));
+    cluster.runFor(20_000);
+
+    assertThat(cluster.getChanges()).noneMatch(change -> change.reason().contains("surplus"));
+    assertThat(measureSpread(cluster, NodeStatus::replicaCount)).isLessThanOrEqualTo(1);
+  }
+
+  @Test
   void drainsNodeWithoutLosingRedundancyAndThenRemovesIt() {
     var cluster = ModelCluster.startCluster(5, 10, 1L << 30);
     ModelNode node = cluster.getMember(0);

@@ -96,6 +96,10 @@ final class LearnerPlanner {
 
   /** Returns a replica that should replace a member which has much more to copy, if one exists. */
   private List<NodeIdentity> chooseCheaperReplica() {
+    if (view.log().move() != null) {
+      // Displacing the target would cancel the move, and the balancer would plan it again.
+      return List.of();
+    }
     return view.replicas().values().stream()
         .filter(replica -> isCandidate(replica, List.of()) && !replica.avoided())
         .filter(replica -> !replica.node().isSlow())
