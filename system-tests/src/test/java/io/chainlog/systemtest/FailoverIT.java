@@ -141,8 +141,10 @@ final class FailoverIT {
   void restoresLogFromLastMemberAfterOthersAreDeclaredLost() {
     Cli cli = Cli.createCli(cluster);
     List<LocalProcess> chain = fetchWholeChain(cluster);
-    cluster.getNodes().forEach(LocalProcess::beginKill);
-    cluster.getNodes().forEach(LocalProcess::waitForExit);
+    // An epoch can start between two kills. In this order each has the tail and none has the spare.
+    findSpare().killProcess();
+    chain.forEach(LocalProcess::beginKill);
+    chain.forEach(LocalProcess::waitForExit);
     cluster.getNodes().stream()
         .filter(node -> !chain.subList(0, 2).contains(node))
         .forEach(LocalProcess::startProcess);
