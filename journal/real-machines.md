@@ -17,6 +17,7 @@ appends/s, and their hosts are shared.
 | soon after 1594b70 | 3, 6 | 137 | 1,318,335 | No violation, but **143,741 unacknowledged**: two restarted controllers never caught up |
 | 4664fc3 | 5, 6 | 45 | 1,075,195 | No violation, nothing unacknowledged |
 | 75e8608 | 5, 6 | 40 | 750,057 | The same |
+| 072d22b | 5, 6 | 209, 43 of them power losses of all nodes | 2,950,292 | The same; the longest wait was 32 s |
 
 The second run found a defect that loopback cannot show. After a power loss nothing closes the peer's connections, and
 the leader kept its half-open gRPC channels for ever. `699334a` replaces a silent channel; see
@@ -63,9 +64,19 @@ With over 256 machines, the tunnel delays the first packet to a peer that has be
 each node therefore opened a connection to each controller every 12 to 20 s, and each load machine to the members of
 the five busiest logs.
 
+**The full-size repeat on a400327 gave no latency and no checked history.** The machines stood idle for six minutes after their start,
+which left compute budget for only 64 s of peak load. I then released them 28 s into the read-back, before any shard had written
+its result. What remains is the controllers' log and the last status: 26.2 million entries were committed of about 26.4 million
+offered, going by offsets that may lag, and all 64 chains were whole. One member of the busiest log was replaced for a round trip of 79 ms, and another was removed
+for 0.6 s without a fault. The destroyed head and the cut tail had replacements 1.8 and 1.7 s after their removal. A shard should save its
+histograms before the read-back; that was not built.
+
+The smaller sizes were slower on 65fc8c9 than on 98bdb0c and 8d06b06. At 1/16 the floor's p50 had also risen, from 4.4 to 8.0 ms, so
+the hosts are the likely cause. The commits were not alternated on the same machines.
+
 ## Failover and replacement
 
-Earlier rounds of the failover table had the same shape. The worst waits of two rounds on 98bdb0c were 112 ms for a stopped
+On 072d22b the worst of five waits was 237 ms for a stopped head, 102 ms for a crashed middle and 1,065 ms for a crashed head. The worst waits of two rounds on 98bdb0c were 112 ms for a stopped
 head, 82 ms for a crashed middle, 334 ms for a crashed head and 1,057 ms with the controller leader. One round on 8d06b06 gave
 224, 92, 287 and 578 ms.
 
