@@ -68,6 +68,8 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | 65fc8c9 | `local`, 43 | 56, all 26 kinds | 194,038 | 1,014,946 | 394 | 0 |
 | a3f4f40 | `local`, 44 | 47, all 26 kinds | 174,797 | 872,404 | 353 | 0 |
 | a3f4f40 | `record`, 21 | 44, with power loss of all nodes and of all controllers | 664,547 | 3,087,812 | 206 | 0 |
+| cffd397 | `local`, 45 | 53 | 185,920 | 982,112 | 382 | 0 |
+| cffd397 | `record`, 22 | 19, of which 12 were power losses | 281,880 | 1,360,184 | 101 | 0 |
 
 ## Findings
 

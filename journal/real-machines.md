@@ -66,9 +66,11 @@ the five busiest logs.
 
 **The full-size repeat on a400327 gave no latency and no checked history.** The machines stood idle for six minutes after their start,
 which left compute budget for only 64 s of peak load. I then released them 28 s into the read-back, before any shard had written
-its result. What remains is the controllers' log and the last status: 26.2 million entries were committed of about 26.4 million
-offered, going by offsets that may lag, and all 64 chains were whole. One member of the busiest log was replaced for a round trip of 79 ms, and another was removed
-for 0.6 s without a fault. The destroyed head and the cut tail had replacements 1.8 and 1.7 s after their removal. A shard should save its
+its result. What remains is the controllers' log and one status from about 6 s after the load ended. All 64 chains were whole, and 26.24 million
+entries were committed of about 26.4 million offered. **The difference was the busiest log's**: it was 164,000 entries behind, and committed
+12,400/s where 27,400/s had been offered. One of its 8-core members had been replaced for a round trip of 79 ms, by a 4-core spare that then
+also copied. Whether that helped or caused the backlog is unknown. Another member was removed for 0.6 s without a fault.
+The destroyed head and the cut tail had replacements 1.8 and 1.7 s after their removal. A shard should save its
 histograms before the read-back; that was not built.
 
 The smaller sizes were slower on 65fc8c9 than on 98bdb0c and 8d06b06. At 1/16 the floor's p50 had also risen, from 4.4 to 8.0 ms, so
