@@ -254,3 +254,24 @@ I expected G1's pauses of 5 to 16 ms to decide the p99. They add 1 to 3 ms: with
 | Compact object headers; no uncommon traps | No change in the loops' CPU time on 8 vCPUs |
 | Shenandoah with huge pages in the generators | No change |
 | Netty's io_uring transport | **Not measured**: links between nodes kept breaking, and I did not find the cause. System call entry and JNI, which batching would save, are under 3% of the profile |
+
+### Open questions
+
+Three single runs at `a400327` were worse than single runs at `241e65d` or shortly before it. They were not alternated, and the first
+two lost 9% and 5% of the machine to the host.
+
+| Workload | Earlier | `a400327` | Changes that could explain it |
+| --- | --- | --- | --- |
+| `peak`, before the disk slows | 400,000/s | 291,000 to 368,000/s | No short time slice; limited inlining; flushes within a long client iteration |
+| `overload` | 447,000/s, 39 unnecessary removals | 319,000/s, 4 | The same |
+| `cold-reads`: append p50, p99 | 5.5, 17 ms | 11, 25 ms | Faster replays, 732 against 600 MB/s, on the same disk |
+
+Workloads that were not run again had these figures at the earlier commits:
+
+| Workload | Acknowledged/s | p50, p99 ms |
+| --- | --- | --- |
+| `tiny-payloads`; closed loop | 299,503; 2,559,084 | 5.1, 15; 12, 27 |
+| `large-payloads` | 299 | 6.1, 18 |
+| `shuffled-ids` | 100,007 | 5.8, 13 |
+| `sparse-ids`, with a busy host and 21 unnecessary removals | 99,871 | 4.9, 432 |
+| Kafka with `flush.messages=1` | Saturated at 4,500 | p99 13 at 500/s, 54 at 2,500/s |
