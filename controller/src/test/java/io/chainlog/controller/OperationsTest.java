@@ -124,6 +124,22 @@ class OperationsTest {
   }
 
   @Test
+  void finishesMoveAfterAnotherMemberIsLost() {
+    var cluster = ModelCluster.startCluster(3, 2, 10L << 30);
+    ModelNode target = cluster.addNode();
+    cluster.runFor(1000);
+    cluster.sendAdmin(new AdminRequest.Rebalance(false));
+    cluster.waitUntil(3000, () -> cluster.getMemberIds().contains(target.id));
+    ModelNode source = cluster.getMember(2);
+    cluster.addNode();
+
+    cluster.getMember(1).killProcess();
+
+    cluster.waitUntil(60_000, () -> !cluster.getMemberIds().contains(source.id));
+    cluster.waitUntilWhole(60_000);
+  }
+
+  @Test
   void drainsNodeWithoutLosingRedundancyAndThenRemovesIt() {
     var cluster = ModelCluster.startCluster(5, 10, 1L << 30);
     ModelNode node = cluster.getMember(0);

@@ -81,6 +81,11 @@ final class LearnerPlanner {
             : isUrgent || view.epochAgeMs() >= Timeouts.SPARE_DELAY_MS;
     boolean isPlanned = !isUrgent && health.countLastingMembers() >= view.topic().chainLength();
     ReplicaMove move = view.log().move();
+    // Once the target has joined, a missing member is one that failed during the move.
+    String targetId =
+        move == null || view.log().getMemberIds().contains(move.targetNode())
+            ? null
+            : move.targetNode();
     Stream<ReplicaView> candidates =
         allowsSpare ? placement.listCandidates(view) : view.replicas().values().stream();
     return placement.assignReplica(
@@ -91,7 +96,7 @@ final class LearnerPlanner {
             .filter(candidate -> allowsSpare || isFormerMember(candidate))
             .filter(candidate -> !isPlanned || placement.hasCopyCapacity(candidate.getId()))
             .filter(candidate -> !isPlanned || !candidate.node().isSlow())
-            .filter(c -> !isPlanned || move == null || move.targetNode().equals(c.getId())));
+            .filter(c -> !isPlanned || targetId == null || targetId.equals(c.getId())));
   }
 
   /** Returns a replica that should replace a member which has much more to copy, if one exists. */
