@@ -32,8 +32,14 @@ public final class ChainTable {
     update.nodes().forEach(node -> nodes.put(node.identity().nodeId(), node));
     update.chains().forEach(chain -> chains.put(chain.logId(), chain));
     for (TopicDescriptor topic : update.topics()) {
+      for (int logId : topic.logIds()) {
+        // Adoption after a controller restore renames a topic, and its old name must not resolve.
+        TopicDescriptor previous = topicsByLogId.put(logId, topic);
+        if (previous != null) {
+          topics.remove(previous.name(), previous);
+        }
+      }
       topics.put(topic.name(), topic);
-      topic.logIds().forEach(logId -> topicsByLogId.put(logId, topic));
     }
     return true;
   }
