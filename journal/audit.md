@@ -70,6 +70,7 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | a3f4f40 | `record`, 21 | 44, with power loss of all nodes and of all controllers | 664,547 | 3,087,812 | 206 | 0 |
 | cffd397 | `local`, 45 | 53 | 185,920 | 982,112 | 382 | 0 |
 | cffd397 | `record`, 22 | 19, of which 12 were power losses | 281,880 | 1,360,184 | 101 | 0 |
+| 1b41072 | `local`, 46 | 29, on 4 cores | 103,074 | 686,600 | 198 | 0 |
 
 ## Findings
 
