@@ -55,7 +55,9 @@ class ServerProcess:
         self._backup_directory.rename(self.data_directory)
 
     def wipe_directory(self) -> None:
-        shutil.rmtree(self.data_directory)
+        # A process that is killed just after a wipe has not created the directory yet.
+        if self.data_directory.exists():
+            shutil.rmtree(self.data_directory)
 
     def delete_files(self, generator: random.Random) -> list[str]:
         paths = self._choose_files(generator)
