@@ -71,6 +71,7 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | cffd397 | `local`, 45 | 53 | 185,920 | 982,112 | 382 | 0 |
 | cffd397 | `record`, 22 | 19, of which 12 were power losses | 281,880 | 1,360,184 | 101 | 0 |
 | 1b41072 | `local`, 46 | 29, on 4 cores | 103,074 | 686,600 | 198 | 0 |
+| 697edf3 | `local`, 47 | 52; a first attempt crashed in the audit itself, on a missing directory | 186,443 | 1,005,947 | 442 | 0 |
 
 ## Findings
 
