@@ -29,7 +29,7 @@ public final class GeneratorGroup implements AutoCloseable {
 
   public void startProcesses(Options options, Path directory) throws IOException {
     Shard shard = options.plan().getShard();
-    GeneratorSizing sizing = GeneratorSizing.computeSizing(options.plan().getWorkload(), shard);
+    GeneratorSizing sizing = GeneratorSizing.computeSizing(options.plan());
     var jvmOptions = new ArrayList<>(sizing.createJvmOptions());
     jvmOptions.addAll(options.jvmOptions());
     for (Role role : Role.values()) {

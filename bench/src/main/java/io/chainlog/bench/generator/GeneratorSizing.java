@@ -2,6 +2,7 @@ package io.chainlog.bench.generator;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.chainlog.bench.traffic.Shard;
+import io.chainlog.bench.traffic.TrafficPlan;
 import io.chainlog.bench.workload.Workload;
 import io.chainlog.linux.DescriptorTable;
 import java.lang.management.ManagementFactory;
@@ -42,13 +43,14 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
   /** About two seconds of garbage, so that the collector runs rarely and never stalls a thread. */
   private static final int HEAP_BYTES_PER_APPEND_PER_S = 7000;
 
-  static GeneratorSizing computeSizing(Workload workload, Shard shard) {
+  static GeneratorSizing computeSizing(TrafficPlan plan) {
+    Workload workload = plan.getWorkload();
+    Shard shard = plan.getShard();
     int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     // One more than the heads, for the member that a client asks during a failover.
     long connectionsPerClient =
         Math.min(workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
-    long connectionCount =
-        Math.ceilDiv(workload.clients().count(), shard.count()) * connectionsPerClient;
+    long connectionCount = Math.max(1, plan.listShardClients().length) * connectionsPerClient;
     int processCount = (int) Math.ceilDiv(connectionCount, findDescriptorLimit() * 4 / 5);
 
     double ratePerS = findPeakRate(workload) / shard.count();

@@ -3,6 +3,9 @@ package io.chainlog.bench.traffic;
 import io.chainlog.bench.workload.Workload;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -13,13 +16,16 @@ import java.util.stream.IntStream;
  * uses gets no share.
  */
 public final class TrafficPlan {
+  /** An estimate of the work of reading and verifying an entry, relative to appending one. */
+  private static final double DELIVERY_COST_RATIO = 0.1;
+
   private final Workload workload;
   private final Shard shard;
 
   /** A pair's share is its client's weight times this factor of its log. */
   private final double[] logFactors;
 
-  /** Client indexes by descending share. Dealing them out in turn balances the load. */
+  /** Client indexes by descending share. A shard assigns its own to workers round-robin. */
   private final int[] clientsByShare;
 
   private final int[] shardIndexByClient;
@@ -36,10 +42,7 @@ public final class TrafficPlan {
             .sorted(Comparator.comparingDouble(client -> -shares[client]))
             .mapToInt(Integer::intValue)
             .toArray();
-    this.shardIndexByClient = new int[clientCount];
-    for (int rank = 0; rank < clientCount; rank++) {
-      shardIndexByClient[clientsByShare[rank]] = rank % shard.count();
-    }
+    this.shardIndexByClient = assignShards(shares);
   }
 
   public Workload getWorkload() {
@@ -65,11 +68,16 @@ public final class TrafficPlan {
 
   /** Returns the clients of one of this shard's {@code workerCount} workers. */
   public int[] listClients(int workerIndex, int workerCount) {
-    return IntStream.iterate(
-            shard.index() + workerIndex * shard.count(),
-            rank -> rank < clientsByShare.length,
-            rank -> rank + workerCount * shard.count())
-        .map(rank -> clientsByShare[rank])
+    int[] clients = listShardClients();
+    return IntStream.iterate(workerIndex, rank -> rank < clients.length, rank -> rank + workerCount)
+        .map(rank -> clients[rank])
+        .toArray();
+  }
+
+  /** Returns this shard's clients by descending share. */
+  public int[] listShardClients() {
+    return Arrays.stream(clientsByShare)
+        .filter(client -> shardIndexByClient[client] == shard.index())
         .toArray();
   }
 
@@ -91,6 +99,50 @@ public final class TrafficPlan {
   /** Returns whether an entry comes from a client of this shard. */
   public boolean isLocalEntry(long entryId) {
     return findShardIndex(EntryIds.getClientIndex(entryId)) == shard.index();
+  }
+
+  /** Assigns each client, the busiest first, to the shard with the least load, readers included. */
+  private int[] assignShards(double[] clientShares) {
+    var loads = new double[shard.count()];
+    double readerCost = workload.readers().tailingPerLog() * DELIVERY_COST_RATIO;
+    for (int client : clientsByShare) {
+      for (int log : listLogs(client)) {
+        loads[shard.findOwnerIndex(log)] += getShare(client, log) * readerCost;
+      }
+    }
+    Map<Integer, Integer> ownerByClient = reserveOwnerClients();
+    ownerByClient.forEach((client, owner) -> loads[owner] += clientShares[client]);
+    var shardIndexes = new int[clientShares.length];
+    for (int client : clientsByShare) {
+      shardIndexes[client] = ownerByClient.getOrDefault(client, findMinimumIndex(loads));
+      if (!ownerByClient.containsKey(client)) {
+        loads[shardIndexes[client]] += clientShares[client];
+      }
+    }
+    return shardIndexes;
+  }
+
+  /**
+   * Maps one small client of each log to the log's owner, because delivery latency is measured only
+   * for entries from the reader's own shard.
+   */
+  private Map<Integer, Integer> reserveOwnerClients() {
+    var ownerByClient = new TreeMap<Integer, Integer>();
+    var coveredLogs = new HashSet<Integer>();
+    for (int rank = clientsByShare.length - 1; rank >= 0; rank--) {
+      for (int log : listLogs(clientsByShare[rank])) {
+        if (coveredLogs.add(log)) {
+          ownerByClient.put(clientsByShare[rank], shard.findOwnerIndex(log));
+          break;
+        }
+      }
+    }
+    return ownerByClient;
+  }
+
+  private static int findMinimumIndex(double[] values) {
+    return IntStream.range(0, values.length)
+        .reduce(0, (best, index) -> values[index] < values[best] ? index : best);
   }
 
   private double getClientShare(int clientIndex) {

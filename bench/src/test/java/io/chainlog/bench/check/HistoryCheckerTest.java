@@ -189,9 +189,11 @@ class HistoryCheckerTest {
 
   @Test
   void digestsShowWhetherAnotherShardsAppendsAreInTheLog() {
-    var owner = new TrafficPlan(WORKLOAD, new Shard(0, 2));
-    var sender = new TrafficPlan(WORKLOAD, new Shard(1, 2));
-    long marker = EntryIds.createEntryId(EntryIds.FIRST_MARKER_CLIENT + 1, 0);
+    int senderIndex =
+        new TrafficPlan(WORKLOAD, new Shard(0, 2)).findShardIndex(EntryIds.getClientIndex(B0));
+    var owner = new TrafficPlan(WORKLOAD, new Shard(1 - senderIndex, 2));
+    var sender = new TrafficPlan(WORKLOAD, new Shard(senderIndex, 2));
+    long marker = EntryIds.createEntryId(EntryIds.FIRST_MARKER_CLIENT + senderIndex, 0);
     addAppends(B0, 1, marker, 2);
     List<LogDigest> acknowledged =
         DigestChecker.digestAcknowledgements(sender, List.of(worker), Set.of());

@@ -58,6 +58,30 @@ class TrafficTest {
   }
 
   @Test
+  void balancesAppendsAndReadersAcrossShards() {
+    Workload workload =
+        WorkloadParser.parseWorkload(
+            """
+            {"cluster": {"logs": 16}, "log_skew": 0.5, "clients": {"count": 2000, "skew": 0.5}}
+            """);
+    var shares = new double[16];
+    for (int shardIndex = 0; shardIndex < 16; shardIndex++) {
+      var plan = new TrafficPlan(workload, new Shard(shardIndex, 16));
+      var logs = new ArrayList<Integer>();
+      for (int client : plan.listClients(0, 1)) {
+        logs.add(plan.listLogs(client)[0]);
+        shares[shardIndex] += plan.getShare(client, logs.getLast());
+      }
+      assertThat(logs).contains(plan.getShard().listOwnedLogs(16)[0]);
+    }
+
+    // Shard 0 reads the hottest log, and shard 15 the coldest.
+    assertThat(shares[0]).isLessThan(shares[1]);
+    assertThat(shares[1]).isLessThan(shares[15]);
+    assertThat(Arrays.stream(shares).max().orElseThrow()).isLessThan(1.2 / 16);
+  }
+
+  @Test
   void arrivalsArePoissonAtEachPhasesRate() {
     Workload workload =
         WorkloadParser.parseWorkload(
