@@ -47,3 +47,19 @@ controllers; a fault that destroys data now also waits for their `/ready`.
 
 Dropping bytes would corrupt a stream that TCP would have repaired, so the handler holds reads, writes and connects and releases
 them afterwards. A close by the peer cannot be held, because Netty then dismantles the pipeline.
+
+## Interrupted runs
+
+A shard wrote its result only after the read-back, so a run on many machines that was stopped there left no figure. The result is
+now saved when the appends end and when the readers end, with the error `UNCHECKED`. `merge` combines such results into a
+report that is not `completed`. Saving from a shutdown hook was rejected, because it does not cover SIGKILL or
+a lost machine. A run that is stopped during a phase still leaves nothing: the latencies are computed from the generators'
+histories, which they hand over once. The history itself is not saved, so the check cannot be resumed.
+
+## Balance between shards
+
+Clients were assigned to shards round-robin. In `full-size.json` on 64 shards, shard 0 then offered 11,078 appends/s against a mean of
+6,250, also ran the readers of the hottest log, and was the only one to fall behind. Each client now goes to the shard with the least
+load. A delivery counts as a tenth of an append, which is an estimate and was not measured. A purely greedy rule could leave an owner
+without a client of its log, and so that log without delivery latencies; each owner therefore keeps one small client of each of its logs.
+The hottest log now has fewer delivery samples than before, when its busiest client ran beside its readers.

@@ -6,7 +6,6 @@ import io.chainlog.bench.report.ShardResult;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.WorkloadParser;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -122,19 +121,28 @@ public final class BenchCommand implements Callable<Integer> {
             createSystem(),
             shard,
             startTimeS == null ? null : startTimeS * 1000,
-            commandLine.getErr());
+            commandLine.getErr(),
+            this::saveUncheckedResult);
     if (resultFile != null) {
-      Files.writeString(resultFile, ReportFiles.formatJsonLine(result));
+      ReportFiles.writeJsonLine(resultFile, result);
     }
     if (shardCount == 1) {
       reportFlags.publishReport(List.of(result), commandLine.getOut());
     } else {
-      ReportFlags.checkPassed(result.violations(), result.errors());
+      ReportFlags.checkPassed(
+          result.violations(), result.errors(), result.measurements().countUnacknowledged());
       commandLine
           .getErr()
           .printf("shard %d found no violation; 'bench merge' completes the check%n", shardIndex);
     }
     return 0;
+  }
+
+  private void saveUncheckedResult(ShardResult result) {
+    if (resultFile != null && ReportFiles.isReplaceable(resultFile)) {
+      ReportFiles.writeJsonLine(resultFile, result);
+    }
+    reportFlags.saveUncheckedReport(result);
   }
 
   private void checkFlags() {

@@ -54,7 +54,13 @@ public final class DemoCommand implements Callable<Integer> {
     ChainlogSystem system =
         ChainlogSystem.createLocal(options -> options.setBasePort(runFlags.getBasePort()));
     ShardResult result =
-        runFlags.runShard(WORKLOAD, system, Shard.WHOLE, null, commandLine.getErr());
+        runFlags.runShard(
+            WORKLOAD,
+            system,
+            Shard.WHOLE,
+            null,
+            commandLine.getErr(),
+            reportFlags::saveUncheckedReport);
     reportFlags.publishReport(List.of(result), commandLine.getOut());
     return 0;
   }

@@ -36,6 +36,13 @@ public final class ReportFlags {
     return reportFile != null;
   }
 
+  /** Writes the report of an unsharded run whose check has not ended. */
+  public void saveUncheckedReport(ShardResult result) {
+    if (reportFile != null && ReportFiles.isReplaceable(reportFile)) {
+      ReportFiles.writeJson(reportFile, ReportBuilder.buildReport(List.of(result)));
+    }
+  }
+
   /** Writes and prints the report of {@code results}. Throws if the run failed. */
   public void publishReport(List<ShardResult> results, PrintWriter output) {
     Report report = ReportBuilder.buildReport(results);
@@ -44,10 +51,11 @@ public final class ReportFlags {
     }
     output.print(json ? ReportFiles.formatJsonLine(report) + "\n" : Summary.formatSummary(report));
     output.flush();
-    checkPassed(report.violations(), report.errors());
+    checkPassed(report.violations(), report.errors(), report.unacknowledged());
   }
 
-  static void checkPassed(List<Violation> violations, List<String> errors) {
+  static void checkPassed(
+      List<Violation> violations, List<String> errors, long unacknowledgedCount) {
     if (!violations.isEmpty()) {
       Violation first = violations.getFirst();
       throw new IllegalStateException(
@@ -55,6 +63,11 @@ public final class ReportFlags {
     }
     if (!errors.isEmpty()) {
       throw new IllegalStateException("the run is incomplete: " + errors.getFirst());
+    }
+    if (unacknowledgedCount > 0) {
+      throw new IllegalStateException(
+          "the run violated no promise, but %d appends were not acknowledged"
+              .formatted(unacknowledgedCount));
     }
   }
 }

@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,7 +52,8 @@ public final class RunFlags {
       TargetSystem system,
       Shard shard,
       @Nullable Long startTimeMs,
-      PrintWriter progress)
+      PrintWriter progress,
+      Consumer<ShardResult> onUncheckedResult)
       throws IOException, InterruptedException {
     return BenchRun.runShard(
         new RunOptions(
@@ -66,6 +68,7 @@ public final class RunFlags {
             message -> {
               progress.println(message);
               progress.flush();
-            }));
+            },
+            onUncheckedResult));
   }
 }

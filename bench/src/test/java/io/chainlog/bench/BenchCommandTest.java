@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
+import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.report.Report;
 import io.chainlog.bench.report.ReportFiles;
+import io.chainlog.bench.report.ShardResult;
+import io.chainlog.bench.report.ShardResults;
+import io.chainlog.bench.traffic.Shard;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
 import io.chainlog.platform.FileTrees;
@@ -15,6 +19,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
@@ -48,6 +53,8 @@ class BenchCommandTest {
       }
       """;
 
+  private final long startTimeS = Instant.now().getEpochSecond();
+
   @TempDir private Path directory;
 
   @Test
@@ -76,31 +83,10 @@ class BenchCommandTest {
   @Test
   void mergesShardsThatDroveOneRunningCluster() throws IOException {
     Path workload = writeWorkload("[]");
-    var options =
-        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
-            .setNodeCount(3)
-            .setControllerCount(1);
-    long startTimeS = Instant.now().getEpochSecond();
-    try (LocalCluster cluster = LocalCluster.startCluster(options.build());
+    try (LocalCluster cluster = startCluster();
         ExecutorService executor = Executors.newCachedThreadPool()) {
       IntFunction<Runnable> runShard =
-          index ->
-              () ->
-                  runCommand(
-                      "--workload",
-                      workload,
-                      "--bootstrap",
-                      cluster.getBootstrap().getFirst(),
-                      "--dir",
-                      directory,
-                      "--shard-index",
-                      index,
-                      "--shard-count",
-                      2,
-                      "--start-time",
-                      startTimeS,
-                      "--result",
-                      directory.resolve("shard-" + index));
+          index -> () -> runCommand(createShardArguments(workload, cluster, index));
       CompletableFuture.allOf(
               CompletableFuture.runAsync(runShard.apply(0), executor),
               CompletableFuture.runAsync(runShard.apply(1), executor))
@@ -120,6 +106,36 @@ class BenchCommandTest {
         result, Files.readString(result).replaceAll("\"hash\":-?[0-9]+", "\"hash\":1"));
     assertThatThrownBy(() -> runCommand("merge", directory.resolve("shard-0"), result))
         .hasMessageContaining("violated P1");
+  }
+
+  @Test
+  void keepsUncheckedLatenciesOfAShardThatIsStoppedBeforeItsReadBack() throws IOException {
+    try (LocalCluster cluster = startCluster()) {
+      // Shard 1 never runs, so shard 0 waits for its finish markers.
+      Process bench =
+          runUntilOutput(
+              "reading the logs back", createShardArguments(writeWorkload("[]"), cluster, 0));
+      bench.toHandle().destroy();
+      bench.onExit().join();
+    }
+
+    ShardResult result = ReportFiles.readJson(directory.resolve("shard-0"), ShardResult.class);
+    assertThat(result.errors()).containsExactly(ShardResult.UNCHECKED_ERROR);
+    assertThat(result.measurements().getPhase(0).appends.getCount()).isPositive();
+  }
+
+  @Test
+  void failsARunWithUnacknowledgedAppendsAfterWritingItsReport() throws IOException {
+    Path result = directory.resolve("result");
+    var appends = new AppendHistory();
+    appends.addAppend(0, 0, 0);
+    appends.closeHistory(1_000_000);
+    ReportFiles.writeJsonLine(
+        result, ShardResults.createResult(Shard.WHOLE, appends, List.of(), List.of()));
+
+    assertThatThrownBy(() -> runCommand("merge", result, "--report", getReportFile()))
+        .hasMessageContaining("1 appends were not acknowledged");
+    assertThat(ReportFiles.readJson(getReportFile(), Report.class).unacknowledged()).isEqualTo(1);
   }
 
   @Test
@@ -174,20 +190,39 @@ class BenchCommandTest {
     System.exit(new CommandLine(new BenchCommand()).execute(arguments));
   }
 
+  private LocalCluster startCluster() throws IOException {
+    return LocalCluster.startCluster(
+        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
+            .setNodeCount(3)
+            .setControllerCount(1)
+            .build());
+  }
+
+  private Object[] createShardArguments(Path workload, LocalCluster cluster, int shardIndex) {
+    return new Object[] {
+      "--workload=" + workload,
+      "--bootstrap=" + cluster.getBootstrap().getFirst(),
+      "--dir=" + directory,
+      "--shard-index=" + shardIndex,
+      "--shard-count=2",
+      "--start-time=" + startTimeS,
+      "--result=" + directory.resolve("shard-" + shardIndex)
+    };
+  }
+
   private Process startFirstPhase(Path runDirectory) throws IOException {
-    Process bench =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                BenchCommandTest.class.getName(),
-                "--workload",
-                writeWorkload("[]").toString(),
-                "--dir",
-                runDirectory.toString())
-            .redirectErrorStream(true)
-            .start();
-    assertThat(bench.inputReader().lines().anyMatch(line -> line.contains("phase open"))).isTrue();
+    return runUntilOutput("phase open", "--workload", writeWorkload("[]"), "--dir", runDirectory);
+  }
+
+  private static Process runUntilOutput(String expectedText, Object... arguments)
+      throws IOException {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(BenchCommandTest.class.getName());
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    Process bench = new ProcessBuilder(command).redirectErrorStream(true).start();
+    assertThat(bench.inputReader().lines().anyMatch(line -> line.contains(expectedText))).isTrue();
     return bench;
   }
 

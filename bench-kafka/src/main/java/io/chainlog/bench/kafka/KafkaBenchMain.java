@@ -102,7 +102,13 @@ public final class KafkaBenchMain implements Callable<Integer> {
             Objects.requireNonNullElse(runFlags.getBasePort(), DEFAULT_BASE_PORT),
             brokerSettings);
     ShardResult result =
-        runFlags.runShard(workload.toString(), system, Shard.WHOLE, null, commandLine.getErr());
+        runFlags.runShard(
+            workload.toString(),
+            system,
+            Shard.WHOLE,
+            null,
+            commandLine.getErr(),
+            reportFlags::saveUncheckedReport);
     reportFlags.publishReport(List.of(result), commandLine.getOut());
     return 0;
   }

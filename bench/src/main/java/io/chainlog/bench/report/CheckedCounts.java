@@ -8,7 +8,7 @@ public record CheckedCounts(
     long pointReads,
     long latestOffsetAnswers,
     long readBackEntries) {
-  static final CheckedCounts NONE = new CheckedCounts(0, 0, 0, 0, 0, 0);
+  public static final CheckedCounts NONE = new CheckedCounts(0, 0, 0, 0, 0, 0);
 
   CheckedCounts addCounts(CheckedCounts other) {
     return new CheckedCounts(

@@ -53,6 +53,10 @@ public final class Measurements implements Serializable {
         .computeIfAbsent(log, _ -> Latencies.createHistogram());
   }
 
+  public long countUnacknowledged() {
+    return phases.values().stream().mapToLong(phase -> phase.unacknowledgedCount).sum();
+  }
+
   public void addMeasurements(Measurements other) {
     other.phases.forEach((index, interval) -> getPhase(index).addInterval(interval));
     other.seconds.forEach(

@@ -70,7 +70,7 @@ public final class ReportBuilder {
         violations,
         errors,
         collectItems(result -> labelMessages(result, result.warnings())),
-        total.phases.values().stream().mapToLong(phase -> phase.unacknowledgedCount).sum(),
+        total.countUnacknowledged(),
         results.stream()
             .map(ShardResult::checked)
             .reduce(CheckedCounts.NONE, CheckedCounts::addCounts),

@@ -1,6 +1,10 @@
 package io.chainlog.bench.report;
 
+import io.chainlog.platform.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -27,7 +31,18 @@ public final class ReportFiles {
   }
 
   public static void writeJson(Path file, Object value) {
-    MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, value);
+    writeBytes(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+  }
+
+  public static void writeJsonLine(Path file, Object value) {
+    writeBytes(file, MAPPER.writeValueAsBytes(value));
+  }
+
+  /** Whether a rename may replace {@code file}, unlike a link, a pipe or a device. */
+  public static boolean isReplaceable(Path file) {
+    return Files.isWritable(file.resolveSibling("."))
+        && (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)
+            || Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS));
   }
 
   public static String formatJsonLine(Object value) {
@@ -45,6 +60,19 @@ public final class ReportFiles {
           "cannot read %s as a %s: %s"
               .formatted(file, type.getSimpleName(), exception.getOriginalMessage()),
           exception);
+    }
+  }
+
+  /** Atomic where possible, so that a kill during the write leaves the previous content. */
+  private static void writeBytes(Path file, byte[] content) {
+    try {
+      if (isReplaceable(file)) {
+        DurableFiles.writeFile(file, content);
+      } else {
+        Files.write(file, content);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot write " + file + ": " + exception, exception);
     }
   }
 }

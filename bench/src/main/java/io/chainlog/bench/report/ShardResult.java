@@ -26,4 +26,8 @@ public record ShardResult(
     Measurements measurements,
     List<FaultOutcome> faults,
     List<ClusterEvent> events,
-    List<ResourceSample> resources) {}
+    List<ResourceSample> resources) {
+  /** Among the errors of a result that was saved before the history check ended. */
+  public static final String UNCHECKED_ERROR =
+      "UNCHECKED: these figures were saved before the read-back and the history check ended";
+}

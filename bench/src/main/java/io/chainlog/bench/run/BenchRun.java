@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,6 +47,8 @@ public final class BenchRun {
   private final Workload workload;
   private final TrafficPlan plan;
 
+  private final Measurements measurements = new Measurements();
+  private final List<String> errors = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
   /** By process id. A server that stops at a failed invariant must fail the run. */
@@ -115,16 +118,25 @@ public final class BenchRun {
             generators.checkRunning();
             findUnexpectedExits(cluster, injector);
           });
-      var errors = new ArrayList<>(injector.waitForEnd());
-      List<GeneratorResult> appendResults = generators.finishAppenders();
-      if (observer && !monitor.waitUntilWhole(REPAIR_IDLE_TIMEOUT, REPAIR_TIMEOUT)) {
-        warnings.add("not every chain is whole at the end of the run");
-      }
+      errors.addAll(injector.waitForEnd());
       List<FiredFault> faults = injector.listFiredFaults();
       if (errors.isEmpty() && faults.size() < workload.faults().size()) {
         warnings.add(
             "%d faults did not fire, because waiting for whole chains delayed them past the end"
                 .formatted(workload.faults().size() - faults.size()));
+      }
+      Consumer<List<GeneratorResult>> saveMeasurements =
+          results -> {
+            addMeasurements(results, createOutcomes(monitor, faults));
+            options
+                .onUncheckedResult()
+                .accept(createResult(cluster, monitor, sampler, faults, Verification.UNCHECKED));
+          };
+      List<GeneratorResult> appendResults = generators.finishAppenders();
+      appendResults.forEach(result -> warnings.addAll(result.failures()));
+      saveMeasurements.accept(appendResults);
+      if (observer && !monitor.waitUntilWhole(REPAIR_IDLE_TIMEOUT, REPAIR_TIMEOUT)) {
+        warnings.add("not every chain is whole at the end of the run");
       }
       progress.accept("reading the logs back and checking the history");
       Verification verification =
@@ -133,31 +145,42 @@ public final class BenchRun {
               appendResults.stream().flatMap(result -> result.workers().stream()).toList(),
               generators,
               options.system(),
-              cluster.getEndpoint());
-      errors.addAll(verification.errors());
+              cluster.getEndpoint(),
+              saveMeasurements);
       findUnexpectedExits(cluster, injector);
-      errors.addAll(unexpectedExits.values());
-      appendResults.forEach(result -> warnings.addAll(result.failures()));
-      List<FaultOutcome> outcomes =
-          faults.stream()
-              .map(fault -> monitor.createOutcome(fault, findIntervalEnd(fault, faults)))
-              .toList();
-      return new ShardResult(
-          options.workloadJson(),
-          cluster.describeSystem(),
-          cluster.getEndpoint().topic(),
-          describeEnvironment(cluster),
-          options.shard(),
-          verification.violations(),
-          errors,
-          warnings,
-          verification.digests(),
-          verification.checked(),
-          combineMeasurements(appendResults, verification.readerResults(), outcomes),
-          outcomes,
-          monitor.listEvents(faults),
-          sampler.getSamples());
+      return createResult(cluster, monitor, sampler, faults, verification);
     }
+  }
+
+  private ShardResult createResult(
+      TargetCluster cluster,
+      ClusterMonitor monitor,
+      ResourceSampler sampler,
+      List<FiredFault> faults,
+      Verification verification) {
+    return new ShardResult(
+        options.workloadJson(),
+        cluster.describeSystem(),
+        cluster.getEndpoint().topic(),
+        describeEnvironment(cluster),
+        options.shard(),
+        verification.violations(),
+        Stream.of(errors, verification.errors(), unexpectedExits.values())
+            .flatMap(Collection::stream)
+            .toList(),
+        List.copyOf(warnings),
+        verification.digests(),
+        verification.checked(),
+        measurements,
+        createOutcomes(monitor, faults),
+        monitor.listEvents(faults),
+        sampler.getSamples());
+  }
+
+  private List<FaultOutcome> createOutcomes(ClusterMonitor monitor, List<FiredFault> faults) {
+    return faults.stream()
+        .map(fault -> monitor.createOutcome(fault, findIntervalEnd(fault, faults)))
+        .toList();
   }
 
   /** Runs {@code observation} once a second and at each boundary of a phase. */
@@ -202,21 +225,15 @@ public final class BenchRun {
         .orElse(workload.getDurationNanos());
   }
 
-  private Measurements combineMeasurements(
-      List<GeneratorResult> appendResults,
-      List<GeneratorResult> readerResults,
-      List<FaultOutcome> outcomes) {
+  private void addMeasurements(List<GeneratorResult> results, List<FaultOutcome> outcomes) {
     var statistics = new AppendStatistics(workload, outcomes);
-    var total = new Measurements();
-    for (GeneratorResult result :
-        Stream.concat(appendResults.stream(), readerResults.stream()).toList()) {
-      total.addMeasurements(result.measurements());
-      total.addMeasurements(statistics.measureResends(result.resendSamples()));
+    for (GeneratorResult result : results) {
+      measurements.addMeasurements(result.measurements());
+      measurements.addMeasurements(statistics.measureResends(result.resendSamples()));
       result.workers().parallelStream()
           .map(worker -> statistics.measureAppends(worker.getAppends()))
-          .forEachOrdered(total::addMeasurements);
+          .forEachOrdered(measurements::addMeasurements);
     }
-    return total;
   }
 
   private void findUnexpectedExits(TargetCluster cluster, FaultInjector injector) {

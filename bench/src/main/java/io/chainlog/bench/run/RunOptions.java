@@ -1,5 +1,6 @@
 package io.chainlog.bench.run;
 
+import io.chainlog.bench.report.ShardResult;
 import io.chainlog.bench.system.TargetSystem;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.Workload;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     soon as possible
  * @param parentDirectory where the run creates its temporary directory
  * @param logDirectory where the output of the run's processes is kept, or null
+ * @param onUncheckedResult receives the measurements so far, before each long step of the check
  */
 public record RunOptions(
     String workloadJson,
@@ -25,4 +27,5 @@ public record RunOptions(
     Path parentDirectory,
     @Nullable Path logDirectory,
     List<String> generatorJvmOptions,
-    Consumer<String> progress) {}
+    Consumer<String> progress,
+    Consumer<ShardResult> onUncheckedResult) {}

@@ -10,6 +10,7 @@ import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.history.LogImage;
 import io.chainlog.bench.history.WorkerHistory;
 import io.chainlog.bench.report.CheckedCounts;
+import io.chainlog.bench.report.ShardResult;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.system.TargetSystem;
@@ -21,28 +22,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The end of a shard's run: stops the readers at the ends of the logs, reads the logs back, and
  * checks the history.
- *
- * @param readerResults for their measurements
  */
 record Verification(
     List<Violation> violations,
     List<LogDigest> digests,
     CheckedCounts checked,
-    List<GeneratorResult> readerResults,
     List<String> errors) {
 
+  static final Verification UNCHECKED =
+      new Verification(
+          List.of(), List.of(), CheckedCounts.NONE, List.of(ShardResult.UNCHECKED_ERROR));
+
+  /** Calls {@code onReadersFinished} before the read-back, which can take minutes. */
   static Verification verifyRun(
       TrafficPlan plan,
       List<WorkerHistory> appendHistories,
       GeneratorGroup generators,
       TargetSystem system,
-      Endpoint endpoint)
+      Endpoint endpoint,
+      Consumer<List<GeneratorResult>> onReadersFinished)
       throws InterruptedException {
     Workload workload = plan.getWorkload();
     var workers = new ArrayList<>(appendHistories);
@@ -65,6 +70,7 @@ record Verification(
       // The readers stop first, so that the read-back covers whatever they have seen.
       readerResults =
           generators.finishReaders(readBack.fetchEndOffsets(logs, workload.cluster().logs()));
+      onReadersFinished.accept(readerResults);
       memberImages = readBack.readLogs(logs);
       workers.add(readBack.getHistory());
       errors.addAll(readBack.getErrors());
@@ -93,7 +99,6 @@ record Verification(
             workers.stream().mapToLong(worker -> worker.streamPointReads().count()).sum(),
             workers.stream().mapToLong(worker -> worker.streamLatestAnswers().count()).sum(),
             countEntries(memberImages)),
-        readerResults,
         errors);
   }
 

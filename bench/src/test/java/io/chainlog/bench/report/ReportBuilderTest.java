@@ -1,33 +1,21 @@
 package io.chainlog.bench.report;
 
+import static io.chainlog.bench.report.ShardResults.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.chainlog.bench.check.LogDigest;
 import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.traffic.Shard;
-import io.chainlog.bench.workload.WorkloadParser;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class ReportBuilderTest {
-  private static final String WORKLOAD_JSON =
-      """
-      {"phases": [{"name": "warmup", "duration_s": 1, "appends_per_s": 1, "measured": false},
-        {"name": "load", "duration_s": 2, "appends_per_s": 1}],
-       "faults": [{"at_s": 2, "action": "kill", "target": "head:0"}]}
-      """;
-  private static final long MILLI = 1_000_000;
-  private static final List<FaultOutcome> FAULTS =
-      List.of(
-          new FaultOutcome(
-              0, 2000 * MILLI, 3000 * MILLI, List.of("node-0"), Set.of(0), 80.0, null, 5));
-
   @TempDir private Path directory;
 
   @Test
@@ -99,6 +87,26 @@ class ReportBuilderTest {
   }
 
   @Test
+  void mergesTheLatenciesOfAnUncheckedShardIntoAnIncompleteReport() {
+    var appends = new AppendHistory();
+    appends.setResult(appends.addAppend(0, 0, 1100 * MILLI), 0, 1200 * MILLI);
+    var digestOfShardOne = new LogDigest(0, 1, 1, 42);
+
+    Report report =
+        ReportBuilder.buildReport(
+            List.of(
+                ShardResults.createResult(
+                    new Shard(0, 2), new AppendHistory(), List.of(), List.of(digestOfShardOne)),
+                ShardResults.createResult(
+                    new Shard(1, 2), appends, List.of(ShardResult.UNCHECKED_ERROR), List.of())));
+
+    assertThat(report.completed()).isFalse();
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.phases().getFirst().appendMs().max()).isCloseTo(100, withinPercentage(1));
+    assertThat(Summary.formatSummary(report)).contains("shard 1: UNCHECKED", "FAILED");
+  }
+
+  @Test
   void refusesMissingOrRepeatedShards() {
     ShardResult result = createResult(1, new AppendHistory());
 
@@ -110,27 +118,9 @@ class ReportBuilderTest {
 
   /** Passes the result through its file, as a merge does. */
   private ShardResult createResult(int shardIndex, AppendHistory appends) {
-    Measurements measurements =
-        new AppendStatistics(WorkloadParser.parseWorkload(WORKLOAD_JSON), FAULTS)
-            .measureAppends(appends);
     Path file = directory.resolve("result.json");
     ReportFiles.writeJson(
-        file,
-        new ShardResult(
-            WORKLOAD_JSON,
-            "system",
-            "topic",
-            "environment",
-            new Shard(shardIndex, 2),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            CheckedCounts.NONE,
-            measurements,
-            FAULTS,
-            List.of(),
-            List.of()));
+        file, ShardResults.createResult(new Shard(shardIndex, 2), appends, List.of(), List.of()));
     return ReportFiles.readJson(file, ShardResult.class);
   }
 }
