@@ -10,6 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads many ranges of a file. Neighbouring ranges form a span, which is one disk request. Spans go
- * to the disk in groups through io_uring. Without it, or after any failure, they are read in turn.
+ * to the disk in groups through io_uring. Without it, or after any failure, they are read on a pool
+ * of threads.
  */
 final class RangeReader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RangeReader.class);
@@ -29,6 +35,8 @@ final class RangeReader implements AutoCloseable {
   private static final int QUEUE_COUNT = 4;
 
   private static final int BUFFER_BYTES = LinuxCalls.HUGE_PAGE_BYTES / QUEUE_COUNT;
+
+  private static final int THREAD_COUNT = 16;
 
   /** A single span up to this size is a point read, which does not wait for a queue. */
   private static final int MAX_POINT_READ_BYTES = 288 << 10;
@@ -58,6 +66,9 @@ final class RangeReader implements AutoCloseable {
   private final FileSource source;
   private final Semaphore permits = new Semaphore(QUEUE_COUNT, true);
   private final ArrayDeque<ReadQueue> idleQueues = new ArrayDeque<>();
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(
+          THREAD_COUNT, Thread.ofPlatform().daemon().name("storage-span-", 0).factory());
 
   /** The queues open on first use, because most nodes rarely read from disk. */
   private boolean mustOpenQueues;
@@ -71,10 +82,11 @@ final class RangeReader implements AutoCloseable {
   void readRanges(String name, List<FileRange> ranges) throws IOException {
     List<Span> spans = groupRanges(ranges);
     boolean isPointRead = spans.size() == 1 && spans.getFirst().length <= MAX_POINT_READ_BYTES;
-    for (Span span : isPointRead ? spans : tryReadConcurrently(name, spans)) {
-      var pages = new byte[span.length];
-      source.readFile(name, span.position, pages);
-      span.fillRanges(MemorySegment.ofArray(pages));
+    List<Span> unread = isPointRead ? spans : tryReadConcurrently(name, spans);
+    if (unread.size() == 1) {
+      readSpan(name, unread.getFirst());
+    } else {
+      readOnThreads(name, unread);
     }
   }
 
@@ -84,6 +96,39 @@ final class RangeReader implements AutoCloseable {
     mustOpenQueues = false;
     idleQueues.forEach(queue -> queue.ring.close());
     idleQueues.clear();
+    threads.shutdown();
+  }
+
+  private void readSpan(String name, Span span) throws IOException {
+    if (span.ranges.size() == 1) {
+      FileRange range = span.ranges.getFirst();
+      source.readFile(name, range.position, range.bytes);
+      return;
+    }
+    var pages = new byte[span.length];
+    source.readFile(name, span.position, pages);
+    span.fillRanges(MemorySegment.ofArray(pages));
+  }
+
+  private void readOnThreads(String name, List<Span> spans) throws IOException {
+    var tasks = new ArrayList<Callable<Span>>();
+    for (Span span : spans) {
+      tasks.add(
+          () -> {
+            readSpan(name, span);
+            return span;
+          });
+    }
+    try {
+      for (Future<Span> result : threads.invokeAll(tasks)) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while reading file=" + name, e);
+    }
   }
 
   private static List<Span> groupRanges(List<FileRange> ranges) {

@@ -1,6 +1,7 @@
 package io.chainlog.storage.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -15,8 +16,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +77,24 @@ final class RangeReaderTest {
     }
 
     assertContent(ranges);
+  }
+
+  @Test
+  void readsDistantRangesConcurrentlyWithoutRings() throws IOException {
+    var startedReads = new CountDownLatch(2);
+    FileSource source =
+        (_, _, buffer) -> {
+          startedReads.countDown();
+          assertThatCode(() -> assertThat(startedReads.await(1, TimeUnit.MINUTES)).isTrue())
+              .doesNotThrowAnyException();
+          return buffer.length;
+        };
+
+    try (var reader = new RangeReader(path, source, false)) {
+      reader.readRanges(FILE_NAME, List.of(new FileRange(0, 10), new FileRange(1 << 20, 10)));
+    }
+
+    assertThat(startedReads.getCount()).isZero();
   }
 
   @Test
