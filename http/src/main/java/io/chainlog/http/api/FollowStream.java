@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * A subscription as a chunked response with one JSON object a line. A reader that falls behind
@@ -31,13 +32,16 @@ final class FollowStream implements SubscriptionListener {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final long KEEPALIVE_INTERVAL_SECONDS = 5;
 
+  /** Its lines share a generator, which costs more to create than a short line does to write. */
+  private record Chunk(ByteBuf buffer, JsonGenerator generator) {}
+
   private final Exchange exchange;
   private final ChainlogClient client;
   private final LogName log;
   private final PayloadEncoding encoding;
   private final Channel channel;
   private @Nullable Subscription subscription;
-  private @Nullable ByteBuf pendingChunk;
+  private @Nullable Chunk pendingChunk;
   private boolean flushScheduled;
 
   /** Sends the head of the response. */
@@ -65,10 +69,11 @@ final class FollowStream implements SubscriptionListener {
   @Override
   public void handleEntry(LogEntry entry) {
     if (pendingChunk == null) {
-      pendingChunk = exchange.allocateBuffer();
+      ByteBuf buffer = exchange.allocateBuffer();
+      pendingChunk = new Chunk(buffer, Json.createGenerator(buffer));
     }
-    Json.writeLine(pendingChunk, json -> encoding.writeEntryFields(json, entry));
-    if (pendingChunk.readableBytes() >= MAX_CHUNK_BYTES) {
+    Json.writeLine(pendingChunk.generator, json -> encoding.writeEntryFields(json, entry));
+    if (pendingChunk.buffer.readableBytes() >= MAX_CHUNK_BYTES) {
       flushChunk();
     } else if (!flushScheduled) {
       flushScheduled = true;
@@ -107,7 +112,8 @@ final class FollowStream implements SubscriptionListener {
 
   private void flushChunk() {
     if (pendingChunk != null) {
-      var _ = channel.writeAndFlush(new DefaultHttpContent(pendingChunk));
+      pendingChunk.generator.close();
+      var _ = channel.writeAndFlush(new DefaultHttpContent(pendingChunk.buffer));
       pendingChunk = null;
       if (!channel.isWritable()) {
         Objects.requireNonNull(subscription).pauseDelivery();

@@ -3,9 +3,6 @@ package io.chainlog.http.api;
 import io.chainlog.client.LogEntry;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.Parameters;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import tools.jackson.core.JsonGenerator;
 
@@ -36,10 +33,7 @@ public enum PayloadEncoding {
 
   /** {@code json} must write bytes, not characters. */
   public void writePayload(JsonGenerator json, byte[] payload) {
-    if (this == AUTO
-        && ByteBufUtil.isText(Unpooled.wrappedBuffer(payload), StandardCharsets.UTF_8)) {
-      json.writeName("payload").writeUTF8String(payload, 0, payload.length);
-    } else {
+    if (this == BASE64 || !JsonText.tryWriteProperty(json, "payload", payload)) {
       byte[] encoded = Base64.getEncoder().encode(payload);
       json.writeName("payload_base64").writeRawUTF8String(encoded, 0, encoded.length);
     }

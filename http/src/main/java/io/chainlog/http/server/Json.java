@@ -15,7 +15,10 @@ import tools.jackson.core.json.JsonFactory;
 /** Streaming JSON on Netty buffers. */
 public final class Json {
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .rootValueSeparator("")
+          .build();
 
   private Json() {}
 
@@ -23,15 +26,24 @@ public final class Json {
     return FACTORY.createParser(ObjectReadContext.empty(), input);
   }
 
+  /** Returns a generator whose output is complete in {@code output} once it is closed. */
+  public static JsonGenerator createGenerator(ByteBuf output) {
+    OutputStream stream = new ByteBufOutputStream(output);
+    return FACTORY.createGenerator(ObjectWriteContext.empty(), stream);
+  }
+
   /** Appends one object with the given fields, and a line feed. */
   public static ByteBuf writeLine(ByteBuf output, Consumer<JsonGenerator> fieldWriter) {
-    OutputStream stream = new ByteBufOutputStream(output);
-    try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), stream)) {
-      json.writeStartObject();
-      fieldWriter.accept(json);
-      json.writeEndObject();
+    try (JsonGenerator json = createGenerator(output)) {
+      writeLine(json, fieldWriter);
     }
-    return output.writeByte('\n');
+    return output;
+  }
+
+  public static void writeLine(JsonGenerator json, Consumer<JsonGenerator> fieldWriter) {
+    json.writeStartObject();
+    fieldWriter.accept(json);
+    json.writeEndObject().writeRaw('\n');
   }
 
   public static void writeErrorFields(JsonGenerator json, ErrorCode code, String message) {
