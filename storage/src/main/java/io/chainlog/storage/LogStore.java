@@ -85,6 +85,13 @@ public interface LogStore {
   void readBatches(
       long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback);
 
+  /**
+   * Like {@link #readBatches}, but may omit a first batch that starts before {@code fromOffset}. A
+   * concurrent read that ends at {@code fromOffset} already takes that batch from the disk.
+   */
+  void readFollowingBatches(
+      long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback);
+
   /** Returns the sorted, disjoint ranges that were skipped or found damaged. */
   List<OffsetRange> getMissingRanges();
 

@@ -10,7 +10,9 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.MirroredFileWriter;
 import io.chainlog.storage.format.StoreFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class StoreTest {
@@ -58,6 +60,35 @@ final class StoreTest {
     cachedLog.retainCachedBatches(Long.MAX_VALUE);
     cachedLog.commitTo(40);
     assertThat(cachedLog.findCachedBatch(32)).isNull();
+  }
+
+  @Test
+  void readsEachBatchOnceAcrossConsecutiveReadsThatEndInsideBatches() {
+    log.appendBatch(RecordBatch.createMarker(1, 0));
+    var expected = new ArrayList<RecordBatch>();
+    for (long offset = 0; offset < 100; offset += 10) {
+      List<TestBatches.Entry> entries =
+          LongStream.range(offset, offset + 10)
+              .mapToObj(requestId -> new TestBatches.Entry("c", requestId, 100))
+              .toList();
+      expected.add(TestBatches.createBatch(1, offset, entries));
+      log.appendBatch(expected.getLast());
+    }
+    fixture.syncLog(log);
+    log.commitTo(100);
+
+    var actual = new ArrayList<RecordBatch>();
+    for (long offset : List.of(0L, 15L, 30L, 45L, 60L, 75L)) {
+      actual.addAll(
+          fixture.<List<RecordBatch>>awaitResult(
+              done -> log.readFollowingBatches(offset, offset + 15, 1 << 20, done)));
+    }
+
+    assertThat(actual).isEqualTo(expected.subList(0, 9));
+    assertThat(
+            fixture.<List<RecordBatch>>awaitResult(
+                done -> log.readFollowingBatches(12, 20, 1 << 20, done)))
+        .containsExactly(expected.get(1));
   }
 
   @Test

@@ -18,12 +18,14 @@ final class ReadAhead {
   private static final class DiskRead {
     final long fromOffset;
     final long toOffset;
+    final boolean followsRead;
     boolean started;
     @Nullable List<RecordBatch> batches;
 
-    DiskRead(long fromOffset, long toOffset) {
+    DiskRead(long fromOffset, long toOffset, boolean followsRead) {
       this.fromOffset = fromOffset;
       this.toOffset = toOffset;
+      this.followsRead = followsRead;
     }
   }
 
@@ -74,6 +76,11 @@ final class ReadAhead {
     reads.remove();
     List<RecordBatch> unsent =
         batches.stream().filter(batch -> batch.getEndOffset() > offset).toList();
+    if (!unsent.isEmpty() && unsent.getFirst().getFirstOffset() > offset) {
+      // The omitted batch was not the previous read's last one, but a damaged one.
+      reads.clear();
+      return pollBatches(offset);
+    }
     return unsent.isEmpty() && !batches.isEmpty() ? pollBatches(offset) : unsent;
   }
 
@@ -83,10 +90,9 @@ final class ReadAhead {
         || (reads.size() < maxReadCount
             && fromOffset < log.getCommitOffset()
             && log.findCachedBatch(fromOffset) == null)) {
-      var read =
-          new DiskRead(fromOffset, Math.min(log.getCommitOffset(), fromOffset + entriesPerRead));
-      reads.add(read);
-      fromOffset = read.toOffset;
+      long toOffset = Math.min(log.getCommitOffset(), fromOffset + entriesPerRead);
+      reads.add(new DiskRead(fromOffset, toOffset, !reads.isEmpty()));
+      fromOffset = toOffset;
     }
   }
 
@@ -128,11 +134,7 @@ final class ReadAhead {
 
   private void runRead(DiskRead read, Consumer<List<RecordBatch>> callback) {
     read.started = true;
-    // Twice the estimate, because a read that stops early voids the reads after it.
-    log.readBatches(
-        read.fromOffset,
-        read.toOffset,
-        2 * readBytes,
+    Consumer<List<RecordBatch>> completion =
         batches -> {
           callback.accept(batches);
           if (!batches.isEmpty()) {
@@ -144,6 +146,13 @@ final class ReadAhead {
           }
           read.batches = batches;
           replica.requestFlush();
-        });
+        };
+    // Twice the estimate, because a read that stops early voids the reads after it.
+    int maxBytes = 2 * readBytes;
+    if (read.followsRead) {
+      log.readFollowingBatches(read.fromOffset, read.toOffset, maxBytes, completion);
+    } else {
+      log.readBatches(read.fromOffset, read.toOffset, maxBytes, completion);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -45,6 +46,36 @@ class StorageScenarioTest extends Scenario {
     corruptEntry(nodeC, 20, EntryFormat.HEADER_BYTES);
 
     assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void sendsNoBatchAfterDamagedOneThatStartsDiskRead() throws IOException {
+    startChain(3);
+    appendPastCache();
+    corruptEntry(nodeB, loop.getRandom().nextInt(4, 12), EntryFormat.HEADER_BYTES);
+
+    // A credit of one byte makes each read of the subscription one entry long.
+    var subscriptionId = new int[1];
+    List<Response> responses =
+        client.sendRequest(
+            nodeB,
+            id -> {
+              subscriptionId[0] = id;
+              return new Request.Subscribe(id, LOG_ID, 0, 1);
+            });
+    client.sendRequest(nodeB, _ -> new Request.GrantCredit(subscriptionId[0], LOG_ID, 1 << 20));
+    runFor(2000);
+
+    long nextOffset = 0;
+    for (Response response : responses) {
+      if (response instanceof Response.Entries entries) {
+        for (RecordBatch batch : entries.batches()) {
+          assertThat(batch.getFirstOffset()).isEqualTo(nextOffset);
+          nextOffset = batch.getEndOffset();
+        }
+      }
+    }
+    assertThat(nextOffset).isGreaterThanOrEqualTo(4);
   }
 
   @RepeatedTest(SEED_COUNT)

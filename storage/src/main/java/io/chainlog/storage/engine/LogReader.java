@@ -36,8 +36,13 @@ final class LogReader {
   }
 
   void readBatches(
-      long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
+      long fromOffset,
+      long toOffset,
+      int maxBytes,
+      boolean skipsPartialBatch,
+      Consumer<List<RecordBatch>> callback) {
     var read = new BatchRead(fromOffset, toOffset, maxBytes, callback);
+    read.skipsPartialBatch = skipsPartialBatch;
     if (!read.startDiskRead()) {
       log.deferTask(read::continueRead);
     }
@@ -106,6 +111,7 @@ final class LogReader {
     private final List<RecordBatch> batches = new ArrayList<>();
     private long offset;
     private long remainingBytes;
+    private boolean skipsPartialBatch;
 
     BatchRead(long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
       this.offset = fromOffset;
@@ -134,9 +140,12 @@ final class LogReader {
       }
       long fromOffset = offset;
       long maxBytes = remainingBytes;
+      boolean skips = skipsPartialBatch;
       runOnSegment(
           segment,
-          index -> index.readBatches(fromOffset, limit, maxBytes),
+          index ->
+              index.readBatches(
+                  skips ? index.findBatchBoundary(fromOffset, limit) : fromOffset, limit, maxBytes),
           stored -> addStoredBatches(segment, stored),
           this::continueRead);
       return true;
@@ -144,7 +153,7 @@ final class LogReader {
 
     private void addStoredBatches(Segment segment, StoredBatches stored) {
       for (RecordBatch batch : stored.intactBatches()) {
-        if (batch.getFirstOffset() <= offset) {
+        if (skipsPartialBatch || batch.getFirstOffset() <= offset) {
           addBatch(batch);
         }
       }
@@ -157,6 +166,7 @@ final class LogReader {
     }
 
     private void addBatch(RecordBatch batch) {
+      skipsPartialBatch = false;
       batches.add(batch);
       offset = batch.getEndOffset();
       remainingBytes -= batch.getByteCount();

@@ -161,7 +161,13 @@ final class SharedFileLog implements LogStore {
   @Override
   public void readBatches(
       long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
-    reader.readBatches(fromOffset, toOffset, maxBytes, callback);
+    reader.readBatches(fromOffset, toOffset, maxBytes, /* skipsPartialBatch= */ false, callback);
+  }
+
+  @Override
+  public void readFollowingBatches(
+      long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback) {
+    reader.readBatches(fromOffset, toOffset, maxBytes, /* skipsPartialBatch= */ true, callback);
   }
 
   @Override

@@ -57,6 +57,13 @@ public final class SegmentIndex {
     return result;
   }
 
+  /** Returns the lowest start of a batch in the range, or {@code fromOffset} if it has none. */
+  public long findBatchBoundary(long fromOffset, long toOffset) throws IOException {
+    long row = findRow(fromOffset);
+    long boundary = getFirstOffset(getFirstOffset(row) == fromOffset ? row : row + 1);
+    return boundary < Math.min(toOffset, segment.toOffset()) ? boundary : fromOffset;
+  }
+
   /** Returns the first offset of the first batch at or after the time, or the segment's end. */
   public long findTimestamp(long timestampMs) throws IOException {
     long row = rows.findFirstRow(BatchRun.TIMESTAMP_COLUMN, timestampMs, rowCount, 0, 0);
