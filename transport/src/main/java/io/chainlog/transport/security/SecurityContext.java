@@ -34,6 +34,7 @@ public final class SecurityContext implements AutoCloseable {
           Thread.ofPlatform().name("security-reload").daemon().factory());
   private volatile @Nullable SecurityMaterial material;
   private List<String> fileVersions = List.of();
+  private @Nullable String lastFailure;
 
   private SecurityContext(SecurityConfig config) {
     this.config = config;
@@ -136,17 +137,23 @@ public final class SecurityContext implements AutoCloseable {
     }
   }
 
-  private void reloadIfChanged(Path directory) {
+  /** A failure is retried, because its remedy, such as chown, may leave the versions unchanged. */
+  synchronized void reloadIfChanged(Path directory) {
     List<String> versions = readFileVersions(directory);
-    if (versions.equals(fileVersions)) {
+    if (versions.equals(fileVersions) && lastFailure == null) {
       return;
     }
     fileVersions = versions;
     try {
       material = new SecurityMaterial(directory);
+      lastFailure = null;
       LOGGER.info("Reloaded security directory {}", directory);
     } catch (IOException | RuntimeException exception) {
-      LOGGER.warn("Keeping the previous security files: {}", exception.getMessage());
+      String failure = String.valueOf(exception.getMessage());
+      if (!failure.equals(lastFailure)) {
+        LOGGER.warn("Keeping the previous security files: {}", failure);
+      }
+      lastFailure = failure;
     }
   }
 

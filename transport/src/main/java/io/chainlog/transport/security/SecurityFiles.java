@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -111,6 +112,8 @@ public final class SecurityFiles {
       return Files.readString(file).replace("\uFEFF", "").strip() + "\n";
     } catch (NoSuchFileException exception) {
       throw new IOException("security file " + file + " does not exist", exception);
+    } catch (AccessDeniedException exception) {
+      throw new IOException("cannot read security file " + file + ": permission denied", exception);
     }
   }
 }

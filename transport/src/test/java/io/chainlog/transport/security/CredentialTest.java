@@ -10,8 +10,11 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
@@ -103,6 +106,26 @@ class CredentialTest {
         memberDirectory.resolve("revoked-credentials"),
         lineFormat.formatted(issued.claims().id(), issued.token()));
     await().untilAsserted(() -> assertRefused(issued.token(), "revoked"));
+  }
+
+  @Test
+  void retriesAFailedReloadAlthoughNoSizeOrModificationTimeHasChanged() throws IOException {
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Path file = memberDirectory.resolve("revoked-credentials");
+    // Root ignores permissions, so invalid UTF-8 makes the file unreadable.
+    Files.writeString(file, issued.claims().id() + "\u00ff", StandardCharsets.ISO_8859_1);
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    security.reloadIfChanged(memberDirectory);
+
+    Path readableFile =
+        Files.writeString(directory.resolve("readable"), issued.claims().id() + "\n");
+    Files.move(
+        Files.setLastModifiedTime(readableFile, modificationTime),
+        file,
+        StandardCopyOption.ATOMIC_MOVE);
+    security.reloadIfChanged(memberDirectory);
+
+    assertRefused(issued.token(), "revoked");
   }
 
   @Test
