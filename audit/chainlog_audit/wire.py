@@ -160,6 +160,7 @@ def decode_response(frame: bytes) -> tuple[int, Response]:
             response.values = decoder.read_integers(">q")
             response.text = decoder.read_string()
             decoder.read_count()
+            decoder.read_integers(">q")
         case 67:
             response.text = decoder.read_string()
             response.routes = [decoder.read_route() for _ in range(decoder.read_count())]

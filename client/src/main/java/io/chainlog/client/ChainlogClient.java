@@ -149,6 +149,11 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.getHighestRequestId(log, clientId));
   }
 
+  /** Returns the number of logs of a topic, from the cached routes if there are any. */
+  public CompletableFuture<Integer> getLogCount(String topic) {
+    return handle.callCore(core -> core.getLogCount(topic));
+  }
+
   /** Asks a node for the routes of a topic, by log index. */
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
     return handle.callCore(core -> core.getRoutes(topic));
@@ -159,9 +164,19 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.connectToHead(log));
   }
 
+  /** Completes when a node of the cluster answers at {@code address}, even without controllers. */
+  public CompletableFuture<Void> pingNode(String address) {
+    return handle.callCore(core -> core.pingNode(address));
+  }
+
   /** Relays an operator's request to the controller leader. It is never executed twice. */
   public CompletableFuture<String> sendAdminRequest(String json) {
     return handle.callCore(core -> core.sendAdminRequest(json));
+  }
+
+  /** Like {@link #sendAdminRequest}, but avoids the last node, which may lack the controllers. */
+  public CompletableFuture<String> resendAdminRequest(String json) {
+    return handle.callCore(core -> core.resendAdminRequest(json));
   }
 
   /** Follows a log. Once it has found its first offset, it retries without a timeout. */

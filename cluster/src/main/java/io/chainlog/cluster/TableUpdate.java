@@ -9,6 +9,7 @@ import java.util.List;
  * @param baseVersion 0 for the whole table
  * @param controllerAddresses the addresses at which the current controllers take polls
  * @param copyLimitBytesPerSecond the cap on each replica's copy rate, or 0 for none
+ * @param topicGeneration a topic name denotes the same logs for as long as this value is unchanged
  */
 public record TableUpdate(
     long baseVersion,
@@ -17,4 +18,5 @@ public record TableUpdate(
     List<TopicDescriptor> topics,
     List<ChainConfiguration> chains,
     List<String> controllerAddresses,
-    long copyLimitBytesPerSecond) {}
+    long copyLimitBytesPerSecond,
+    long topicGeneration) {}

@@ -15,4 +15,8 @@ public record TopicDescriptor(
     int chainLength,
     int minChainLength,
     long retentionBytes,
-    long retentionMs) {}
+    long retentionMs) {
+  public TopicDescriptor withRetention(long bytes, long ageMs) {
+    return new TopicDescriptor(name, logIds, chainLength, minChainLength, bytes, ageMs);
+  }
+}

@@ -171,6 +171,13 @@ final class CoreDriver implements ReplicatedState {
     }
 
     @Override
+    public long getRestoreId() {
+      // The first group id is the cluster id, and each restore draws another one.
+      long groupId = getReplica().getGroupId();
+      return groupId == core.getClusterId() ? 0 : groupId;
+    }
+
+    @Override
     public void runInBackground(Runnable task) {
       ForkJoinPool.commonPool().execute(() -> scheduler.runGuarded(task));
     }

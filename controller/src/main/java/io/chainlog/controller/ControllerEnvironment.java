@@ -15,6 +15,13 @@ public interface ControllerEnvironment {
   /** Returns the group's members in a stable order, with the leader marked if one is known. */
   List<ControllerStatus> getControllers();
 
+  /**
+   * Returns a value that differs after each restore of the consensus log, or 0 before the first.
+   */
+  default long getRestoreId() {
+    return 0;
+  }
+
   /** Runs a task that reads no mutable state of the core, on another thread if there is one. */
   default void runInBackground(Runnable task) {
     task.run();

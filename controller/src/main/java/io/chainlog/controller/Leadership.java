@@ -148,19 +148,14 @@ final class Leadership {
     } else if (request instanceof AdminRequest.GetStatus(long afterSequence)) {
       var builder =
           new StatusBuilder(
-              state, decisionMaker.getObserver(), requestCounts, afterSequence, nowMs);
+              state, decisionMaker.getObserver(), guard, requestCounts, afterSequence, nowMs);
       List<ControllerStatus> controllers = environment.getControllers();
-      String halt = guard.getReason();
+
       environment.runInBackground(
-          () -> callback.accept(new AdminResponse.Status(builder.buildStatus(controllers, halt))));
-    } else if (guard.isHalted()
-        && request instanceof AdminRequest.AdoptNodeState(boolean preview)) {
-      submitOutcome(guard.planAdoption(preview, nowMs), callback, nowMs);
+          () -> callback.accept(new AdminResponse.Status(builder.buildStatus(controllers))));
     } else if (guard.isHalted()) {
-      callback.accept(
-          new AdminResponse.Failure(
-              AdminResponse.Code.FAILED_PRECONDITION,
-              "the controller leader has stopped deciding: " + guard.getReason()));
+      submitOutcome(
+          guard.planRequest(request, nowMs, scheduler.getWallClockMillis()), callback, nowMs);
     } else if (adminRequests.size() == MAX_QUEUED_ADMIN_REQUESTS) {
       callback.accept(createUnavailable(MAX_QUEUED_ADMIN_REQUESTS + " admin requests are queued"));
     } else {
@@ -173,7 +168,7 @@ final class Leadership {
   void handleCommit(Command command, boolean hasChangedState) {
     long nowMs = readClockMs();
     DecisionMaker maker = decisionMaker;
-    if (hasChangedState && guard.resumeAfter(command)) {
+    if (maker != null && guard.handleCommit(environment.getRestoreId(), nowMs)) {
       decisionMaker = new DecisionMaker(state, submitter.getPublishedState(), nowMs);
       maker = null;
     }
@@ -221,6 +216,7 @@ final class Leadership {
     }
     decisionMaker = new DecisionMaker(state, submitter.getPublishedState(), nowMs);
 
+    guard.handleCommit(environment.getRestoreId(), nowMs);
     LOGGER.info("Leading with table version {}", state.getTableVersion());
     for (EarlyPoll early : earlyPolls.values()) {
       recordPoll(decisionMaker.getRegistry(), early.connection(), early.poll(), nowMs);
@@ -237,9 +233,17 @@ final class Leadership {
                 ? settings.clusterId()
                 : environment.generateRandomLong() >>> 1 | 1,
             environment.getControllers().stream().map(ControllerStatus::address).toList(),
-            settings.copyLimitBytesPerSecond());
+            settings.copyLimitBytesPerSecond(),
+            settings.restore());
     if (!next.equals(settings) && !submitter.hasPendingDecision() && !guard.isHalted()) {
       submitter.submitChanges(List.of(new Change.PutSettings(next)), List.of(), nowMs, _ -> {});
+    }
+  }
+
+  private void updateHalt(long nowMs) {
+    List<Change> changes = guard.isHalted() ? guard.planChanges(nowMs) : List.of();
+    if (!changes.isEmpty() && !submitter.hasPendingDecision()) {
+      submitter.submitChanges(changes, List.of(), nowMs, _ -> {});
     }
   }
 
@@ -252,6 +256,7 @@ final class Leadership {
     if (decisionMaker != null) {
       decisionMaker.handleTick(nowMs);
       updateSettings(nowMs);
+      updateHalt(nowMs);
       decideNext(nowMs);
     }
     submitter.handleTick(nowMs);

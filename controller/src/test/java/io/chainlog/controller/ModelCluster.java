@@ -26,6 +26,7 @@ final class ModelCluster implements ControllerEnvironment {
   final List<ModelNode> nodes = new ArrayList<>();
   ControllerCore core = new ControllerCore(scheduler, this);
   boolean hasMajority = true;
+  long restoreId;
   long logBytes;
   long endOffset;
   long copiedBytes;
@@ -85,6 +86,11 @@ final class ModelCluster implements ControllerEnvironment {
   @Override
   public List<ControllerStatus> getControllers() {
     return List.of(new ControllerStatus("c0", "c0:1", true));
+  }
+
+  @Override
+  public long getRestoreId() {
+    return restoreId;
   }
 
   @Override

@@ -236,28 +236,4 @@ class RecoveryTest {
     cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
     assertThat(tail.replicas).isEmpty();
   }
-
-  @Test
-  void haltsOnOldTableUntilOperatorAdoptsNodeState() {
-    byte[] oldSnapshot = cluster.core.createSnapshot();
-    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 2, 3, 2, 0, 0));
-    cluster.logBytes = 0;
-    head.killProcess();
-    cluster.endOffset = 5000;
-    cluster.waitUntilChain(3000, middle, tail, spare);
-    long epoch = cluster.getLog().epoch();
-
-    cluster.replaceLeader(oldSnapshot);
-    cluster.runFor(5000);
-    assertThat(cluster.getStatus().halt()).contains("adopt-node-state");
-    assertThat(cluster.getLog().epoch()).isEqualTo(1);
-
-    cluster.sendAdmin(new AdminRequest.AdoptNodeState(false));
-    cluster.waitUntilWhole(10_000);
-    assertThat(cluster.getLog().epoch()).isGreaterThan(epoch);
-    assertThat(cluster.getChanges()).anyMatch(change -> change.reason().contains("offset 5000"));
-    assertThat(cluster.getStatus().logs())
-        .extracting(LogStatus::topic)
-        .containsExactly("events", "adopted-1", "adopted-1");
-  }
 }

@@ -7,6 +7,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** Sends admin requests through any node, and retries them while no controller leads. */
@@ -35,9 +36,9 @@ public final class AdminClient {
   public <T extends AdminResponse> T sendRequest(AdminRequest request, Class<T> responseType) {
     String json = AdminJson.encodeJson(request);
     long deadlineNs = System.nanoTime() + timeout.toNanos();
+    CompletableFuture<String> answer = client.sendAdminRequest(json);
     while (true) {
-      AdminResponse response =
-          AdminJson.decodeResponse(ClientFutures.awaitResult(client.sendAdminRequest(json)));
+      AdminResponse response = AdminJson.decodeResponse(ClientFutures.awaitResult(answer));
       if (!(response instanceof AdminResponse.Failure failure)) {
         return responseType.cast(response);
       }
@@ -45,6 +46,7 @@ public final class AdminClient {
         throw new AdminException(failure.code(), failure.message());
       }
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      answer = client.resendAdminRequest(json);
     }
   }
 }

@@ -10,11 +10,13 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param backgroundLoop accepts connections, and carries copies and admin requests
  * @param clusterId 0 until the node has joined a cluster
+ * @param topicGeneration that of the chain table, for threads other than the core loop
  */
 public record NodeRuntime(
     NodeConfig config,
     NodeIdentity identity,
     AtomicLong clusterId,
+    AtomicLong topicGeneration,
     Sockets sockets,
     NodeInstrumentation instrumentation,
     NodeLoop coreLoop,

@@ -143,6 +143,7 @@ public final class NodeServer implements AutoCloseable {
             config,
             new NodeIdentity(config.nodeId(), store.getStorageId(), random.nextLong()),
             new AtomicLong(store.getClusterId()),
+            new AtomicLong(),
             new Sockets(security),
             instrumentation,
             coreLoop,

@@ -7,7 +7,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Response {
   int correlationId();
 
-  record Welcome(int correlationId, long clusterId, String nodeId, int maxPayloadBytes)
+  /**
+   * Accepts a connection.
+   *
+   * @param topicGeneration log ids that were resolved in a lower one may belong to another topic; a
+   *     node closes its connections when the value changes
+   */
+  record Welcome(
+      int correlationId, long clusterId, String nodeId, int maxPayloadBytes, long topicGeneration)
       implements Response {}
 
   record Pong(int correlationId) implements Response {}

@@ -63,7 +63,7 @@ public final class ResponseCodec {
     } else if (response instanceof Response.Welcome welcome) {
       beginFrame(output, WELCOME, correlationId).writeLong(welcome.clusterId());
       writeString(output, welcome.nodeId());
-      output.writeInt(welcome.maxPayloadBytes());
+      output.writeInt(welcome.maxPayloadBytes()).writeLong(welcome.topicGeneration());
     } else if (response instanceof Response.Pong) {
       beginFrame(output, PONG, correlationId);
     } else if (response instanceof Response.Stopping) {
@@ -107,7 +107,8 @@ public final class ResponseCodec {
     int id = frame.readInt();
     return switch (type) {
       case WELCOME ->
-          new Response.Welcome(id, frame.readLong(), readString(frame), frame.readInt());
+          new Response.Welcome(
+              id, frame.readLong(), readString(frame), frame.readInt(), frame.readLong());
       case PONG -> new Response.Pong(id);
       case STOPPING -> new Response.Stopping(id);
       case TOPIC ->

@@ -53,7 +53,8 @@ final class MessageSamples {
     List<RecordBatch> batches =
         Stream.generate(this::createBatch).limit(random.nextInt(3)).toList();
     return List.of(
-        new Response.Welcome(id, random.nextLong(), createText(), random.nextInt()),
+        new Response.Welcome(
+            id, random.nextLong(), createText(), random.nextInt(), random.nextLong()),
         new Response.Pong(id),
         new Response.Stopping(id),
         new Response.Topic(id, createText(), List.of(createRoute(), createRoute())),

@@ -20,6 +20,7 @@ public final class ChainTable {
   private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
   private long version;
+  private long topicGeneration;
   private long copyLimitBytesPerSecond;
 
   /** Returns false, and changes nothing, if {@code update} does not continue this version. */
@@ -28,6 +29,7 @@ public final class ChainTable {
       return false;
     }
     version = update.version();
+    topicGeneration = update.topicGeneration();
     copyLimitBytesPerSecond = update.copyLimitBytesPerSecond();
     update.nodes().forEach(node -> nodes.put(node.identity().nodeId(), node));
     update.chains().forEach(chain -> chains.put(chain.logId(), chain));
@@ -46,6 +48,10 @@ public final class ChainTable {
 
   public long getVersion() {
     return version;
+  }
+
+  public long getTopicGeneration() {
+    return topicGeneration;
   }
 
   public long getCopyLimitBytesPerSecond() {

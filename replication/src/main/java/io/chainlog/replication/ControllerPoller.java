@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Polls the controller leader, finds a new one, and tracks contact with a majority (P5). An
@@ -101,8 +102,11 @@ final class ControllerPoller {
         : lastPollNanos + IDLE_INTERVAL_NANOS - scheduler.getMonotonicNanos();
   }
 
-  String getLeaderAddress() {
-    return leaderAddress;
+  List<String> listControllerAddresses() {
+    // A former leader may have been removed, and a present one may be missing from the list.
+    return isLeaderKnown()
+        ? Stream.concat(Stream.of(leaderAddress), controllerAddresses.stream()).distinct().toList()
+        : controllerAddresses;
   }
 
   /** Returns whether a majority has confirmed a poll that was sent in the last 3 seconds. */

@@ -178,9 +178,9 @@ public final class NodeCore {
     return context.getTable();
   }
 
-  /** Returns the address of the presumed controller leader. */
-  public String getControllerAddress() {
-    return poller.getLeaderAddress();
+  /** Returns the addresses of the current controllers, with the presumed leader first. */
+  public List<String> listControllerAddresses() {
+    return poller.listControllerAddresses();
   }
 
   /** Returns whether the node has a current chain table and is not stopping. */

@@ -78,7 +78,7 @@ class ControllerPollerTest {
 
     runTicks(900, confirmAt("c"));
 
-    assertThat(poller.getLeaderAddress()).isEqualTo("c");
+    assertThat(poller.listControllerAddresses()).startsWith("c");
   }
 
   @Test
@@ -110,7 +110,7 @@ class ControllerPollerTest {
     runTicks(400, confirmAt("c"));
 
     assertThat(poller.isLeaderKnown()).isTrue();
-    assertThat(poller.getLeaderAddress()).isEqualTo("c");
+    assertThat(poller.listControllerAddresses()).startsWith("c");
   }
 
   @Test
@@ -127,7 +127,16 @@ class ControllerPollerTest {
   void pollsAHintedLeaderThatIsNotConfigured() {
     runTicks(200, confirmAt("d").andThen(_ -> poller.handleLeaderHint("d")));
 
-    assertThat(poller.getLeaderAddress()).isEqualTo("d");
+    assertThat(poller.listControllerAddresses()).startsWith("d");
+  }
+
+  @Test
+  void listsOnlyCurrentControllersAfterLeaderWasReplaced() {
+    runTicks(200, confirmAt("c"));
+    poller.setControllerAddresses(List.of("a", "b", "d"));
+    poller.handleLeaderLoss("c");
+
+    assertThat(poller.listControllerAddresses()).containsExactly("a", "b", "d");
   }
 
   /** A real leader confirms a poll no sooner than in its answer to the next one. */

@@ -2,20 +2,30 @@ package io.chainlog.systemtest;
 
 import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
 import static io.chainlog.systemtest.support.Clusters.createOptions;
+import static io.chainlog.systemtest.support.Clusters.createWait;
 import static io.chainlog.systemtest.support.Clusters.fetchFirstLog;
 import static io.chainlog.systemtest.support.Clusters.fetchLeader;
 import static io.chainlog.systemtest.support.Clusters.fetchWholeChain;
 import static io.chainlog.systemtest.support.Clusters.waitForRepair;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
 import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.VerifiedLoad;
 import io.chainlog.transport.HostPort;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,19 +87,106 @@ final class ControllerRepairIT {
 
   @Test
   void restoresMajorityFromOneController() {
-    LocalProcess survivor = fetchLeader(cluster);
-    cluster.getControllers().forEach(LocalProcess::beginKill);
-    cluster.getControllers().forEach(LocalProcess::waitForExit);
-    cluster.getControllers().stream()
-        .filter(controller -> !controller.equals(survivor))
-        .forEach(LocalProcess::deleteData);
-
-    cli.runCommand("controller restore --yes --data-dir " + survivor.getDataDirectory())
-        .assertSuccess();
-    cluster.getControllers().forEach(LocalProcess::startProcess);
+    restoreControllers(fetchLeader(cluster));
 
     cluster.waitUntilWhole(TIMEOUT);
     verifyControllersDecide();
+  }
+
+  @Test
+  void adoptsNodeStateAfterRestoreFromStaleController() throws InterruptedException {
+    LocalProcess leader = fetchLeader(cluster);
+    LocalProcess stale = listOtherControllers(leader).getFirst();
+    stale.killProcess();
+    cli.runCommand("topic create late --logs 1").assertSuccess();
+    var log = new LogName("late", 0);
+    try (var client =
+        ChainlogClient.connect(
+            cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "truck")) {
+      client.appendAndWait(log, 0, "before".getBytes(UTF_8)).getOffsetOrThrow();
+      restoreControllers(stale);
+      createWait("polls of all nodes")
+          .ignoreExceptions()
+          .until(
+              () ->
+                  cluster.fetchStatus().nodes().stream()
+                      .allMatch(node -> node.state() == NodeStatus.State.UP));
+      assertThat(cli.runCommand("cluster status").assertFailure("adopt-node-state").toString())
+          .doesNotContain("declare-lost");
+      LocalProcess node = cluster.getNodes().getFirst();
+      cli.runCommand("node declare-lost --yes " + node.getId()).assertFailure("running");
+      node.killProcess();
+      waitUntilDown(node);
+      cli.runCommand("controller adopt-node-state --yes").assertFailure("start " + node.getId());
+      node.startProcess();
+      createWait("the adoption")
+          .until(() -> cli.runCommand("controller adopt-node-state --yes").status() == 0);
+      cluster.waitUntilWhole(TIMEOUT);
+
+      assertThat(client.appendAndWait(log, 1, "misrouted".getBytes(UTF_8)).errorCode())
+          .isEqualTo(ErrorCode.UNKNOWN_TOPIC);
+      cli.runCommand("topic create late --logs 1").assertSuccess();
+      client.appendAndWait(log, 2, "after".getBytes(UTF_8)).getOffsetOrThrow();
+    }
+    assertThat(cli.runCommand("read --topic adopted-1 --log 0").getLines())
+        .containsExactly("before");
+    assertThat(cli.runCommand("read --topic late --log 0").getLines()).containsExactly("after");
+    verifyControllersDecide();
+  }
+
+  @Test
+  void refusesToGiveUpNodeThatOnlyLacksControllers() throws IOException {
+    LocalProcess node = cluster.getNodes().getLast();
+    try (var silentController = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      node.killProcess();
+      Path file = node.getConfigurationFile();
+      Files.writeString(
+          file,
+          Files.readString(file)
+              .replaceAll(
+                  "(?m)^controllers.*",
+                  "controllers = 127.0.0.1:" + silentController.getLocalPort()));
+      node.startProcess();
+      try (var client =
+          ChainlogClient.connect(
+              cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "probe")) {
+        client.pingNode(node.getAddress()).join();
+      }
+      waitUntilDown(node);
+
+      cli.runCommand("node declare-lost --yes " + node.getId()).assertFailure("is running at");
+      cli.runCommand("log accept-data-loss --log 0").assertFailure("is running at");
+      node.killProcess();
+      cli.runCommand("node declare-lost --yes " + node.getId()).assertSuccess();
+    }
+  }
+
+  private void waitUntilDown(LocalProcess node) {
+    createWait("the state DOWN of " + node.getId())
+        .ignoreExceptions()
+        .until(
+            () ->
+                cluster.fetchStatus().nodes().stream()
+                    .anyMatch(
+                        status ->
+                            status.id().equals(node.getId())
+                                && status.state() == NodeStatus.State.DOWN));
+  }
+
+  private List<LocalProcess> listOtherControllers(LocalProcess excluded) {
+    return cluster.getControllers().stream().filter(other -> !other.equals(excluded)).toList();
+  }
+
+  /** The survivor is killed last, or the others could commit decisions without it. */
+  private void restoreControllers(LocalProcess survivor) {
+    List<LocalProcess> others = listOtherControllers(survivor);
+    others.forEach(LocalProcess::beginKill);
+    others.forEach(LocalProcess::waitForExit);
+    survivor.killProcess();
+    others.forEach(LocalProcess::deleteData);
+    cli.runCommand("controller restore --yes --data-dir " + survivor.getDataDirectory())
+        .assertSuccess();
+    cluster.getControllers().forEach(LocalProcess::startProcess);
   }
 
   private void verifyControllersDecide() {

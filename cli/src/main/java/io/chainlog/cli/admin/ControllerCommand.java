@@ -57,6 +57,7 @@ public final class ControllerCommand {
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    SilentNodeProbe.checkNodesStopped(connection, _ -> true);
     connection.sendChange(new AdminRequest.AdoptNodeState(change.isPreview()), output);
   }
 

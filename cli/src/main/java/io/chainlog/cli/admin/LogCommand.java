@@ -105,6 +105,7 @@ public final class LogCommand {
           "--yes requires --resume-offset with the offset at which the preview resumes the log");
     }
     LogName log = logOptions.getLogName();
+    SilentNodeProbe.checkNodesStopped(connection, _ -> true);
     connection.sendChange(
         new AdminRequest.AcceptDataLoss(
             log.topic(), log.index(), resumeOffset == null ? 0 : resumeOffset, change.isPreview()),

@@ -87,6 +87,7 @@ public final class NodeCommand {
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    SilentNodeProbe.checkNodesStopped(connection, status -> status.id().equals(node));
     connection.sendChange(new AdminRequest.DeclareNodeLost(node, change.isPreview()), output);
   }
 }

@@ -44,8 +44,6 @@ public final class CheckpointStore {
   /** The checkpoints that have a save in progress, by client id. Guarded by itself. */
   private final Map<String, SaveQueue> saveQueues = new HashMap<>();
 
-  private final Map<String, LogName> checkpointLogs = new ConcurrentHashMap<>();
-
   /** The newest offset that waits behind the save in progress. */
   private static final class SaveQueue {
     long nextOffset;
@@ -140,15 +138,7 @@ public final class CheckpointStore {
   }
 
   private CompletableFuture<LogName> findCheckpointLog(String clientId) {
-    LogName knownLog = checkpointLogs.get(clientId);
-    if (knownLog != null) {
-      return CompletableFuture.completedFuture(knownLog);
-    }
-    return client
-        .getRoutes(checkpointTopic)
-        .thenApply(
-            routes ->
-                checkpointLogs.computeIfAbsent(clientId, key -> selectLog(key, routes.size())));
+    return client.getLogCount(checkpointTopic).thenApply(logCount -> selectLog(clientId, logCount));
   }
 
   private LogName selectLog(String clientId, int logCount) {

@@ -68,6 +68,10 @@ final class AppendStream extends Activity {
     this.requestIds = new RequestIdTracker(context, this);
   }
 
+  boolean isInvalidated() {
+    return log.getFatalFailure() != null;
+  }
+
   void submitAppend(
       byte[] entry, Consumer<AppendResult> callback, long submitNanos, long nowNanos) {
     var append = new PendingAppend(this, entry, callback, submitNanos);
@@ -90,6 +94,8 @@ final class AppendStream extends Activity {
   long advanceState(long nowNanos) {
     if (producer.getPool().isClosed()) {
       failAppends(append -> true, ClientCore.createClosedFailure());
+    } else if (log.getFatalFailure() != null) {
+      failAppends(append -> true, log.getFatalFailure());
     }
     long timeoutNanos = context.options.getAppendTimeoutNanos();
     while (oldest != null && nowNanos - oldest.submitNanos >= timeoutNanos) {
@@ -234,7 +240,8 @@ final class AppendStream extends Activity {
         || sendCursor == null
         || isDraining
         || retryNanos - nowNanos > 0
-        || log.getHeadAddress() == null) {
+        || log.getHeadAddress() == null
+        || !log.isResolved()) {
       return;
     }
     if (!head.ensureReady(this, nowNanos)) {

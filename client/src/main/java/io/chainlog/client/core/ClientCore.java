@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client on its group's thread. {@link io.chainlog.client.ChainlogClient} documents the
@@ -74,7 +75,7 @@ public final class ClientCore {
 
   public CompletableFuture<ReadResult> readFromMember(
       String address, LogName log, long fromOffset, int maxEntries) {
-    return readEntries(log, state -> targetAddress(address), fromOffset, maxEntries);
+    return readEntries(log, state -> targetAddress(address, state), fromOffset, maxEntries);
   }
 
   public CompletableFuture<LogRange> getOffsetRange(LogName log) {
@@ -82,7 +83,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName log) {
-    return queryOffsetRange(log, state -> targetAddress(address));
+    return queryOffsetRange(log, state -> targetAddress(address, state));
   }
 
   public CompletableFuture<Long> findOffsetByTime(LogName log, long timestampMs) {
@@ -95,6 +96,10 @@ public final class ClientCore {
 
   public CompletableFuture<Long> getHighestRequestId(LogName log, String clientId) {
     return queryValue(log, (id, logId) -> new Request.GetHighestRequestId(id, logId, clientId));
+  }
+
+  public CompletableFuture<Integer> getLogCount(String topic) {
+    return routes.resolveTopic(topic).thenApply(List::size);
   }
 
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
@@ -119,9 +124,22 @@ public final class ClientCore {
         .thenApply(Response.Route::route);
   }
 
-  public CompletableFuture<String> sendAdminRequest(String json) {
+  public CompletableFuture<Void> pingNode(String address) {
     return Query.startQuery(
-            pool, routes.targetAnyNode(), id -> new Request.Admin(id, json), Response.Admin.class)
+            pool, targetAddress(address, null), Request.Ping::new, Response.Pong.class)
+        .thenAccept(pong -> {});
+  }
+
+  public CompletableFuture<String> sendAdminRequest(String json) {
+    return queryAdmin(json, routes.targetAnyNode());
+  }
+
+  public CompletableFuture<String> resendAdminRequest(String json) {
+    return queryAdmin(json, new Query.Target(routes.targetAnyNode().addresses(), null, false));
+  }
+
+  private CompletableFuture<String> queryAdmin(String json, Query.Target target) {
+    return Query.startQuery(pool, target, id -> new Request.Admin(id, json), Response.Admin.class)
         .thenApply(Response.Admin::json);
   }
 
@@ -152,8 +170,8 @@ public final class ClientCore {
     return routes.resolveLog(log);
   }
 
-  private static Query.Target targetAddress(String address) {
-    return new Query.Target(() -> List.of(address), null);
+  private static Query.Target targetAddress(String address, @Nullable LogState log) {
+    return new Query.Target(() -> List.of(address), log);
   }
 
   private CompletableFuture<ReadResult> readEntries(

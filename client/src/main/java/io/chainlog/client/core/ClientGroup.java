@@ -13,7 +13,9 @@ public final class ClientGroup {
 
   /** Creates the first group of a runtime, whose thread also sends all route queries. */
   public ClientGroup(CoreEnvironment environment, ClientOptions options) {
-    context = new CoreContext(environment, options, new AtomicLong(options.getClusterId()));
+    context =
+        new CoreContext(
+            environment, options, new AtomicLong(options.getClusterId()), new AtomicLong());
     resolver = new RouteResolver(context);
     routes = resolver.createCache(context);
   }
@@ -30,7 +32,8 @@ public final class ClientGroup {
    */
   public ClientGroup createSibling(CoreEnvironment environment) {
     return new ClientGroup(
-        new CoreContext(environment, context.options, context.clusterId), resolver);
+        new CoreContext(environment, context.options, context.clusterId, context.topicGeneration),
+        resolver);
   }
 
   /** Safe on any thread. The client itself is used only on the group's thread. */

@@ -24,12 +24,20 @@ final class CoreContext {
   /** Shared by all threads of a runtime; 0 until the first handshake. */
   final AtomicLong clusterId;
 
+  /** Shared by all threads of a runtime: the highest value that any handshake has shown. */
+  final AtomicLong topicGeneration;
+
   final AtomicLong resendCount = new AtomicLong();
   boolean isClosed;
 
-  CoreContext(CoreEnvironment environment, ClientOptions options, AtomicLong clusterId) {
+  CoreContext(
+      CoreEnvironment environment,
+      ClientOptions options,
+      AtomicLong clusterId,
+      AtomicLong topicGeneration) {
     this.options = options;
     this.clusterId = clusterId;
+    this.topicGeneration = topicGeneration;
     scheduler = environment.scheduler();
     connector = environment.connector();
     random = environment.random();

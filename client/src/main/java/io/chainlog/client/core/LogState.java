@@ -1,19 +1,30 @@
 package io.chainlog.client.core;
 
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Response;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's copy of a log's route. */
+/**
+ * One thread's copy of a log's route. Once the topic generation has changed, the log id may belong
+ * to another topic, and no request uses it until the name has been resolved again.
+ */
 final class LogState {
   /** An operation that has waited this long suspects that the chain has changed. */
   private static final long LATE_NANOS = 50_000_000;
 
   private final RouteCache cache;
   private final LogName name;
+  private final CoreContext context;
   private LogRoute route;
+
+  /** The topic generation in which {@code name} denoted this log. */
+  private long topicGeneration = -1;
+
+  private @Nullable ChainlogException fatalFailure;
   private long lastRefreshNanos;
   private long lastAcknowledgementNanos;
   private int nextReaderIndex;
@@ -21,6 +32,7 @@ final class LogState {
   LogState(RouteCache cache, LogName name, LogRoute route, CoreContext context) {
     this.cache = cache;
     this.name = name;
+    this.context = context;
     this.route = route;
     lastRefreshNanos = context.getNowNanos() - LATE_NANOS;
     lastAcknowledgementNanos = lastRefreshNanos;
@@ -32,6 +44,30 @@ final class LogState {
     return candidate.epoch() == current.epoch()
         ? candidate.addresses().size() > current.addresses().size()
         : candidate.epoch() > current.epoch();
+  }
+
+  /** Returns whether requests may use the log id. */
+  boolean isResolved() {
+    return topicGeneration == context.topicGeneration.get();
+  }
+
+  /** Epochs of different generations are not comparable, so the route is always replaced. */
+  void recordResolution(LogRoute resolvedRoute, long generation) {
+    route = resolvedRoute;
+    topicGeneration = generation;
+  }
+
+  /** Fails every operation on this log, because its name no longer denotes it. */
+  void invalidateLog() {
+    fatalFailure =
+        new ChainlogException(
+            ErrorCode.UNKNOWN_TOPIC,
+            "topic=%s no longer has logId=%d, because the controllers were restored from an older state"
+                .formatted(name.topic(), getLogId()));
+  }
+
+  @Nullable ChainlogException getFatalFailure() {
+    return fatalFailure;
   }
 
   int getLogId() {
@@ -102,13 +138,17 @@ final class LogState {
    * @return the nanoseconds until that operation should call again
    */
   long refreshIfLate(long waitedNanos, boolean hasFailed, long nowNanos) {
-    if (waitedNanos < LATE_NANOS && !hasFailed && !route.addresses().isEmpty()) {
+    if (waitedNanos < LATE_NANOS && !hasFailed && !route.addresses().isEmpty() && isResolved()) {
       return LATE_NANOS - waitedNanos;
     }
     long intervalNanos = RouteResolver.computePollIntervalNanos(waitedNanos);
     if (nowNanos - lastRefreshNanos >= intervalNanos) {
       lastRefreshNanos = nowNanos;
-      cache.requestRefresh(route.logId(), waitedNanos);
+      if (isResolved()) {
+        cache.requestRefresh(route.logId(), waitedNanos);
+      } else {
+        cache.requestTopic(name.topic());
+      }
     }
     return lastRefreshNanos + intervalNanos - nowNanos;
   }

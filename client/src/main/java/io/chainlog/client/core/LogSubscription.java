@@ -98,6 +98,8 @@ public final class LogSubscription extends Activity implements Subscription {
   long advanceState(long nowNanos) {
     if (client.getPool().isClosed()) {
       failSubscription(ClientCore.createClosedFailure());
+    } else if (log != null && log.getFatalFailure() != null) {
+      failSubscription(log.getFatalFailure());
     }
     if (isClosed || log == null) {
       return IDLE;
@@ -116,7 +118,7 @@ public final class LogSubscription extends Activity implements Subscription {
       attempt = new Attempt(client.getPool().getSession(addresses.get(memberIndex)), log, nowNanos);
       attempt.session.ensureReady(this, nowNanos);
     }
-    if (attempt != null) {
+    if (attempt != null && log.isResolved()) {
       attempt.subscribeIfConnected(nowNanos);
     }
     long waitedNanos = nowNanos - lastResponseNanos - HEARTBEAT_NANOS;

@@ -277,6 +277,13 @@ final class NodeSession extends Activity {
               ErrorCode.UNAVAILABLE,
               "it belongs to clusterId=%d, expected clusterId=%d"
                   .formatted(welcome.clusterId(), context.clusterId.get())));
+    } else if (welcome.topicGeneration()
+        < context.topicGeneration.accumulateAndGet(welcome.topicGeneration(), Math::max)) {
+      closeConnection(
+          createFailure(
+              ErrorCode.UNAVAILABLE,
+              "it has topicGeneration=%d, expected topicGeneration=%d"
+                  .formatted(welcome.topicGeneration(), context.topicGeneration.get())));
     } else {
       welcomedLink.isWelcomed = true;
       maxPayloadBytes = welcome.maxPayloadBytes();

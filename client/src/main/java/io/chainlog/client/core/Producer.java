@@ -112,7 +112,7 @@ final class Producer {
     }
     LogState log = logs.get(logIndex);
     AppendStream stream = streamsByLogId.get(log.getLogId());
-    if (stream == null) {
+    if (stream == null || stream.isInvalidated()) {
       stream = new AppendStream(this, log);
       streamsByLogId.put(log.getLogId(), stream);
       pool.addAppendedLog(log);

@@ -26,8 +26,14 @@ final class Query<T extends Response> extends Activity {
    * The nodes that can answer.
    *
    * @param log the log whose route is refreshed while the query is late, if any
+   * @param prefersConnected whether the first attempt goes to a connected node or to another one
    */
-  record Target(Supplier<List<String>> addresses, @Nullable LogState log) {}
+  record Target(
+      Supplier<List<String>> addresses, @Nullable LogState log, boolean prefersConnected) {
+    Target(Supplier<List<String>> addresses, @Nullable LogState log) {
+      this(addresses, log, true);
+    }
+  }
 
   private final CoreContext context;
   private final SessionPool pool;
@@ -73,6 +79,8 @@ final class Query<T extends Response> extends Activity {
       return IDLE;
     } else if (pool.isClosed()) {
       failQuery(ClientCore.createClosedFailure());
+    } else if (log != null && log.getFatalFailure() != null) {
+      failQuery(log.getFatalFailure());
     } else if (waitedNanos >= timeoutNanos) {
       String awaited = (log == null ? "" : log + " at ") + target.addresses().get();
       failQuery(CoreContext.createTimeout(timeoutNanos, awaited, lastFailure));
@@ -112,7 +120,7 @@ final class Query<T extends Response> extends Activity {
     }
   }
 
-  /** Starts with a connected node if there is one, and continues in rotation. */
+  /** Starts with a preferred node if there is one, and continues in rotation. */
   private @Nullable NodeSession selectSession() {
     List<String> addresses = target.addresses().get();
     if (addresses.isEmpty()) {
@@ -121,7 +129,8 @@ final class Query<T extends Response> extends Activity {
     if (addressIndex < 0) {
       addressIndex = context.random.nextInt(addresses.size());
       for (int step = 0; step < addresses.size(); step++) {
-        if (pool.isReady(addresses.get((addressIndex + step) % addresses.size()))) {
+        if (pool.isReady(addresses.get((addressIndex + step) % addresses.size()))
+            == target.prefersConnected()) {
           addressIndex += step;
           break;
         }
@@ -138,7 +147,8 @@ final class Query<T extends Response> extends Activity {
 
   private void sendIfConnected(long nowNanos) {
     NodeSession session = connectingSession;
-    if (session == null || session.isConnecting()) {
+    LogState log = target.log();
+    if (session == null || session.isConnecting() || (log != null && !log.isResolved())) {
       return;
     }
     connectingSession = null;

@@ -35,12 +35,13 @@ final class RouteCache {
   }
 
   @Nullable List<LogState> findTopic(String topic) {
-    return topics.get(topic);
+    List<LogState> logs = topics.get(topic);
+    return logs != null && logs.get(0).isResolved() ? logs : null;
   }
 
   /** Callers that wait for the same topic resume in the order of their calls. */
   CompletableFuture<List<LogState>> resolveTopic(String topic) {
-    List<LogState> logs = topics.get(topic);
+    List<LogState> logs = findTopic(topic);
     if (logs != null) {
       return CompletableFuture.completedFuture(logs);
     }
@@ -55,7 +56,7 @@ final class RouteCache {
       return CompletableFuture.failedFuture(ClientCore.createClosedFailure());
     }
     if (!waiters.containsKey(topic)) {
-      resolver.runOnThread(() -> resolver.resolveTopic(topic));
+      requestTopic(topic);
     }
     var waiter = new CompletableFuture<List<LogState>>();
     waiters.computeIfAbsent(topic, key -> new ArrayList<>()).add(waiter);
@@ -76,6 +77,10 @@ final class RouteCache {
   /** Returns the bootstrap addresses and those of all known members; safe on any thread. */
   Query.Target targetAnyNode() {
     return resolver.targetAnyNode();
+  }
+
+  void requestTopic(String topic) {
+    resolver.runOnThread(() -> resolver.resolveTopic(topic));
   }
 
   void requestRefresh(int logId, long waitedNanos) {
@@ -103,21 +108,50 @@ final class RouteCache {
     return hasChanged;
   }
 
-  void applyTopic(String topic, List<LogRoute> routes) {
-    if (!topics.containsKey(topic)) {
-      var logs = new ArrayList<LogState>();
-      for (LogRoute route : routes) {
-        var log = new LogState(this, new LogName(topic, logs.size()), route, context);
-        logs.add(log);
-        logsById.put(route.logId(), log);
-      }
-      topics.put(topic, logs);
-      removeWaiters(topic).forEach(waiter -> waiter.complete(logs));
+  void applyTopic(String topic, List<LogRoute> routes, long generation) {
+    List<LogState> knownLogs = topics.getOrDefault(topic, List.of());
+    if (!knownLogs.stream()
+        .map(LogState::getLogId)
+        .toList()
+        .equals(routes.stream().map(LogRoute::logId).toList())) {
+      invalidateTopic(topic);
     }
+    List<LogState> logs = topics.computeIfAbsent(topic, key -> createLogs(topic, routes));
+    for (LogState log : logs) {
+      log.recordResolution(routes.get(log.getLogIndex()), generation);
+      logsById.put(log.getLogId(), log);
+    }
+    if (!knownLogs.isEmpty()) {
+      context.activities.requestSweep();
+    }
+    removeWaiters(topic).forEach(waiter -> waiter.complete(logs));
   }
 
   void failTopic(String topic, Throwable failure) {
+    if (failure instanceof ChainlogException cause
+        && cause.getErrorCode() == ErrorCode.UNKNOWN_TOPIC) {
+      invalidateTopic(topic);
+    }
     removeWaiters(topic).forEach(waiter -> waiter.completeExceptionally(failure));
+  }
+
+  private List<LogState> createLogs(String topic, List<LogRoute> routes) {
+    var logs = new ArrayList<LogState>();
+    for (LogRoute route : routes) {
+      logs.add(new LogState(this, new LogName(topic, logs.size()), route, context));
+    }
+    return logs;
+  }
+
+  private void invalidateTopic(String topic) {
+    List<LogState> logs = topics.remove(topic);
+    if (logs != null) {
+      for (LogState log : logs) {
+        log.invalidateLog();
+        logsById.remove(log.getLogId(), log);
+      }
+      context.activities.requestSweep();
+    }
   }
 
   void close() {

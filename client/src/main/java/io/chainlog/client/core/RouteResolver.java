@@ -35,6 +35,9 @@ final class RouteResolver {
   private final Set<String> requestedTopics = new HashSet<>();
   private final Map<Integer, RoutePoller> pollers = new HashMap<>();
 
+  /** The topic generation of {@code requestedTopics} and {@code pollers}. */
+  private long generation;
+
   RouteResolver(CoreContext context) {
     this.context = context;
     pool = new SessionPool(context, context.options.getCredential(), IDLE_TIMEOUT_NANOS);
@@ -65,25 +68,39 @@ final class RouteResolver {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
   void resolveTopic(String topic) {
+    if (generation != context.topicGeneration.get()) {
+      generation = context.topicGeneration.get();
+      requestedTopics.clear();
+      pollers.clear();
+      // An open connection may lead to a node that still has the earlier generation.
+      pool.dropConnections();
+    }
     if (!requestedTopics.add(topic)) {
       return;
     }
+    long queryGeneration = generation;
     Query.startQuery(
             pool, targetAnyNode(), id -> new Request.GetTopic(id, topic), Response.Topic.class)
         .whenComplete(
             (answer, failure) -> {
-              if (failure != null) {
+              if (queryGeneration != context.topicGeneration.get() && !pool.isClosed()) {
+                runOnThread(() -> resolveTopic(topic));
+              } else if (failure != null) {
                 requestedTopics.remove(topic);
                 caches.forEach(cache -> cache.runOnThread(() -> cache.failTopic(topic, failure)));
-                return;
+              } else {
+                publishTopic(topic, answer.logs(), queryGeneration);
               }
-              for (LogRoute route : answer.logs()) {
-                pollers.put(route.logId(), new RoutePoller(route));
-                knownAddresses.addAllAbsent(route.addresses());
-              }
-              caches.forEach(
-                  cache -> cache.runOnThread(() -> cache.applyTopic(topic, answer.logs())));
             });
+  }
+
+  private void publishTopic(String topic, List<LogRoute> routes, long topicGeneration) {
+    for (LogRoute route : routes) {
+      pollers.put(route.logId(), new RoutePoller(route));
+      knownAddresses.addAllAbsent(route.addresses());
+    }
+    caches.forEach(
+        cache -> cache.runOnThread(() -> cache.applyTopic(topic, routes, topicGeneration)));
   }
 
   void pollRoute(int logId, long waitedNanos) {

@@ -239,4 +239,16 @@ class FailoverTest {
         .hasMessageContaining("may have been executed");
     assertThat(cluster.countRequests(Request.Admin.class)).isEqualTo(1);
   }
+
+  @Test
+  void resendsAdminRequestThroughAnotherNode() {
+    ClientCore operator = network.createClient(ClientOptions.builder(HEAD + "," + TAIL));
+    network.awaitResult(operator.sendAdminRequest("{}"));
+    network.awaitResult(operator.resendAdminRequest("{}"));
+
+    assertThat(network.cluster.received)
+        .filteredOn(item -> item.request() instanceof Request.Admin)
+        .extracting(FakeCluster.Received::address)
+        .containsExactlyInAnyOrder(HEAD, TAIL);
+  }
 }

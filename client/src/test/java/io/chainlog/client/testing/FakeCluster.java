@@ -49,6 +49,7 @@ public final class FakeCluster {
   private final List<Reader> readers = new ArrayList<>();
   private List<String> members;
   private long epoch = 1;
+  private long topicGeneration;
   private final Set<List<Object>> brokenStreams = new HashSet<>();
   private boolean isStalled;
 
@@ -63,6 +64,12 @@ public final class FakeCluster {
   public void createTopic(String name, int logCount) {
     topics.put(name, IntStream.range(logs.size(), logs.size() + logCount).boxed().toList());
     IntStream.range(0, logCount).forEach(index -> logs.add(new FakeLog()));
+  }
+
+  /** Starts a topic generation, as an adoption does. The caller closes the connections. */
+  public void renameTopic(String name, String newName) {
+    topics.put(newName, topics.remove(name));
+    topicGeneration++;
   }
 
   public FakeLog getLog(String topic, int logIndex) {
@@ -140,7 +147,8 @@ public final class FakeCluster {
     int id = request.correlationId();
     if (request instanceof Request.Hello) {
       long clusterId = clusterIds.getOrDefault(peer.address(), 7L);
-      return new Response.Welcome(id, clusterId, "node-" + peer.address(), MAX_PAYLOAD_BYTES);
+      return new Response.Welcome(
+          id, clusterId, "node-" + peer.address(), MAX_PAYLOAD_BYTES, topicGeneration);
     } else if (request instanceof Request.GetTopic topic) {
       return topics.containsKey(topic.name())
           ? new Response.Topic(

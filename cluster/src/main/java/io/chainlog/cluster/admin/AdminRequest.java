@@ -71,7 +71,7 @@ public sealed interface AdminRequest {
 
   /**
    * Ends the halt of controllers that were restored from a log older than the nodes' state. Every
-   * log is fenced above the epochs that nodes know, and recovers from all replicas that are up.
+   * log is fenced above the epochs that nodes know. Each node must poll or have been declared lost.
    */
   record AdoptNodeState(boolean preview) implements AdminRequest {}
 

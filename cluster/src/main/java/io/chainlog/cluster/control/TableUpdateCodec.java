@@ -40,7 +40,7 @@ final class TableUpdateCodec {
     writeList(output, update.topics(), TableUpdateCodec::writeTopic);
     writeList(output, update.chains(), TableUpdateCodec::writeChain);
     writeList(output, update.controllerAddresses(), Fields::writeString);
-    output.writeLong(update.copyLimitBytesPerSecond());
+    output.writeLong(update.copyLimitBytesPerSecond()).writeLong(update.topicGeneration());
     byte[] bytes = ByteBufUtil.getBytes(output, startIndex, output.writerIndex() - startIndex);
     CACHE.set(slot, new EncodedUpdate(update, bytes));
   }
@@ -53,6 +53,7 @@ final class TableUpdateCodec {
         readList(input, TableUpdateCodec::readTopic),
         readList(input, TableUpdateCodec::readChain),
         readList(input, Fields::readString),
+        input.readLong(),
         input.readLong());
   }
 

@@ -66,7 +66,8 @@ class ControlCodecTest {
           List.of(new TopicDescriptor("t", List.of(3), 3, 2, 14, 15)),
           List.of(CHAIN),
           List.of("c:1"),
-          16);
+          16,
+          17);
   static final List<ControlMessage> MESSAGES =
       List.of(
           new ControlMessage.PollRequest(

@@ -192,6 +192,10 @@ public final class RaftReplica implements Closeable {
     }
   }
 
+  public long getGroupId() {
+    return voter.getGroupId();
+  }
+
   public boolean isLeaderOf(long term) {
     return division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
   }

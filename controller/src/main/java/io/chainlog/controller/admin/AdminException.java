@@ -37,4 +37,8 @@ final class AdminException extends RuntimeException {
   AdminResponse toResponse() {
     return new AdminResponse.Failure(code, String.valueOf(getMessage()));
   }
+
+  static AdminException rejectNode(String nodeId) {
+    return rejectName("node '%s' is not registered".formatted(nodeId));
+  }
 }

@@ -73,7 +73,10 @@ public final class AdminPlanner {
         false,
         new Change.PutSettings(
             new ClusterSettings(
-                settings.clusterId(), settings.controllerAddresses(), bytesPerSecond)),
+                settings.clusterId(),
+                settings.controllerAddresses(),
+                bytesPerSecond,
+                settings.restore())),
         bytesPerSecond == 0
             ? "Copies have no rate limit."
             : "Each copy is limited to %d bytes a second.".formatted(bytesPerSecond));
@@ -117,7 +120,7 @@ public final class AdminPlanner {
   private NodeOperations selectNode(String nodeId) {
     NodeRecord node = state.findNode(nodeId);
     if (node == null || node.presence() == NodeRecord.Presence.REMOVED) {
-      throw AdminException.rejectName("node '%s' is not registered".formatted(nodeId));
+      throw AdminException.rejectNode(nodeId);
     }
     return new NodeOperations(observer.viewNode(node, nowMs), observer.viewChains(nowMs));
   }

@@ -10,6 +10,7 @@ import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -38,12 +39,12 @@ record Diagnosis(State state, String reason, String resolution) {
           State.WAITING,
           reason,
           silentIds.size() == members.size()
-              ? formatRestartAdvice(view.log().getMemberIds())
+              ? formatRestartAdvice(view, view.log().getMemberIds())
               : findRepairAdvice(view));
     }
     if (silentIds.size() == members.size()) {
       return new Diagnosis(
-          State.WAITING, "no member polls the controller", formatRestartAdvice(silentIds));
+          State.WAITING, "no member polls the controller", formatRestartAdvice(view, silentIds));
     }
     if (!view.log().isActive()) {
       return new Diagnosis(
@@ -112,7 +113,7 @@ record Diagnosis(State state, String reason, String resolution) {
                   State.WAITING,
                   "epoch %d is not covered without a report from %s"
                       .formatted(epoch, String.join(", ", missingNodes)),
-                  formatRestartAdvice(missingNodes));
+                  formatRestartAdvice(view, missingNodes));
       case CoverageRule.BelowCommitOffset(
               long endOffset,
               long commitOffset,
@@ -138,9 +139,24 @@ record Diagnosis(State state, String reason, String resolution) {
             .formatted(ADD_NODE, formatLogFlags(view), divergedIds.getFirst());
   }
 
-  private static String formatRestartAdvice(List<String> nodeIds) {
-    return "start %s, or for each disk that is gone run: chainlog node declare-lost %s"
-        .formatted(String.join(", ", nodeIds), nodeIds.size() == 1 ? nodeIds.getFirst() : "NODE");
+  private static String formatRestartAdvice(ChainView view, List<String> nodeIds) {
+    return formatRestartAdvice(
+        nodeIds.stream()
+            .map(id -> Objects.requireNonNull(view.replicas().get(id)).node())
+            .toList());
+  }
+
+  /** Names no node that polls, and advises no loss while one of the others may be running. */
+  static String formatRestartAdvice(List<NodeView> nodes) {
+    List<NodeView> downNodes = nodes.stream().filter(node -> !node.isLive()).toList();
+    if (downNodes.isEmpty()) {
+      return "";
+    }
+    String nodeIds = downNodes.stream().map(NodeView::getId).collect(Collectors.joining(", "));
+    return downNodes.stream().anyMatch(NodeOperations::mayBeRunning)
+        ? "start " + nodeIds
+        : "start %s, or for each disk that is gone run: chainlog node declare-lost %s"
+            .formatted(nodeIds, downNodes.size() == 1 ? nodeIds : "NODE");
   }
 
   private static String formatLogFlags(ChainView view) {

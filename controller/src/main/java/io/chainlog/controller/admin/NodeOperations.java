@@ -73,12 +73,20 @@ final class NodeOperations {
             .formatted(node.getId()));
   }
 
-  AdminOutcome declareLost(boolean preview) {
-    if (!node.isLost() && (node.isLive() || node.silenceMs() < Timeouts.UNREACHABLE_MS)) {
+  static boolean mayBeRunning(NodeView node) {
+    return !node.isLost() && node.silenceMs() < Timeouts.UNREACHABLE_MS;
+  }
+
+  static Change planLoss(NodeView node) {
+    if (mayBeRunning(node)) {
       throw AdminException.rejectState(
           "node %s may be running: it has been silent for only %d ms"
               .formatted(node.getId(), node.getPollAgeMs()));
     }
+    return new Change.PutNode(node.node().withPresence(NodeRecord.Presence.LOST));
+  }
+
+  AdminOutcome declareLost(boolean preview) {
     var effects = new ArrayList<String>();
     effects.add("No recovery waits for node %s.".formatted(node.getId()));
     for (String name : listLogs(view -> view.log().dependsOnStorage(node.getIdentity()))) {
@@ -86,10 +94,7 @@ final class NodeOperations {
           "Log %s may resume from one restarted disk. If that disk lost synced writes, the last acknowledged entries are lost."
               .formatted(name));
     }
-    return AdminOutcome.createResult(
-        preview,
-        List.of(new Change.PutNode(node.node().withPresence(NodeRecord.Presence.LOST))),
-        effects);
+    return AdminOutcome.createResult(preview, List.of(planLoss(node)), effects);
   }
 
   AdminOutcome checkSafeToStop() {

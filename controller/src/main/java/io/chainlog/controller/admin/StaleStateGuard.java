@@ -1,41 +1,39 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Slowness;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
-import io.chainlog.controller.state.Command;
-import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.chainlog.controller.state.RestoreRecord;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Halts a leader whose table is older than what a node knows. A deposed leader then only waits to
- * step down. Controllers that were restored from an old log wait for an operator to adopt the
- * nodes' state, because an epoch that they issued twice would lose data.
+ * Halts a leader whose table may be older than the nodes' state, because an epoch or a log id that
+ * it issued twice would lose data. A deposed leader then only waits to step down. For any other,
+ * the halt is part of the replicated state, so it outlasts both the leader and the node that caused
+ * it.
+ *
+ * <ul>
+ *   <li>A restore starts a halt, which ends by itself if every node has kept running and none knows
+ *       more than the table.
+ *   <li>Every other halt ends with an {@link Adoption}, which needs every node that is not lost.
+ * </ul>
  */
 public final class StaleStateGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(StaleStateGuard.class);
-
-  /** A node that is cut off during an adoption may know a higher version than any that polls. */
-  private static final long SKIPPED_VERSION_COUNT = 1_000_000;
-
-  private static final int ADOPTED_CHAIN_LENGTH = 3;
-  private static final int ADOPTED_MIN_CHAIN_LENGTH = 2;
+  private static final String ADOPT_COMMAND = "chainlog controller adopt-node-state";
 
   private record TimedPoll(Poll poll, long timeMs) {}
 
@@ -44,7 +42,12 @@ public final class StaleStateGuard {
   /** The latest poll of each node since the halt. */
   private final SortedMap<String, TimedPoll> polls = new TreeMap<>();
 
-  private String reason = "";
+  private RestoreRecord restore = RestoreRecord.NONE;
+  private long restoreId;
+
+  /** Differs from {@code restore.newerState} until the halt has committed. */
+  private String newerState = "";
+
   private long haltTimeMs;
 
   public StaleStateGuard(ClusterState state) {
@@ -52,23 +55,31 @@ public final class StaleStateGuard {
   }
 
   public boolean isHalted() {
-    return !reason.isEmpty();
+    return !newerState.isEmpty() || restoreId != restore.restoreId();
   }
 
-  /** Returns why the leader has halted and what ends the halt, or an empty string. */
-  public String getReason() {
-    return reason;
+  /** Follows the application of a command, and returns whether that ended the halt. */
+  public boolean handleCommit(long currentRestoreId, long nowMs) {
+    boolean wasHalted = isHalted();
+    restoreId = currentRestoreId;
+    if (!restore.equals(state.getSettings().restore())) {
+      restore = state.getSettings().restore();
+      newerState = restore.newerState();
+    }
+    if (wasHalted != isHalted()) {
+      haltTimeMs = nowMs;
+      polls.clear();
+    }
+    return wasHalted && !isHalted();
   }
 
   public void recordPoll(Poll poll, long nowMs) {
     String nodeId = poll.node().identity().nodeId();
-    String newerState = isHalted() ? null : findNewerState(poll);
-    if (newerState != null) {
-      haltTimeMs = nowMs;
-      reason =
-          "node %s knows %s; if the controllers were restored from an old log, run: chainlog controller adopt-node-state"
-              .formatted(nodeId, newerState);
-      LOGGER.error("This leader stops deciding: {}", reason);
+    String finding = newerState.isEmpty() ? findNewerState(poll) : null;
+    if (finding != null) {
+      haltTimeMs = isHalted() ? haltTimeMs : nowMs;
+      newerState = "node %s knows %s".formatted(nodeId, finding);
+      LOGGER.error("This leader stops deciding: {}; see chainlog cluster status", newerState);
     }
     if (isHalted()) {
       polls.put(nodeId, new TimedPoll(poll, nowMs));
@@ -86,99 +97,125 @@ public final class StaleStateGuard {
         return "log id %d, but the leader has %d logs".formatted(logId, state.getLogCount());
       }
       LogRecord log = state.getLog(logId);
-      if (getKnownEpoch(report) > log.chain().epoch()) {
+      if (Adoption.getKnownEpoch(report) > log.chain().epoch()) {
         return "epoch %d of log %s, but the leader has %d"
-            .formatted(getKnownEpoch(report), log.formatName(), log.chain().epoch());
+            .formatted(Adoption.getKnownEpoch(report), log.formatName(), log.chain().epoch());
       }
     }
     return null;
   }
 
-  /** Ends the halt if the applied {@code command} is an adoption, and returns whether it is. */
-  public boolean resumeAfter(Command command) {
-    if (!(command.changes().getFirst() instanceof Change.SkipTableVersions)) {
-      return false;
+  /** Returns the change that records the halt or ends it without an operator, if one is due. */
+  public List<Change> planChanges(long nowMs) {
+    var next = restore;
+    if (!newerState.isEmpty()) {
+      next = restore.withNewerState(newerState);
+    } else if (hasObservedNodes(nowMs) && isTableConfirmed(nowMs)) {
+      next = restore.withRestoreId(restoreId);
     }
-    reason = "";
-    polls.clear();
-    return true;
+    return next.equals(restore)
+        ? List.of()
+        : List.of(new Change.PutSettings(state.getSettings().withRestore(next)));
   }
 
-  /** Registers every polling node, and fences every log above the epochs that they know. */
-  public AdminOutcome planAdoption(boolean preview, long nowMs) {
-    polls.values().removeIf(timed -> nowMs - timed.timeMs() > Timeouts.UNREACHABLE_MS);
-    if (nowMs - haltTimeMs < Timeouts.UNREACHABLE_MS) {
+  /** A restarted node has no table, so it cannot show that a change of settings was lost. */
+  private boolean isTableConfirmed(long nowMs) {
+    return viewNodes(nowMs).stream()
+        .allMatch(node -> node.isLost() || (node.isLive() && node.hasTable(1)));
+  }
+
+  /** Nodes that the table lacks get this long to poll. */
+  private boolean hasObservedNodes(long nowMs) {
+    return nowMs - haltTimeMs >= Timeouts.UNREACHABLE_MS;
+  }
+
+  /** Returns why the leader has halted. */
+  String getReason() {
+    return newerState.isEmpty()
+        ? "the controllers were restored, and their table may be older than the nodes' state"
+        : newerState;
+  }
+
+  /** Returns what ends the halt. */
+  String formatAdvice(long nowMs) {
+    List<NodeView> missingNodes = findMissingNodes(nowMs);
+    return missingNodes.isEmpty()
+        ? "run: " + ADOPT_COMMAND
+        : Diagnosis.formatRestartAdvice(missingNodes) + "; then run: " + ADOPT_COMMAND;
+  }
+
+  /** Returns the nodes of the table and those that only their polls show, in order of id. */
+  List<NodeView> viewNodes(long nowMs) {
+    var views = new TreeMap<String, NodeView>();
+    for (NodeRecord node : state.getNodes()) {
+      if (node.presence() != NodeRecord.Presence.REMOVED) {
+        views.put(node.getIdentity().nodeId(), createView(node, null, nowMs - haltTimeMs));
+      }
+    }
+    polls.forEach(
+        (nodeId, timed) -> {
+          long silenceMs = nowMs - timed.timeMs() - timed.poll().extraDelayMs();
+          NodeRecord node = state.findNode(nodeId);
+          if (node == null) {
+            node = NodeRecord.createNode(timed.poll().node());
+          } else if (silenceMs < Timeouts.UNREACHABLE_MS) {
+            node = node.registerProcess(timed.poll().node());
+          }
+          views.put(nodeId, createView(node, timed.poll(), silenceMs));
+        });
+    return List.copyOf(views.values());
+  }
+
+  private static NodeView createView(NodeRecord node, @Nullable Poll poll, long silenceMs) {
+    return new NodeView(node, poll, false, silenceMs, 0, false, Slowness.NONE);
+  }
+
+  private List<NodeView> findMissingNodes(long nowMs) {
+    return viewNodes(nowMs).stream().filter(node -> !node.isLive() && !node.isLost()).toList();
+  }
+
+  /** Plans an operator's request during the halt. */
+  public AdminOutcome planRequest(AdminRequest request, long nowMs, long wallClockMs) {
+    if (!hasObservedNodes(nowMs)) {
       return AdminOutcome.createAnswer(
           new AdminResponse.Failure(
               AdminResponse.Code.UNAVAILABLE, "not all nodes have polled yet"));
     }
-    List<Poll> livePolls = polls.values().stream().map(TimedPoll::poll).toList();
-    var changes = new ArrayList<Change>();
-    var effects = new ArrayList<String>();
-    long version = livePolls.stream().mapToLong(Poll::tableVersion).max().orElse(0);
-    changes.add(new Change.SkipTableVersions(version + SKIPPED_VERSION_COUNT));
-    effects.add(
-        "Every log recovers from its longest replica on the nodes %s.".formatted(polls.keySet()));
-    for (NodeRecord node : state.getNodes()) {
-      String nodeId = node.getIdentity().nodeId();
-      if (!polls.containsKey(nodeId) && node.presence() == NodeRecord.Presence.EXPECTED) {
-        effects.add(
-            "Node %s does not poll. Entries that only such nodes hold are lost.".formatted(nodeId));
-      }
+    try {
+      return switch (request) {
+        case AdminRequest.AdoptNodeState adopt -> planAdoption(adopt.preview(), nowMs, wallClockMs);
+        case AdminRequest.DeclareNodeLost lost -> planLoss(lost, nowMs);
+        default ->
+            throw AdminException.rejectState(
+                "the controller leader has stopped deciding: %s; %s"
+                    .formatted(getReason(), formatAdvice(nowMs)));
+      };
+    } catch (AdminException exception) {
+      return AdminOutcome.createAnswer(exception.toResponse());
     }
-    var reporters = new TreeMap<Integer, List<NodeIdentity>>();
-    var knownEpochs = new HashMap<Integer, Long>();
-    for (Poll poll : livePolls) {
-      NodeRecord node = state.findNode(poll.node().identity().nodeId());
-      changes.add(
-          new Change.PutNode(
-              node == null
-                  ? NodeRecord.createNode(poll.node())
-                  : node.registerProcess(poll.node())));
-      for (ReplicaReport report : poll.replicas()) {
-        reporters
-            .computeIfAbsent(report.logId(), _ -> new ArrayList<>())
-            .add(poll.node().identity());
-        knownEpochs.merge(report.logId(), getKnownEpoch(report), Math::max);
-      }
-    }
-    var logs = new ArrayList<>(state.getLogs());
-    if (!reporters.isEmpty() && reporters.lastKey() >= logs.size()) {
-      TopicDescriptor topic = createTopic(logs.size(), reporters.lastKey());
-      changes.add(new Change.PutTopic(topic));
-      effects.add(
-          "%d logs of topics that the controllers do not know become topic %s."
-              .formatted(topic.logIds().size(), topic.name()));
-      for (int logId : topic.logIds()) {
-        var owner =
-            List.of(reporters.getOrDefault(logId, reporters.lastEntry().getValue()).getFirst());
-        logs.add(LogRecord.createLog(topic.name(), logId - state.getLogCount(), logId, owner));
-      }
-    }
-    var cause =
-        new Change.Cause(
-            Reconfiguration.Kind.FENCE, List.of(), "an operator adopted the nodes' state");
-    for (LogRecord log : logs) {
-      int logId = log.chain().logId();
-      LogEditor editor = log.editLog();
-      editor.fenceUnknownEpochs(
-          knownEpochs.getOrDefault(logId, 0L), reporters.getOrDefault(logId, List.of()));
-      changes.add(new Change.PutLog(editor.buildLog(), logId < state.getLogCount() ? cause : null));
-    }
-    return AdminOutcome.createResult(preview, changes, effects);
   }
 
-  private static TopicDescriptor createTopic(int firstLogId, int lastLogId) {
-    return new TopicDescriptor(
-        "adopted-" + firstLogId,
-        IntStream.rangeClosed(firstLogId, lastLogId).boxed().toList(),
-        ADOPTED_CHAIN_LENGTH,
-        ADOPTED_MIN_CHAIN_LENGTH,
-        0,
-        0);
+  private AdminOutcome planAdoption(boolean preview, long nowMs, long wallClockMs) {
+    List<NodeView> missingNodes = findMissingNodes(nowMs);
+    if (!missingNodes.isEmpty()) {
+      throw AdminException.rejectState(
+          "a node that does not poll may hold the only copy of acknowledged entries; "
+              + Diagnosis.formatRestartAdvice(missingNodes));
+    }
+
+    return new Adoption(state, viewNodes(nowMs)).planAdoption(restoreId, wallClockMs, preview);
   }
 
-  private static long getKnownEpoch(ReplicaReport report) {
-    return Math.max(report.epoch(), report.durablePosition().epoch());
+  private AdminOutcome planLoss(AdminRequest.DeclareNodeLost request, long nowMs) {
+    NodeView node =
+        viewNodes(nowMs).stream()
+            .filter(view -> view.getId().equals(request.node()))
+            .findFirst()
+            .orElseThrow(() -> AdminException.rejectNode(request.node()));
+    return AdminOutcome.createResult(
+        request.preview(),
+        NodeOperations.planLoss(node),
+        "No adoption waits for node %s. Entries that only lost nodes hold are given up."
+            .formatted(node.getId()));
   }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the operator's view of the cluster. The constructor takes immutable copies, so that {@link
@@ -35,9 +36,13 @@ public final class StatusBuilder {
   private final List<NodeView> nodes;
   private final List<ChainView> views;
 
+  /** Null unless the leader has halted. */
+  private final @Nullable Diagnosis halt;
+
   public StatusBuilder(
       ClusterState state,
       ClusterObserver observer,
+      StaleStateGuard guard,
       RequestCounts counts,
       long afterSequence,
       long nowMs) {
@@ -51,13 +56,20 @@ public final class StatusBuilder {
             state.getCommandCount(),
             state.getReconfigurationCount(),
             state.getRemovalCount());
-    nodes = observer.viewNodes(nowMs);
+    halt =
+        guard.isHalted()
+            ? new Diagnosis(LogStatus.State.WAITING, guard.getReason(), guard.formatAdvice(nowMs))
+            : null;
+    nodes = guard.isHalted() ? guard.viewNodes(nowMs) : observer.viewNodes(nowMs);
     views = observer.viewChains(nowMs);
   }
 
-  public ClusterStatus buildStatus(List<ControllerStatus> controllers, String halt) {
+  public ClusterStatus buildStatus(List<ControllerStatus> controllers) {
     var loads = new NodeLoads(views.stream().map(ChainView::log).toList());
-    List<LogStatus> logs = views.stream().map(StatusBuilder::buildLog).toList();
+    List<LogStatus> logs =
+        views.stream()
+            .map(view -> halt == null ? buildLog(view) : buildHaltedLog(view, halt))
+            .toList();
     Map<String, Long> replicaCounts =
         logs.stream()
             .flatMap(log -> log.members().stream())
@@ -66,8 +78,8 @@ public final class StatusBuilder {
     return new ClusterStatus(
         settings.clusterId(),
         tableVersion,
-        halt.isEmpty() && logs.stream().allMatch(log -> log.state() == LogStatus.State.WHOLE),
-        halt,
+        halt == null && logs.stream().allMatch(log -> log.state() == LogStatus.State.WHOLE),
+        halt == null ? "" : halt.reason() + "; " + halt.resolution(),
         settings.copyLimitBytesPerSecond(),
         nodes.stream()
             .map(
@@ -123,6 +135,11 @@ public final class StatusBuilder {
     return node.inBackoff() ? NodeStatus.State.BACKOFF : NodeStatus.State.UP;
   }
 
+  /** Lists no members, because those of a stale table may have been replaced. */
+  private static LogStatus buildHaltedLog(ChainView view, Diagnosis halt) {
+    return createLogStatus(view, halt, false, null, List.of(), List.of());
+  }
+
   private static LogStatus buildLog(ChainView view) {
     var health = new ChainHealth(view);
     var members = new ArrayList<LogStatus.Replica>();
@@ -155,14 +172,24 @@ public final class StatusBuilder {
             .findFirst()
             .map(ReplicaView::report)
             .orElse(null);
-    Diagnosis diagnosis = Diagnosis.diagnoseLog(health);
+    return createLogStatus(
+        view, Diagnosis.diagnoseLog(health), view.log().isActive(), head, members, others);
+  }
+
+  private static LogStatus createLogStatus(
+      ChainView view,
+      Diagnosis diagnosis,
+      boolean isActive,
+      @Nullable ReplicaReport head,
+      List<LogStatus.Replica> members,
+      List<LogStatus.Replica> others) {
     return new LogStatus(
         view.log().topic(),
         view.log().index(),
         view.getChain().logId(),
         view.getEpoch(),
         diagnosis.state(),
-        view.log().isActive(),
+        isActive,
         view.topic().chainLength(),
         head == null ? view.getChain().trimOffset() : head.startOffset(),
         view.getCommitOffset(),

@@ -54,25 +54,20 @@ final class TopicOperations {
     }
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutTopic(topic));
+    long firstEpoch = state.getSettings().restore().baseEpoch() + 1;
     for (int logId : topic.logIds()) {
       List<NodeIdentity> members = placement.placeChain(logId, topic.chainLength());
       changes.add(
           new Change.PutLog(
-              LogRecord.createLog(topic.name(), logId - firstLogId, logId, members), null));
+              LogRecord.createLog(topic.name(), logId - firstLogId, logId, firstEpoch, members),
+              null));
     }
     return AdminOutcome.createResult(false, changes, List.of(formatTopic(topic)));
   }
 
   static AdminOutcome setRetention(AdminRequest.SetRetention request, TopicDescriptor topic) {
     validateRetention(request.retentionBytes(), request.retentionMs());
-    var next =
-        new TopicDescriptor(
-            topic.name(),
-            topic.logIds(),
-            topic.chainLength(),
-            topic.minChainLength(),
-            request.retentionBytes(),
-            request.retentionMs());
+    TopicDescriptor next = topic.withRetention(request.retentionBytes(), request.retentionMs());
     return AdminOutcome.createResult(
         request.preview(), new Change.PutTopic(next), formatTopic(next));
   }

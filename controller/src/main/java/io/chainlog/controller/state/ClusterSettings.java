@@ -4,4 +4,11 @@ import java.util.List;
 
 /** The cluster-wide values of the table. {@code clusterId} is 0 until the first leader sets it. */
 public record ClusterSettings(
-    long clusterId, List<String> controllerAddresses, long copyLimitBytesPerSecond) {}
+    long clusterId,
+    List<String> controllerAddresses,
+    long copyLimitBytesPerSecond,
+    RestoreRecord restore) {
+  public ClusterSettings withRestore(RestoreRecord value) {
+    return new ClusterSettings(clusterId, controllerAddresses, copyLimitBytesPerSecond, value);
+  }
+}

@@ -28,7 +28,7 @@ public final class ClusterState {
   /** Null until it is needed for the present table version. */
   private @Nullable TableSnapshot table;
 
-  private ClusterSettings settings = new ClusterSettings(0, List.of(), 0);
+  private ClusterSettings settings = new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE);
 
   /** Increases with each command whose changes were applied. */
   private long revision;

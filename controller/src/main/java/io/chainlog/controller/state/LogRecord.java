@@ -28,14 +28,14 @@ public record LogRecord(
     @Nullable ReplicaMove move,
     List<DataLoss> dataLosses) {
 
-  /** Returns an empty log in epoch 1. */
+  /** Returns an empty log. */
   public static LogRecord createLog(
-      String topic, int index, int logId, List<NodeIdentity> identities) {
+      String topic, int index, int logId, long epoch, List<NodeIdentity> identities) {
     var members = identities.stream().map(id -> new ChainMember(id, ChainMember.State.SERVING));
     var chain =
         new ChainConfiguration(
             logId,
-            1,
+            epoch,
             ChainConfiguration.Mode.RUNNING,
             members.toList(),
             List.of(),
@@ -44,7 +44,7 @@ public record LogRecord(
             0,
             List.of());
     return new LogRecord(
-        topic, index, chain, 0, List.of(new EpochRecord(1, identities)), null, null, List.of());
+        topic, index, chain, 0, List.of(new EpochRecord(epoch, identities)), null, null, List.of());
   }
 
   public boolean isFenced() {

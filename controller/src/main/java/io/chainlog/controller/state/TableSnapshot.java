@@ -58,6 +58,7 @@ public final class TableSnapshot {
         Versioned.selectValues(topics, baseVersion),
         Versioned.selectValues(logs, baseVersion).stream().map(LogRecord::chain).toList(),
         settings.controllerAddresses(),
-        settings.copyLimitBytesPerSecond());
+        settings.copyLimitBytesPerSecond(),
+        settings.restore().topicGeneration());
   }
 }

@@ -179,7 +179,7 @@ class LogPlannerTest {
           nodeId, createReplica(nodeId, condition, status, suspicions, scenario.suspicionMs()));
     }
     LogRecord log =
-        LogRecord.createLog("t", 0, 0, List.of(createIdentity("A"), createIdentity("B")));
+        LogRecord.createLog("t", 0, 0, 1, List.of(createIdentity("A"), createIdentity("B")));
     LogEditor editor = log.editLog().recordActivation(1).startEpoch(members);
     if (scenario.isActive()) {
       editor.recordActivation(2);

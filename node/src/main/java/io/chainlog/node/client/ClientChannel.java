@@ -35,6 +35,9 @@ final class ClientChannel implements ClientConnection {
   /** 0 until the handshake has succeeded. */
   int protocolVersion;
 
+  /** What the handshake told the client, which has resolved its log ids in that generation. */
+  long topicGeneration;
+
   /**
    * Set on a connection past the node's limit. The refusal waits for Hello, because closing a
    * socket with unread input resets it, and under TLS nothing can be sent before the handshake.
@@ -85,6 +88,11 @@ final class ClientChannel implements ClientConnection {
   @Override
   public boolean isWritable() {
     return transitBytes.get() + getUnsentBytes() < UNSENT_LIMIT_BYTES;
+  }
+
+  String formatGenerationChange() {
+    return "topicGeneration=%d has ended; reconnect and resolve each topic again"
+        .formatted(topicGeneration);
   }
 
   Channel getChannel() {

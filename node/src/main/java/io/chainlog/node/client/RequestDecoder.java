@@ -65,13 +65,17 @@ final class RequestDecoder extends ByteToMessageDecoder {
     updateReadInterest();
   }
 
-  /** Closes the connection if a deadline has passed or its credential is no longer valid. */
+  /**
+   * Closes the connection if a deadline has passed, or its credential or its log ids are outdated.
+   */
   void checkConnection(long nowNanos) {
     Credential credential = client.credential;
     if (credential == null) {
       if (nowNanos - connectNanos > HANDSHAKE_TIMEOUT_NANOS) {
         client.refuseConnection(ErrorCode.UNAVAILABLE, "timed out waiting for Hello");
       }
+    } else if (client.topicGeneration != runtime.topicGeneration().get()) {
+      client.refuseConnection(ErrorCode.UNAVAILABLE, client.formatGenerationChange());
     } else if (reservedBytes > 0
         && nowNanos - reservationNanos > RESERVATION_TIMEOUT_NANOS
         && loop.getLargeFrameBudget().hasWaiters()) {
@@ -235,6 +239,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
       return;
     }
     client.credential = credential;
+    client.topicGeneration = runtime.topicGeneration().get();
     client.protocolVersion = hello.protocolVersion();
     validator = new EntryValidator(client, credential.permissions(), maxPayloadBytes);
     client.sendLocalResponse(
@@ -242,7 +247,8 @@ final class RequestDecoder extends ByteToMessageDecoder {
             hello.correlationId(),
             runtime.clusterId().get(),
             runtime.identity().nodeId(),
-            maxPayloadBytes));
+            maxPayloadBytes,
+            client.topicGeneration));
   }
 
   private boolean hasRequestedReservation() {

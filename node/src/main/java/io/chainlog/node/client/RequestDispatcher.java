@@ -12,10 +12,8 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Passes requests to the core once the chain table shows that their topic is allowed. */
 final class RequestDispatcher {
@@ -36,8 +34,18 @@ final class RequestDispatcher {
   }
 
   void dispatchAppend(ClientChannel client, AppendView append) {
+    if (isGenerationOutdated(client)) {
+      AppendRefusals.refuseAppend(
+          client,
+          append,
+          Stage.ARRIVAL,
+          ErrorCode.UNAVAILABLE,
+          client.formatGenerationChange(),
+          null);
+      return;
+    }
     int logId = append.getLogId();
-    // A log never changes its topic, so each connection is checked once for each log.
+    // A log keeps its topic within a generation, so each connection is checked once for each log.
     if (secured && (logId < 0 || !client.appendableLogIds.get(logId))) {
       Predicate<String> isAllowed =
           topic -> getPermissions(client).allowsAction(Action.APPEND, topic);
@@ -59,8 +67,15 @@ final class RequestDispatcher {
       adminRelay.relayRequest(
           admin,
           getPermissions(client),
-          listControllerAddresses(),
+          core.listControllerAddresses(),
           response -> runtime.coreLoop().execute(() -> client.sendResponse(response)));
+    } else if (isGenerationOutdated(client)) {
+      client.sendResponse(
+          new Response.Refused(
+              request.correlationId(),
+              ErrorCode.UNAVAILABLE,
+              client.formatGenerationChange(),
+              null));
     } else if (!secured || authorizeRequest(client, request)) {
       core.handleRequest(client, request);
     }
@@ -70,11 +85,9 @@ final class RequestDispatcher {
     core.handleClientClose(client);
   }
 
-  private List<String> listControllerAddresses() {
-    return Stream.concat(
-            Stream.of(core.getControllerAddress()), runtime.config().controllerAddresses().stream())
-        .distinct()
-        .toList();
+  /** Such a connection closes at its next check, and its log ids may belong to another topic. */
+  private boolean isGenerationOutdated(ClientChannel client) {
+    return client.topicGeneration != core.getTable().getTopicGeneration();
   }
 
   private boolean authorizeRequest(ClientChannel client, Request request) {

@@ -85,7 +85,7 @@ public class ScriptedController implements AutoCloseable {
                         List.of()))
             .toList();
     List<NodeDescriptor> nodes = polls.values().stream().map(Poll::node).toList();
-    table = new TableUpdate(0, version, nodes, topics, chains, List.of(getAddress()), 0);
+    table = new TableUpdate(0, version, nodes, topics, chains, List.of(getAddress()), 0, 0);
     pushReplies();
   }
 

@@ -33,7 +33,8 @@ class ClientLoopTest {
 
   private final NodeLoop nodeLoop = TestLoops.createLoop();
   private final ClientLoop loop =
-      new ClientLoop(new NodeRuntime(null, null, null, null, null, nodeLoop, null), nodeLoop, null);
+      new ClientLoop(
+          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null), nodeLoop, null);
   private final SocketChannel channel = EventLoops.createSocketChannel();
   private final ClientChannel client = new ClientChannel(channel, loop);
   private Socket socket;

@@ -133,7 +133,8 @@ public final class ClientLink implements ClientConnection {
                   request.correlationId(),
                   process.getStore().getClusterId(),
                   node.getName(),
-                  EntryFormat.MAX_PAYLOAD_BYTES));
+                  EntryFormat.MAX_PAYLOAD_BYTES,
+                  0));
       case Request.Append append -> {
         byte[] buffer = append.entry().clone();
         var view =

@@ -1,0 +1,107 @@
+package io.chainlog.client.core;
+
+import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
+import static io.chainlog.client.testing.SimulatedNetwork.LOG;
+import static io.chainlog.client.testing.SimulatedNetwork.appendText;
+import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.testing.FakeCluster;
+import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A client that keeps running while an adoption changes what topic names denote. */
+class TopicGenerationTest implements SubscriptionListener {
+  private final SimulatedNetwork network = new SimulatedNetwork();
+  private final FakeCluster cluster = network.cluster;
+  private final ClientCore client = network.createClient(createOptions());
+  private final List<Long> offsets = new ArrayList<>();
+  private final CompletableFuture<ChainlogException> error = new CompletableFuture<>();
+
+  @Override
+  public void handleEntry(LogEntry entry) {
+    offsets.add(entry.getOffset());
+  }
+
+  @Override
+  public void handleError(ChainlogException failure) {
+    error.complete(failure);
+  }
+
+  @BeforeEach
+  void cacheRoutes() {
+    network.awaitResult(appendText(client, 0, "before"));
+    client.subscribe(LOG, StartPosition.atOffset(0), this);
+    network.scheduler.runUntil(() -> offsets.size() == 1);
+    cluster.received.clear();
+  }
+
+  private void adoptTopic(String name) {
+    cluster.renameTopic(name, "adopted");
+    cluster.getMembers().forEach(network::resetConnections);
+  }
+
+  @Test
+  void sendsNoRequestToLogsOfFormerName() {
+    adoptTopic(LOG.topic());
+
+    var append = appendText(client, 1, "after");
+    var reads = List.of(client.read(LOG, 0, 1), client.readFromMember(HEAD, LOG, 0, 1));
+
+    assertThat(network.awaitResult(append).errorCode()).isEqualTo(ErrorCode.UNKNOWN_TOPIC);
+    for (var read : reads) {
+      assertThatThrownBy(() -> network.awaitResult(read)).hasMessageContaining("no longer has");
+    }
+    assertThat(network.awaitResult(error).getErrorCode()).isEqualTo(ErrorCode.UNKNOWN_TOPIC);
+    assertThat(cluster.countRequests(Request.Append.class)).isZero();
+    assertThat(cluster.countRequests(Request.Subscribe.class)).isZero();
+  }
+
+  @Test
+  void usesNewTopicThatReusesName() {
+    adoptTopic(LOG.topic());
+    cluster.createTopic(LOG.topic(), 2);
+    network.awaitResult(error);
+
+    assertThat(network.awaitResult(appendText(client, 1, "after")).offset()).isZero();
+    assertThat(network.awaitResult(client.getOffsetRange(LOG)).latestOffset()).isEqualTo(1);
+    assertThat(network.awaitResult(client.getLogCount(LOG.topic()))).isEqualTo(2);
+  }
+
+  @Test
+  void continuesWithTopicThatKeepsItsLogs() {
+    cluster.createTopic("other", 1);
+    adoptTopic("other");
+
+    assertThat(network.awaitResult(appendText(client, 1, "after")).offset()).isEqualTo(1);
+    network.scheduler.runUntil(() -> offsets.size() == 2);
+    assertThat(error).isNotDone();
+  }
+
+  @Test
+  void refusesNodeOfEarlierGeneration() {
+    adoptTopic(LOG.topic());
+    network.awaitResult(error);
+    cluster.script =
+        request ->
+            request instanceof Request.Hello
+                ? new Response.Welcome(0, 7, "stale", FakeCluster.MAX_PAYLOAD_BYTES, 0)
+                : null;
+    client.dropConnections();
+
+    assertThatThrownBy(() -> network.awaitResult(client.pingNode(HEAD)))
+        .hasMessageContaining("expected topicGeneration=1");
+  }
+}

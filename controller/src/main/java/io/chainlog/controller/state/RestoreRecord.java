@@ -1,0 +1,23 @@
+package io.chainlog.controller.state;
+
+/**
+ * Whether the table is known to be as new as the nodes' state.
+ *
+ * @param restoreId the last restore after which the table was compared with all nodes, or 0
+ * @param newerState what a node knows beyond the table, or empty; only an adoption clears it
+ * @param topicGeneration increases with each adoption, after which a topic name may denote other
+ *     logs
+ * @param baseEpoch every epoch since the last adoption is higher, and no lost decision's epoch is
+ */
+public record RestoreRecord(
+    long restoreId, String newerState, long topicGeneration, long baseEpoch) {
+  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0);
+
+  public RestoreRecord withRestoreId(long value) {
+    return new RestoreRecord(value, newerState, topicGeneration, baseEpoch);
+  }
+
+  public RestoreRecord withNewerState(String value) {
+    return new RestoreRecord(restoreId, value, topicGeneration, baseEpoch);
+  }
+}
