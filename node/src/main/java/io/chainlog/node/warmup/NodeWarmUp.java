@@ -12,7 +12,6 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.platform.FileTrees;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,7 +78,8 @@ public final class NodeWarmUp implements SubscriptionListener {
   /** Returns the number of entries that the subscriptions delivered. */
   static long runWarmUp(boolean secure)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    Path directory = Files.createTempDirectory("chainlog-warm-up");
+    Path directory =
+        WarmUpDirectories.createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
     try (var cluster = new WarmUpCluster(directory, secure, TOPIC)) {
       return new NodeWarmUp(cluster).runCycles();
     } finally {
