@@ -24,7 +24,9 @@ public final class NodeContext {
   private final NodeEnvironment environment;
   private final ControllerPoller poller;
   private final ChainTable table = new ChainTable();
+  private final MemoryLimits memoryLimits;
   private final AppendBudget appendBudget;
+  private final ByteBudget readAheadBudget;
   private final NodeHealth health;
   private final BulkPacer bulkPacer;
 
@@ -39,7 +41,9 @@ public final class NodeContext {
     this.scheduler = scheduler;
     this.environment = environment;
     this.poller = poller;
-    this.appendBudget = new AppendBudget(environment.getMaxHeapBytes());
+    this.memoryLimits = new MemoryLimits(environment.getMaxHeapBytes());
+    this.appendBudget = new AppendBudget(memoryLimits);
+    this.readAheadBudget = new ByteBudget(memoryLimits.getReadAheadBytes());
     this.health = new NodeHealth(scheduler, environment::getRunQueueDelayNanos);
     this.bulkPacer = new BulkPacer(scheduler);
   }
@@ -64,8 +68,16 @@ public final class NodeContext {
     return table;
   }
 
+  public MemoryLimits getMemoryLimits() {
+    return memoryLimits;
+  }
+
   public AppendBudget getAppendBudget() {
     return appendBudget;
+  }
+
+  public ByteBudget getReadAheadBudget() {
+    return readAheadBudget;
   }
 
   public NodeHealth getHealth() {

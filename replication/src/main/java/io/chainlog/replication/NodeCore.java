@@ -174,6 +174,10 @@ public final class NodeCore {
     return context.getHealth().getDelays();
   }
 
+  public MemoryLimits getMemoryLimits() {
+    return context.getMemoryLimits();
+  }
+
   public ChainTable getTable() {
     return context.getTable();
   }

@@ -20,7 +20,7 @@ public interface NodeEnvironment {
   /** Sends a poll, and connects if needed. It may be dropped. */
   void sendPoll(String controllerAddress, Poll poll);
 
-  /** Returns the size of the heap, which lowers the limits of the append queues if it is small. */
+  /** Returns the size of the heap, from which the {@link MemoryLimits} derive. */
   default long getMaxHeapBytes() {
     return Long.MAX_VALUE;
   }

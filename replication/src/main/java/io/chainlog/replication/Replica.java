@@ -275,6 +275,7 @@ final class Replica {
         || !member.getHeartbeats().isEveryMemberHealthy()
         || !chain.learners().isEmpty()
         || reads.hasSubscriptions()
+        || (appends != null && appends.hasWaitingAppends())
         || log.getCommitOffset() < log.getEndOffset()
         || !log.getMissingRanges().isEmpty();
   }

@@ -34,13 +34,13 @@ public record StorageOptions(
     checkRange("scrubBytesPerSecond", scrubBytesPerSecond, 1L << 40);
   }
 
-  /** Returns these options with a cache that leaves most of a small heap free. */
+  /** Returns these options with a cache and a hint table that leave most of a small heap free. */
   public StorageOptions limitToHeap(long maxHeapBytes) {
     return new StorageOptions(
         dataFileBytes,
         checkpointDelayMs,
-        Math.min(cacheBytes, maxHeapBytes / 32),
-        hintTableEntries,
+        Math.min(cacheBytes, maxHeapBytes / 48),
+        (int) Math.min(hintTableEntries, maxHeapBytes / 512),
         reservedDiskBytes,
         scrubBytesPerSecond);
   }

@@ -71,7 +71,7 @@ final class ClientChannel implements ClientConnection {
 
   @Override
   public void sendResponse(Response response) {
-    transitBytes.addAndGet(countBatchBytes(response));
+    addTransitBytes(countBatchBytes(response));
     loop.getCoreResponses().addResponse(this, response);
   }
 
@@ -87,7 +87,8 @@ final class ClientChannel implements ClientConnection {
 
   @Override
   public boolean isWritable() {
-    return transitBytes.get() + getUnsentBytes() < UNSENT_LIMIT_BYTES;
+    return transitBytes.get() + getUnsentBytes() < UNSENT_LIMIT_BYTES
+        && loop.getTransitBudget().hasCapacity();
   }
 
   String formatGenerationChange() {
@@ -125,7 +126,7 @@ final class ClientChannel implements ClientConnection {
     if (channel.isActive()) {
       ResponseCodec.encodeResponse(response, reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
     }
-    transitBytes.addAndGet(-batchBytes);
+    addTransitBytes(-batchBytes);
     if (batchBytes > MAX_BUFFER_GROWTH_BYTES) {
       loop.getResponseBudget().recordResponse(this, batchBytes);
     }
@@ -158,6 +159,11 @@ final class ClientChannel implements ClientConnection {
       var _ = channel.writeAndFlush(buffer, channel.voidPromise());
       loop.getResponseBudget().recordResponse(this, byteCount);
     }
+  }
+
+  private void addTransitBytes(int byteCount) {
+    transitBytes.addAndGet(byteCount);
+    loop.getTransitBudget().addBytes(byteCount);
   }
 
   private void sendHeldAcknowledgement() {

@@ -42,8 +42,11 @@ public final class ClientListener {
                 DescriptorTable.getLimit(), runtime.config().httpAddress() != null)
             .clientLimit();
     var dispatcher = new RequestDispatcher(runtime, core);
+    var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());
     nodeLoops.forEach(
-        loop -> loops.put(loop.getEventLoop(), new ClientLoop(runtime, loop, dispatcher)));
+        loop ->
+            loops.put(
+                loop.getEventLoop(), new ClientLoop(runtime, loop, dispatcher, transitBudget)));
   }
 
   public void startListening() throws IOException {

@@ -4,19 +4,22 @@ import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ByteBudget;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,12 @@ final class ClientLoop {
   /** With all chunks at the core, the loop blocks, which pushes back through TCP. */
   private static final int CHUNK_COUNT = 16;
 
+  /** A large frame counts as several chunks, but two fit, so decoding overlaps the core's work. */
+  private static final int MAX_PERMITS_PER_CHUNK = CHUNK_COUNT / 2;
+
+  /** Bounds the direct memory of large frames that have been received in part. */
+  private static final long PARTIAL_FRAME_LIMIT_BYTES = 32 << 20;
+
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A read that does not fill its buffer ends the read loop without a second system call. */
@@ -39,7 +48,9 @@ final class ClientLoop {
   private final NodeLoop coreLoop;
   private final NodeLoop loop;
   private final RequestDispatcher dispatcher;
-  private final BlockingDeque<RequestChunk> freeChunks = new LinkedBlockingDeque<>();
+  private final TransitBudget transitBudget;
+  private final Semaphore chunkPermits = new Semaphore(CHUNK_COUNT);
+  private final Deque<RequestChunk> freeChunks = new ConcurrentLinkedDeque<>();
   private final Queue<RequestChunk> submittedChunks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger submittedCount = new AtomicInteger();
   private final BlockingQueue<ResponseChunk> pendingResponses = new LinkedBlockingQueue<>();
@@ -48,7 +59,7 @@ final class ClientLoop {
   private final Set<RequestDecoder> decoders = new HashSet<>();
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
   private final ResponseBudget responseBudget = new ResponseBudget();
-  private final LargeFrameBudget largeFrameBudget = new LargeFrameBudget();
+  private final ByteBudget largeFrameBudget = new ByteBudget(PARTIAL_FRAME_LIMIT_BYTES);
   private final DirectSender directSender = new DirectSender();
   private @Nullable RequestChunk requests;
   private int chunkCountSinceFlush;
@@ -57,14 +68,16 @@ final class ClientLoop {
   private final AppendView appendView = new AppendView();
   private @Nullable ResponseChunk coreResponses;
 
-  ClientLoop(NodeRuntime runtime, NodeLoop loop, RequestDispatcher dispatcher) {
+  ClientLoop(
+      NodeRuntime runtime,
+      NodeLoop loop,
+      RequestDispatcher dispatcher,
+      TransitBudget transitBudget) {
     this.runtime = runtime;
     this.coreLoop = runtime.coreLoop();
     this.loop = loop;
     this.dispatcher = dispatcher;
-    for (int index = 0; index < CHUNK_COUNT; index++) {
-      freeChunks.add(new RequestChunk());
-    }
+    this.transitBudget = transitBudget;
   }
 
   void startLoop() {
@@ -118,7 +131,7 @@ final class ClientLoop {
       }
     }
     if (requests == null) {
-      requests = takeFreeChunk();
+      requests = takeFreeChunk(frameBytes);
     }
     loop.recordEntries(1, frameBytes);
     return requests;
@@ -132,11 +145,15 @@ final class ClientLoop {
     return responseBudget;
   }
 
+  TransitBudget getTransitBudget() {
+    return transitBudget;
+  }
+
   DirectSender getDirectSender() {
     return directSender;
   }
 
-  LargeFrameBudget getLargeFrameBudget() {
+  ByteBudget getLargeFrameBudget() {
     return largeFrameBudget;
   }
 
@@ -176,6 +193,7 @@ final class ClientLoop {
     coreLoop.recordEntries(chunk.dispatchEvents(dispatcher, appendView), byteCount);
     // The most recently used chunk is the one most likely to be in a CPU cache.
     freeChunks.addFirst(chunk);
+    chunkPermits.release(countPermits(byteCount));
     if (submittedCount.decrementAndGet() > 0) {
       coreLoop.execute(this::dispatchNextChunk);
     }
@@ -188,19 +206,23 @@ final class ClientLoop {
     dirtyChannels.clear();
   }
 
-  private RequestChunk takeFreeChunk() {
+  private RequestChunk takeFreeChunk(int frameBytes) {
     try {
-      while (!coreLoop.isStopped()) {
-        RequestChunk chunk = freeChunks.pollFirst(100, TimeUnit.MILLISECONDS);
-        if (chunk != null) {
-          return chunk;
-        }
+      // A stopped core dispatches nothing, so the chunk needs no permit.
+      boolean acquired = false;
+      while (!acquired && !coreLoop.isStopped()) {
+        acquired = chunkPermits.tryAcquire(countPermits(frameBytes), 100, TimeUnit.MILLISECONDS);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    // The stopped core dispatches nothing, so this chunk is discarded.
-    return new RequestChunk();
+    return Objects.requireNonNullElseGet(freeChunks.pollFirst(), RequestChunk::new);
+  }
+
+  /** A frame that exceeds the capacity of a chunk is the only event in its chunk. */
+  private static int countPermits(int byteCount) {
+    return Math.clamp(
+        Math.ceilDiv(byteCount, RequestChunk.CAPACITY_BYTES), 1, MAX_PERMITS_PER_CHUNK);
   }
 
   private void checkConnections() {

@@ -8,6 +8,7 @@ import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.RequestCodec;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.ByteBudget;
 import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
@@ -23,13 +24,16 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** The incoming side of a client's connection: its handshake, framing and flow control. */
-final class RequestDecoder extends ByteToMessageDecoder {
+final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Requester {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestDecoder.class);
 
   /** The limit of every frame but an append. */
   private static final int MAX_REQUEST_BYTES = 16 << 10;
 
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A connection reads the rest of a frame of this size only with a reservation for all of it. */
+  private static final int MIN_RESERVED_FRAME_BYTES = 16 << 10;
 
   /** How long a connection may hold a reservation while others wait for one. */
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -58,7 +62,8 @@ final class RequestDecoder extends ByteToMessageDecoder {
     this.maxPayloadBytes = runtime.config().maxPayloadBytes();
   }
 
-  void handleReservation(int byteCount) {
+  @Override
+  public void handleReservation(int byteCount) {
     waitingForReservation = false;
     reservedBytes = byteCount;
     reservationNanos = System.nanoTime();
@@ -110,7 +115,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
     discardSomeReadBytes();
     ByteBuf partialFrame = internalBuffer();
     // The start of a small frame must not keep a large read buffer on each connection.
-    if (partialFrame.capacity() > LargeFrameBudget.MIN_FRAME_BYTES && !hasRequestedReservation()) {
+    if (partialFrame.capacity() > MIN_RESERVED_FRAME_BYTES && !hasRequestedReservation()) {
       partialFrame.discardReadBytes().capacity(partialFrame.readableBytes());
     }
     updateReadInterest();
@@ -176,7 +181,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
     }
     int frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes);
     if (frameBytes < 0) {
-      if (declaredBytes >= LargeFrameBudget.MIN_FRAME_BYTES && !hasRequestedReservation()) {
+      if (declaredBytes >= MIN_RESERVED_FRAME_BYTES && !hasRequestedReservation()) {
         waitingForReservation = true;
         loop.getLargeFrameBudget().requestReservation(this, (int) declaredBytes);
         updateReadInterest();

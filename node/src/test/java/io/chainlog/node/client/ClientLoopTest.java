@@ -6,6 +6,7 @@ import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.node.TestLoops;
 import io.chainlog.platform.EventLoops;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.netty.buffer.ByteBuf;
@@ -18,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -32,9 +34,13 @@ class ClientLoopTest {
   private static final int READ_TIMEOUT_MS = 60_000;
 
   private final NodeLoop nodeLoop = TestLoops.createLoop();
+  private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
       new ClientLoop(
-          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null), nodeLoop, null);
+          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null),
+          nodeLoop,
+          null,
+          transitBudget);
   private final SocketChannel channel = EventLoops.createSocketChannel();
   private final ClientChannel client = new ClientChannel(channel, loop);
   private Socket socket;
@@ -89,6 +95,18 @@ class ClientLoopTest {
     assertAcknowledgements(0, 1);
     assertThat(receiveResponse()).isEqualTo(new Response.Pong(9));
     assertAcknowledgements(1, 2);
+  }
+
+  @Test
+  void isUnwritableWhileOtherConnectionsUseTheTransitBudget() throws IOException {
+    var otherClient = new ClientChannel(channel, loop);
+    client.sendResponse(new Response.Entries(1, List.of(RecordBatch.createMarker(1, 0)), 0));
+    assertThat(otherClient.isWritable()).isFalse();
+
+    loop.submitCoreResponses();
+    assertThat(socket.getInputStream().read()).isNotNegative();
+
+    assertThat(transitBudget.hasCapacity()).isTrue();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -8,8 +7,6 @@ import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.ReplicaContext;
-import io.chainlog.storage.LookupResult;
-import io.chainlog.storage.StoredEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +37,8 @@ final class AppendAdmission {
   Outcome admitAppend(
       ClientConnection connection,
       AppendView append,
-      @Nullable LookupResult ownLookup,
-      @Nullable LookupResult predecessorLookup,
+      @Nullable AppendLookup ownLookup,
+      @Nullable AppendLookup predecessorLookup,
       boolean diskFull) {
     boolean followsDrop = connection.getDroppedAppends().checkFollowsDrop(Stage.ADMISSION, append);
     UncommittedEntries uncommitted = sequencer.getEntries();
@@ -59,7 +56,7 @@ final class AppendAdmission {
       return Outcome.FINISHED;
     }
     long highestRequestId = append.findHighestRequestId(replica.getLog());
-    if (append.getRequestId() <= highestRequestId && !(ownLookup instanceof LookupResult.Absent)) {
+    if (append.getRequestId() <= highestRequestId && !(ownLookup instanceof AppendLookup.Absent)) {
       return answerFromLookup(connection, append, ownLookup);
     }
     if (diskFull) {
@@ -76,15 +73,15 @@ final class AppendAdmission {
         && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND) {
       // An expired id may never have been in the log.
       if (previousId > highestRequestId
-          || predecessorLookup instanceof LookupResult.Absent
-          || predecessorLookup instanceof LookupResult.Expired) {
+          || predecessorLookup instanceof AppendLookup.Absent
+          || predecessorLookup instanceof AppendLookup.Expired) {
         return refuseAppend(
             connection,
             append,
             ErrorCode.PREDECESSOR_MISSING,
             "previousRequestId=" + previousId + " is not in the log");
       }
-      if (predecessorLookup == null || predecessorLookup instanceof LookupResult.Undetermined) {
+      if (predecessorLookup == null || predecessorLookup instanceof AppendLookup.Undetermined) {
         return Outcome.NEEDS_PREDECESSOR_LOOKUP;
       }
     }
@@ -93,22 +90,18 @@ final class AppendAdmission {
   }
 
   private Outcome answerFromLookup(
-      ClientConnection connection, AppendView append, @Nullable LookupResult lookup) {
-    if (lookup instanceof LookupResult.Expired) {
+      ClientConnection connection, AppendView append, @Nullable AppendLookup lookup) {
+    if (lookup instanceof AppendLookup.Expired) {
       return refuseAppend(
           connection,
           append,
           ErrorCode.REQUEST_EXPIRED,
           "the id is at or below the client's highest trimmed request id");
     }
-    if (!(lookup instanceof LookupResult.Found(StoredEntry original))) {
+    if (!(lookup instanceof AppendLookup.Found original)) {
       return Outcome.NEEDS_OWN_LOOKUP;
     }
-    if (!EntryFormat.isSameEntry(
-        original.batch().getBytes(),
-        original.entryIndex(),
-        append.getBuffer(),
-        append.getEntryIndex())) {
+    if (!original.isSameEntry()) {
       connection.sendResponse(createReuseRefusal(append, original.offset()));
       return Outcome.FINISHED;
     }

@@ -1,21 +1,26 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.replication.MemoryLimits;
+
 /**
- * The byte limits on appends in a node's heads. A log may always use a small amount, so logs that
- * cannot commit do not stop the others.
+ * The byte limits on appends in a node's heads. A log that uses almost nothing may draw on a
+ * reserve beyond the node's limit, so logs that cannot commit do not stop the others. The reserve
+ * has a limit too, because one append of each log can be megabytes.
  */
 public final class AppendBudget {
+  private static final long RESERVE_THRESHOLD_BYTES = 64 << 10;
+
   /** A limit per log and a limit for all logs together. */
   static final class Limit {
-    private final long guaranteedBytes;
     private final long logLimitBytes;
     private final long nodeLimitBytes;
+    private final long reserveBytes;
     private long nodeBytes;
 
-    Limit(long guaranteedBytes, long logLimitBytes, long nodeLimitBytes) {
-      this.guaranteedBytes = guaranteedBytes;
+    Limit(long logLimitBytes, long nodeLimitBytes, long reserveBytes) {
       this.logLimitBytes = logLimitBytes;
       this.nodeLimitBytes = nodeLimitBytes;
+      this.reserveBytes = reserveBytes;
     }
 
     Account openAccount() {
@@ -33,8 +38,9 @@ public final class AppendBudget {
     }
 
     boolean hasCapacity() {
-      return logBytes < limit.guaranteedBytes
-          || (logBytes < limit.logLimitBytes && limit.nodeBytes < limit.nodeLimitBytes);
+      return logBytes < RESERVE_THRESHOLD_BYTES
+          ? limit.nodeBytes < limit.nodeLimitBytes + limit.reserveBytes
+          : logBytes < limit.logLimitBytes && limit.nodeBytes < limit.nodeLimitBytes;
     }
 
     void addBytes(long byteCount) {
@@ -53,10 +59,9 @@ public final class AppendBudget {
   /** Received and not admitted. */
   final Limit held;
 
-  /** Creates limits that together take at most 3/16 of a small heap. */
-  public AppendBudget(long maxHeapBytes) {
-    long unitBytes = Math.min(8 << 20, maxHeapBytes / 32);
-    uncommitted = new Limit(64 << 10, unitBytes, 2 * unitBytes);
-    held = new Limit(64 << 10, 3 * unitBytes, 4 * unitBytes);
+  public AppendBudget(MemoryLimits limits) {
+    long unitBytes = limits.getAppendUnitBytes();
+    uncommitted = new Limit(unitBytes, 2 * unitBytes, limits.getAppendReserveBytes());
+    held = new Limit(3 * unitBytes, 4 * unitBytes, limits.getAppendReserveBytes());
   }
 }

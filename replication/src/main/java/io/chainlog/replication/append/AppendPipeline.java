@@ -84,6 +84,7 @@ public final class AppendPipeline {
   /** A stalled disk must not keep batches from the other members, whose progress exposes it. */
   public void handleTick() {
     sealDue = true;
+    sequencer.shrinkUnusedBuffer();
   }
 
   /**
@@ -104,6 +105,10 @@ public final class AppendPipeline {
       sequencer.sealBatch();
     }
     sealDue = false;
+  }
+
+  public boolean hasWaitingAppends() {
+    return !waiting.isEmpty() || clientQueues.hasReadyClient();
   }
 
   public boolean hasOpenBatch() {

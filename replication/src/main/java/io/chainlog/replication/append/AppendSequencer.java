@@ -90,10 +90,18 @@ final class AppendSequencer {
             log.getEpochHistory().getLastEpoch(),
             firstOffset,
             timestampMs));
-    if (openBuffer.length > Math.max(RETAINED_BUFFER_BYTES, 4 * openByteCount)) {
+    if (openBuffer.length
+        > Math.clamp(4L * openByteCount, RETAINED_BUFFER_BYTES, 2 * RecordBatch.TARGET_BYTES)) {
       openBuffer = new byte[RETAINED_BUFFER_BYTES];
     }
     openByteCount = RecordBatch.HEADER_BYTES;
+  }
+
+  /** Otherwise every log would keep a buffer of the size of its last batch. */
+  void shrinkUnusedBuffer() {
+    if (!hasOpenBatch() && openBuffer.length > RETAINED_BUFFER_BYTES) {
+      openBuffer = new byte[RETAINED_BUFFER_BYTES];
+    }
   }
 
   void acknowledgeCommitted() {

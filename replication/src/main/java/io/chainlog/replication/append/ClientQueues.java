@@ -110,7 +110,7 @@ final class ClientQueues {
                   && uncommitted.findOffset(held.append, requestId)
                       == UncommittedEntries.NOT_FOUND) {
                 if (requestId > highestRequestId) {
-                  held.ownLookup = new LookupResult.Absent();
+                  held.ownLookup = new AppendLookup.Absent();
                 } else {
                   startOwnLookup(held);
                 }
@@ -122,13 +122,13 @@ final class ClientQueues {
     startLookup(held, held.append.getRequestId(), result -> held.ownLookup = result);
   }
 
-  private void startLookup(HeldAppend held, long requestId, Consumer<LookupResult> resultSetter) {
+  private void startLookup(HeldAppend held, long requestId, Consumer<AppendLookup> resultSetter) {
     held.lookupPending = true;
     log.findRequest(
         held.append.copyClientIdBytes(),
         requestId,
         result -> {
-          resultSetter.accept(result);
+          resultSetter.accept(AppendLookup.convertResult(result, held.append));
           if (result instanceof LookupResult.Undetermined) {
             replica
                 .getNode()

@@ -2,7 +2,6 @@ package io.chainlog.replication.append;
 
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.storage.LookupResult;
 import org.jspecify.annotations.Nullable;
 
 /** An append that waits in the head, and the results of the lookups made for it. */
@@ -11,8 +10,8 @@ final class HeldAppend {
 
   final ClientConnection connection;
   final AppendView append;
-  @Nullable LookupResult ownLookup;
-  @Nullable LookupResult predecessorLookup;
+  @Nullable AppendLookup ownLookup;
+  @Nullable AppendLookup predecessorLookup;
   boolean lookupPending;
 
   HeldAppend(ClientConnection connection, AppendView append) {

@@ -20,9 +20,6 @@ final class StreamReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
   private static final int SILENCE_TICKS = 4;
 
-  /** The head's window does not bound a learner's unsynced bytes, so a learner drops records. */
-  private static final long MAX_LEARNER_UNSYNCED_BYTES = 32 << 20;
-
   private final ReplicaContext replica;
   private final NodeContext node;
   private final LogStore log;
@@ -150,6 +147,7 @@ final class StreamReceiver {
   }
 
   private boolean isBacklogged() {
-    return learner && node.getStore().getUnsyncedBytes() > MAX_LEARNER_UNSYNCED_BYTES;
+    return learner
+        && node.getStore().getUnsyncedBytes() > node.getMemoryLimits().getLearnerUnsyncedBytes();
   }
 }

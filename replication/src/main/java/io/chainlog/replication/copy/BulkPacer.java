@@ -51,7 +51,6 @@ public final class BulkPacer {
   private static final double SOURCE_TOLERANCE_SHARE = 0.5;
 
   private static final int MAX_SHARED_LANE_COUNT = 12;
-  private static final int MAX_LANE_COUNT = 64;
 
   private final Scheduler scheduler;
   private final ArrayDeque<Transfer> fetches = new ArrayDeque<>();
@@ -174,8 +173,8 @@ public final class BulkPacer {
   }
 
   /** Bounds the chunks in memory. A replica's first lane may use more of the limit. */
-  boolean acquireLane(boolean firstOfReplica) {
-    if (laneCount >= (firstOfReplica ? MAX_LANE_COUNT : MAX_SHARED_LANE_COUNT)) {
+  boolean acquireLane(boolean firstOfReplica, int maxLaneCount) {
+    if (laneCount >= maxLaneCount || (!firstOfReplica && laneCount >= MAX_SHARED_LANE_COUNT)) {
       return false;
     }
     laneCount++;

@@ -190,7 +190,8 @@ public final class RangeCopier {
   }
 
   private boolean openLane(long fromOffset, long toOffset) {
-    if (configuration == null || !pacer.acquireLane(lanes.isEmpty())) {
+    if (configuration == null
+        || !pacer.acquireLane(lanes.isEmpty(), node.getMemoryLimits().getCopyLaneCount())) {
       return false;
     }
     // Lanes start on different members. Former members are asked only after a failure.

@@ -1,7 +1,9 @@
 package io.chainlog.replication.read;
 
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.replication.ByteBudget;
 import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -15,17 +17,39 @@ import org.jspecify.annotations.Nullable;
 final class ReadAhead {
   private static final int MAX_READ_COUNT = 6;
 
-  private static final class DiskRead {
+  private final class DiskRead implements ByteBudget.Requester {
     final long fromOffset;
     final long toOffset;
     final boolean followsRead;
     boolean started;
+    int reservedBytes;
+    Consumer<List<RecordBatch>> callback = _ -> {};
     @Nullable List<RecordBatch> batches;
 
     DiskRead(long fromOffset, long toOffset, boolean followsRead) {
       this.fromOffset = fromOffset;
       this.toOffset = toOffset;
       this.followsRead = followsRead;
+    }
+
+    /** The read runs when the node's other subscriptions leave enough memory for its result. */
+    void startRead(Consumer<List<RecordBatch>> callback) {
+      started = true;
+      this.callback = callback;
+      replica.getNode().getReadAheadBudget().requestReservation(this, reservationBytes);
+    }
+
+    @Override
+    public void handleReservation(int byteCount) {
+      reservedBytes = byteCount;
+      runRead(this, callback);
+    }
+
+    void releaseReservation() {
+      if (batches != null) {
+        reservationBytes = Math.max(BulkPacer.CHUNK_BYTES, (int) RecordBatch.countBytes(batches));
+      }
+      replica.getNode().getReadAheadBudget().releaseReservation(this, reservedBytes);
     }
   }
 
@@ -41,6 +65,9 @@ final class ReadAhead {
   private int maxReadCount = 1;
   private boolean waitsForPacer;
 
+  /** Exceeds {@code readBytes} if single batches do. */
+  private int reservationBytes = BulkPacer.CHUNK_BYTES;
+
   ReadAhead(ReplicaContext replica, int readBytes) {
     this.replica = replica;
     this.log = replica.getLog();
@@ -53,7 +80,10 @@ final class ReadAhead {
   }
 
   void discardReads() {
-    reads.clear();
+    // From the last, so that a release starts no read that is about to be discarded.
+    while (!reads.isEmpty()) {
+      reads.removeLast().releaseReservation();
+    }
   }
 
   /**
@@ -62,10 +92,10 @@ final class ReadAhead {
    */
   @Nullable List<RecordBatch> pollBatches(long offset) {
     while (!reads.isEmpty() && reads.element().toOffset <= offset) {
-      reads.remove();
+      reads.remove().releaseReservation();
     }
     if (!reads.isEmpty() && reads.element().fromOffset > offset) {
-      reads.clear();
+      discardReads();
     }
     queueReads(offset);
     startNextRead();
@@ -73,12 +103,12 @@ final class ReadAhead {
     if (batches == null) {
       return null;
     }
-    reads.remove();
+    reads.remove().releaseReservation();
     List<RecordBatch> unsent =
         batches.stream().filter(batch -> batch.getEndOffset() > offset).toList();
     if (!unsent.isEmpty() && unsent.getFirst().getFirstOffset() > offset) {
       // The omitted batch was not the previous read's last one, but a damaged one.
-      reads.clear();
+      discardReads();
       return pollBatches(offset);
     }
     return unsent.isEmpty() && !batches.isEmpty() ? pollBatches(offset) : unsent;
@@ -101,7 +131,7 @@ final class ReadAhead {
     DiskRead read = findUnstartedRead();
     if (read != null
         && allowance.tryAcquireEntries(read.toOffset - read.fromOffset, log.getCommitOffset())) {
-      runRead(read, _ -> {});
+      read.startRead(_ -> {});
     }
     if (!waitsForPacer && findUnstartedRead() != null) {
       waitsForPacer = true;
@@ -117,8 +147,8 @@ final class ReadAhead {
     }
     long expectedBytes =
         Math.clamp((read.toOffset - read.fromOffset) * readBytes / entriesPerRead, 1, readBytes);
-    runRead(
-        read, batches -> replica.getNode().getBulkPacer().recordTransfer(expectedBytes, batches));
+    read.startRead(
+        batches -> replica.getNode().getBulkPacer().recordTransfer(expectedBytes, batches));
     startNextRead();
     return expectedBytes;
   }
@@ -133,7 +163,6 @@ final class ReadAhead {
   }
 
   private void runRead(DiskRead read, Consumer<List<RecordBatch>> callback) {
-    read.started = true;
     Consumer<List<RecordBatch>> completion =
         batches -> {
           callback.accept(batches);

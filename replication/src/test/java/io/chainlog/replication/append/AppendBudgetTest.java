@@ -2,6 +2,8 @@ package io.chainlog.replication.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.replication.MemoryLimits;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,13 +13,28 @@ final class AppendBudgetTest {
   @ParameterizedTest
   @CsvSource({"64, 1, 8", "64, 2, 12", "2048, 1, 32", "2048, 2, 48"})
   void limitsFollowASmallHeap(long heapMib, int logCount, long expectedMib) {
-    var budget = new AppendBudget(heapMib << 20);
+    var budget = new AppendBudget(new MemoryLimits(heapMib << 20));
     long byteCount = 0;
     for (int logIndex = 0; logIndex < logCount; logIndex++) {
       byteCount += fillAccount(budget.uncommitted) + fillAccount(budget.held);
     }
 
     assertThat(byteCount).isEqualTo(expectedMib << 20);
+  }
+
+  @Test
+  void boundsTheSumOfOneLargeAppendInEachLog() {
+    var budget = new AppendBudget(new MemoryLimits(64 << 20));
+    int admittedCount = 0;
+    for (int logIndex = 0; logIndex < 100; logIndex++) {
+      AppendBudget.Account account = budget.uncommitted.openAccount();
+      if (account.hasCapacity()) {
+        account.addBytes(1 << 20);
+        admittedCount++;
+      }
+    }
+
+    assertThat(admittedCount).isEqualTo(6);
   }
 
   private static long fillAccount(AppendBudget.Limit limit) {

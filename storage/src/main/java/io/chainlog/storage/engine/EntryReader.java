@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryReader {
   private static final int MAX_BATCH_COUNT = 16;
+  private static final long MAX_RECENT_BYTES = (long) MAX_BATCH_COUNT * RecordBatch.TARGET_BYTES;
   private static final int BLOCK_ENTRIES = 256;
 
   /** A batch that was read recently. */
@@ -55,6 +56,8 @@ final class EntryReader {
 
   /** The reads that wait for a neighbour's read, which may return their batch too. */
   private final Map<Block, List<Runnable>> waitingReads = new HashMap<>();
+
+  private long recentBytes;
 
   /** Passes null if the entry is trimmed or missing. The callback may run inside this call. */
   void readEntry(SharedFileLog log, long offset, Consumer<@Nullable StoredEntry> callback) {
@@ -118,8 +121,10 @@ final class EntryReader {
     if (entry != null) {
       return entry;
     }
-    if (recentBatches.size() == MAX_BATCH_COUNT) {
-      recentBatches.removeFirst();
+    recentBytes += batch.getByteCount();
+    while (recentBatches.size() == MAX_BATCH_COUNT
+        || (recentBytes > MAX_RECENT_BYTES && !recentBatches.isEmpty())) {
+      recentBytes -= recentBatches.removeFirst().batch.getByteCount();
     }
     recentBatches.add(new IndexedBatch(log, batch));
     return recentBatches.getLast().getEntry(offset);

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -14,12 +15,25 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
   private static final int READER_THREAD_COUNT = 8;
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
+  /** The result of a read is about 1 MiB at most, so pending results take 1/16 of the heap. */
+  private static final long HEAP_BYTES_PER_READ = 16 << 20;
+
   private final Map<Lane, ThreadPoolExecutor> pools = new EnumMap<>(Lane.class);
   private final Executor coreThread;
+
+  /** A read holds a permit until its completion has run, so readers cannot outrun a busy core. */
+  private final Semaphore readPermits;
+
   private volatile boolean closed;
 
   /** Creates an executor whose completions run on {@code coreThread}, which must keep order. */
   public ThreadedExecutor(Executor coreThread) {
+    this(coreThread, Runtime.getRuntime().maxMemory());
+  }
+
+  ThreadedExecutor(Executor coreThread, long maxHeapBytes) {
+    this.readPermits =
+        new Semaphore(Math.clamp(maxHeapBytes / HEAP_BYTES_PER_READ, 1, 1024), /* fair= */ true);
     this.coreThread = coreThread;
   }
 
@@ -28,11 +42,14 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
     getPool(lane)
         .execute(
             () -> {
+              if (lane == Lane.READER && !closed) {
+                readPermits.acquireUninterruptibly();
+              }
               if (!closed) {
                 task.run();
               }
               if (!closed) {
-                coreThread.execute(completion);
+                coreThread.execute(() -> completeTask(lane, completion));
               }
             });
   }
@@ -41,6 +58,7 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
   @Override
   public void close() {
     closed = true;
+    readPermits.release(READER_THREAD_COUNT);
     try {
       for (Lane lane : Lane.values()) {
         ThreadPoolExecutor pool = getPool(lane);
@@ -49,6 +67,13 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void completeTask(Lane lane, Runnable completion) {
+    completion.run();
+    if (lane == Lane.READER) {
+      readPermits.release();
     }
   }
 

@@ -1,0 +1,31 @@
+package io.chainlog.storage.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class ThreadedExecutorTest {
+  private static final int READ_COUNT = 1000;
+
+  @Test
+  void boundsTheResultsOfReadsThatWaitForTheCore() throws InterruptedException {
+    var completions = new LinkedBlockingQueue<Runnable>();
+    var resultCount = new AtomicInteger();
+    try (var executor = new ThreadedExecutor(completions::add, 64 << 20)) {
+      for (int index = 0; index < READ_COUNT; index++) {
+        executor.submitTask(
+            Lane.READER,
+            resultCount::incrementAndGet,
+            () -> assertThat(resultCount.getAndDecrement()).isBetween(1, 4));
+      }
+      for (int index = 0; index < READ_COUNT; index++) {
+        completions.take().run();
+      }
+    }
+  }
+}
