@@ -56,3 +56,16 @@ head's nearest round trip in another at the same rate was 5 ms.
 `overload.json` removed 20 to 50 members a run, and I had blamed the shortage of CPU. The collector's log showed pauses of 130 to
 1,280 ms, each in a collection that enlarged the heap: with `AlwaysPreTouch`, the new pages are touched inside the pause. The
 detector was right, and the fix is a heap of fixed size.
+
+## Heads gathered through successive failures
+
+A failed head was followed by the next member, nodes rejoin as tails, and the balancer waits 10 s after each failure. In the controller's
+model, 6 nodes with 64 logs each paused in turn, 6 s apart. The mean is 10.7 heads a node.
+
+| Successor | Most heads on one node |
+| --- | --- |
+| The next member | 32 |
+| The fewest heads, among members that have polled for 10 s | 23 |
+| The fewest heads, among members that are not in backoff (chosen) | 16 |
+
+After a single crash, the first two gave 14. When the tail becomes head, clients resend the appends that had reached only the middle.

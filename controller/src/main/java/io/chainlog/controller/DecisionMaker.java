@@ -125,6 +125,7 @@ final class DecisionMaker {
       Change.PutLog change = planLog(view, placement, nowMs);
       if (change != null) {
         addChange.accept(change);
+        placement.recordEpoch(view.log(), change.log());
       }
     }
     changedLogs.clear();

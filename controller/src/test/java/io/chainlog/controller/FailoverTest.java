@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.util.List;
+import java.util.IntSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 /** Times are those of the model: 5 ms for a commit, 10 ms for a step of a node. */
@@ -50,6 +52,35 @@ class FailoverTest {
     assertThat(cluster.getChanges())
         .extracting(Reconfiguration::kind)
         .containsExactly(Reconfiguration.Kind.FAILURE, Reconfiguration.Kind.JOIN);
+  }
+
+  @Test
+  void replacesMemberWhoseCopyFailsInEachOfItsTurns() {
+    cluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
+    middle.killProcess();
+    for (int second = 0; second < 70; second++) {
+      String blocker = second % 2 == 0 ? CopyProgress.QUEUED_BLOCKER : "";
+      cluster.nodes.forEach(node -> node.copyBlocker = blocker);
+      cluster.runFor(1000);
+    }
+
+    assertThat(cluster.getChanges()).anyMatch(change -> change.reason().contains("no progress"));
+  }
+
+  @Test
+  void spreadsHeadsThroughSuccessiveFailures() {
+    var denseCluster = ModelCluster.startCluster(6, 64, 0);
+    denseCluster.runFor(15_000);
+    var headCounts = new IntSummaryStatistics();
+    for (ModelNode node : denseCluster.nodes) {
+      node.paused = true;
+      denseCluster.runFor(1000);
+      node.paused = false;
+      denseCluster.runFor(5000);
+      denseCluster.getStatus().nodes().stream().mapToInt(NodeStatus::headCount).forEach(headCounts);
+    }
+
+    assertThat(headCounts.getMax()).as("the mean is 10.7").isLessThanOrEqualTo(18);
   }
 
   @Test

@@ -126,10 +126,7 @@ class OperationsTest {
   @Test
   void finishesMoveAfterAnotherMemberIsLost() {
     var cluster = ModelCluster.startCluster(3, 2, 10L << 30);
-    ModelNode target = cluster.addNode();
-    cluster.runFor(1000);
-    cluster.sendAdmin(new AdminRequest.Rebalance(false));
-    cluster.waitUntil(3000, () -> cluster.getMemberIds().contains(target.id));
+    startMoveToNewNode(cluster);
     ModelNode source = cluster.getMember(2);
     cluster.addNode();
 
@@ -137,6 +134,42 @@ class OperationsTest {
 
     cluster.waitUntil(60_000, () -> !cluster.getMemberIds().contains(source.id));
     cluster.waitUntilWhole(60_000);
+  }
+
+  @Test
+  void cancelsMoveWhoseCopyStalls() {
+    var cluster = ModelCluster.startCluster(3, 2, 10L << 30);
+    ModelNode target = startMoveToNewNode(cluster);
+    cluster.runFor(7000);
+
+    target.copyBytesPerSecond = 0;
+    cluster.runFor(80_000);
+
+    assertThat(cluster.getChanges())
+        .filteredOn(change -> change.reason().contains(target.id + " joins"))
+        .hasSize(1);
+    assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(target.id);
+  }
+
+  @Test
+  void cancelsMoveToSlowNode() {
+    var cluster = ModelCluster.startCluster(3, 2, 100L << 30);
+    ModelNode target = startMoveToNewNode(cluster);
+
+    target.syncMicros = 50_000;
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getChanges())
+        .filteredOn(change -> change.reason().contains(target.id + " joins"))
+        .hasSize(1);
+  }
+
+  private static ModelNode startMoveToNewNode(ModelCluster cluster) {
+    ModelNode target = cluster.addNode();
+    cluster.runFor(1000);
+    cluster.sendAdmin(new AdminRequest.Rebalance(false));
+    cluster.waitUntil(3000, () -> cluster.getMemberIds().contains(target.id));
+    return target;
   }
 
   @Test

@@ -22,7 +22,8 @@ public final class Balancer {
     }
     Stream<ReplicaView> returnedHolders =
         view.replicas().values().stream()
-            .filter(holder -> !view.isMember(holder) && holder.report() != null && isSteady(holder))
+            .filter(holder -> !view.isMember(holder) && holder.report() != null)
+            .filter(holder -> holder.node().isSteady())
             .filter(holder -> view.estimateBytesToCopy(holder) <= getMaxReturnBytes(view));
     Change.PutLog move = planMove(view, returnedHolders, placement);
     return move != null ? move : planHandover(view, placement.getLoads());
@@ -41,10 +42,7 @@ public final class Balancer {
     return changes;
   }
 
-  /**
-   * Returns a handover from a slow head, or null. Heads that gather on one node would make it
-   * slower than the first, so the target gets at most one and a half times the mean number.
-   */
+  /** Returns a handover from a slow head, or null. */
   static Change.@Nullable PutLog planSlowHeadHandover(ChainHealth health, Placement placement) {
     ChainView view = health.getView();
     List<ReplicaView> members = health.getWorkingMembers();
@@ -55,38 +53,22 @@ public final class Balancer {
       return null;
     }
     NodeLoads loads = placement.getLoads();
-    double maxHeadCount =
-        1.5
-            * placement.getNodes().stream()
-                .filter(NodeView::isLive)
-                .mapToInt(node -> loads.countHeads(node.getId()))
-                .average()
-                .orElseThrow();
     NodeView head = members.getFirst().node();
     return health.getStayingMembers().stream()
-        .filter(member -> !member.node().isSlow() && member.holdsWholeLog())
+        .filter(member -> member.node().acceptsPlannedRole() && member.holdsWholeLog())
         .filter(member -> CoverageRule.coversAlone(view.log().epochs(), member.getIdentity()))
-        .filter(member -> loads.countHeads(member.getId()) < maxHeadCount)
+        .filter(member -> placement.hasHeadCapacity(member.getId()))
         .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
         .map(
             target ->
-                moveHead(
-                    health,
-                    target,
-                    loads,
-                    "head %s %s".formatted(head.getId(), head.formatSlowness())))
+                ChainPlanner.planHandover(
+                    health, target, "head %s %s".formatted(head.getId(), head.formatSlowness())))
         .orElse(null);
   }
 
   /** Half of the log, or an amount that takes a few seconds. */
   private static long getMaxReturnBytes(ChainView view) {
     return Math.max(view.getLogBytes() / 2, 256L << 20);
-  }
-
-  private static boolean isSteady(ReplicaView replica) {
-    return replica.node().isAvailable()
-        && !replica.node().isSlow()
-        && replica.node().uptimeMs() >= Timeouts.BALANCE_MS;
   }
 
   private static boolean isMovable(ChainView view) {
@@ -103,7 +85,8 @@ public final class Balancer {
     int headCount = loads.countHeads(headId);
     ReplicaView target =
         members.stream()
-            .filter(member -> isSteady(member) && loads.countHeads(member.getId()) <= headCount - 2)
+            .filter(member -> member.node().isSteady())
+            .filter(member -> loads.countHeads(member.getId()) <= headCount - 2)
             .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
             .orElse(null);
     if (target == null) {
@@ -112,14 +95,7 @@ public final class Balancer {
     String reason =
         "balance: %s has %d heads and %s has %d"
             .formatted(headId, headCount, target.getId(), loads.countHeads(target.getId()));
-    return moveHead(new ChainHealth(view), target, loads, reason);
-  }
-
-  private static Change.PutLog moveHead(
-      ChainHealth health, ReplicaView target, NodeLoads loads, String reason) {
-    loads.addHeads(health.getWorkingMembers().getFirst().getId(), -1);
-    loads.addHeads(target.getId(), 1);
-    return ChainPlanner.planHandover(health, target, reason);
+    return ChainPlanner.planHandover(new ChainHealth(view), target, reason);
   }
 
   private static Change.@Nullable PutLog planMove(
@@ -128,8 +104,8 @@ public final class Balancer {
     long logBytes = view.getLogBytes();
     List<ReplicaView> targets =
         candidates
-            .filter(target -> target.node().isAvailable() && !view.isMember(target))
-            .filter(target -> !target.isDiverged() && !target.avoided() && !target.node().isSlow())
+            .filter(target -> target.node().acceptsPlannedRole() && !view.isMember(target))
+            .filter(target -> !target.isDiverged() && !target.avoided())
             .filter(target -> target.node().getFreeDiskBytes() > logBytes - target.getStoredBytes())
             .filter(t -> !view.getChain().deletions().contains(t.getIdentity().storageId()))
             .toList();

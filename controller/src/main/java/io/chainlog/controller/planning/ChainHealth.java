@@ -83,8 +83,7 @@ public final class ChainHealth {
       return new Intent(Departure.AFTER_REPLACEMENT, node.formatSlowness());
     }
     // If no member has the whole log, another node's copy would stall at the same range.
-    if (replica.durations().copyStallMs() >= Timeouts.COPY_STALL_MS
-        && workingMembers.stream().anyMatch(ReplicaView::holdsWholeLog)) {
+    if (replica.isCopyStalled() && workingMembers.stream().anyMatch(ReplicaView::holdsWholeLog)) {
       return new Intent(Departure.AFTER_REPLACEMENT, "makes no progress with its copy");
     }
     return new Intent(Departure.NONE, "");

@@ -28,8 +28,8 @@ final class ChainPlanner {
   }
 
   /** Returns the next epoch, or null if the present one stays. */
-  static Change.@Nullable PutLog planEpoch(ChainHealth health) {
-    Change.PutLog plan = new ChainPlanner(health).createPlan();
+  static Change.@Nullable PutLog planEpoch(ChainHealth health, NodeLoads loads) {
+    Change.PutLog plan = new ChainPlanner(health).createPlan(loads);
     if (plan == null || plan.log().isFenced()) {
       return plan;
     }
@@ -44,7 +44,7 @@ final class ChainPlanner {
       }
     }
     if (failures.size() > health.getFailures().size()) {
-      return planEpoch(new ChainHealth(health.getView(), failures));
+      return planEpoch(new ChainHealth(health.getView(), failures), loads);
     }
     // An epoch of silent members commits nothing, and if their disks are gone, nothing covers it.
     return health.getWorkingMembers().stream()
@@ -62,8 +62,8 @@ final class ChainPlanner {
     return planner.createEpoch(planner.listMembers());
   }
 
-  private Change.@Nullable PutLog createPlan() {
-    ReplicaView head = chooseHead();
+  private Change.@Nullable PutLog createPlan(NodeLoads loads) {
+    ReplicaView head = chooseHead(loads);
     if (head == null) {
       return planFence();
     }
@@ -94,8 +94,9 @@ final class ChainPlanner {
     return coversAlone(head) ? createEpoch(next) : planFence();
   }
 
-  private @Nullable ReplicaView chooseHead() {
-    // The earliest candidate has the longest log, so the fewest appends are sent again.
+  private @Nullable ReplicaView chooseHead(NodeLoads loads) {
+    // Nodes rejoin as tails, so choosing by order alone gathers heads on the nodes that never fail.
+    // On a tie, the earliest candidate has the longest log, so the fewest appends are sent again.
     ReplicaView successor =
         members.stream()
             .filter(member -> !view.isHead(member) && member.node().isLive())
@@ -103,7 +104,9 @@ final class ChainPlanner {
             .min(
                 Comparator.comparing(health::getDeparture)
                     .thenComparing(member -> member.node().isSlow())
-                    .thenComparing(member -> !member.holdsWholeLog()))
+                    .thenComparing(member -> !member.holdsWholeLog())
+                    .thenComparing(member -> member.node().inBackoff())
+                    .thenComparingInt(member -> loads.countHeads(member.getId())))
             .orElse(null);
     if (members.isEmpty() || !view.isHead(members.getFirst())) {
       return successor;

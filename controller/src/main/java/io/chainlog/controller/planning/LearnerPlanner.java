@@ -80,12 +80,6 @@ final class LearnerPlanner {
                 || view.getRegisteredLearners().stream().allMatch(view::isStalledLearner)
             : isUrgent || view.epochAgeMs() >= Timeouts.SPARE_DELAY_MS;
     boolean isPlanned = !isUrgent && health.countLastingMembers() >= view.topic().chainLength();
-    ReplicaMove move = view.log().move();
-    // Once the target has joined, a missing member is one that failed during the move.
-    String targetId =
-        move == null || view.log().getMemberIds().contains(move.targetNode())
-            ? null
-            : move.targetNode();
     Stream<ReplicaView> candidates =
         allowsSpare ? placement.listCandidates(view) : view.replicas().values().stream();
     return placement.assignReplica(
@@ -94,9 +88,17 @@ final class LearnerPlanner {
         candidates
             .filter(candidate -> isCandidate(candidate, learners))
             .filter(candidate -> allowsSpare || isFormerMember(candidate))
-            .filter(candidate -> !isPlanned || placement.hasCopyCapacity(candidate.getId()))
-            .filter(candidate -> !isPlanned || !candidate.node().isSlow())
-            .filter(c -> !isPlanned || targetId == null || targetId.equals(c.getId())));
+            .filter(candidate -> !isPlanned || acceptsPlannedCopy(candidate.node())));
+  }
+
+  private boolean acceptsPlannedCopy(NodeView node) {
+    ReplicaMove move = view.log().move();
+    return node.acceptsPlannedRole()
+        && placement.hasCopyCapacity(node.getId())
+        && (move == null
+            || move.targetNode().equals(node.getId())
+            // The target has joined, so the missing member is one that failed during the move.
+            || view.log().getMemberIds().contains(move.targetNode()));
   }
 
   /** Returns a replica that should replace a member which has much more to copy, if one exists. */

@@ -25,7 +25,7 @@ public final class LogPlanner {
     Change.PutLog change =
         view.log().isFenced()
             ? new RecoveryPlanner(view).planRecovery()
-            : ChainPlanner.planEpoch(health);
+            : ChainPlanner.planEpoch(health, placement.getLoads());
     if (change == null) {
       change = Balancer.planSlowHeadHandover(health, placement);
     }
@@ -42,26 +42,31 @@ public final class LogPlanner {
 
   private static LogRecord cancelObsoleteMove(ChainView view, Placement placement) {
     ReplicaMove move = view.log().move();
-    if (move == null) {
-      return view.log();
-    }
-    boolean isTargetEligible =
-        placement.getNodes().stream()
-            .filter(node -> node.getId().equals(move.targetNode()))
-            .anyMatch(
-                node ->
-                    node.silenceMs() < Timeouts.UNREACHABLE_MS
-                        && !node.isDiskFull()
-                        && !node.node().draining());
-    ReplicaView target = view.replicas().get(move.targetNode());
-    boolean isTargetStalled =
-        target != null
-            && (target.isDiverged() || target.avoided() || view.isStalledLearner(target));
-    return isTargetEligible
-            && !isTargetStalled
-            && view.log().getMemberIds().contains(move.sourceNode())
+    return move == null
+            || (view.log().getMemberIds().contains(move.sourceNode())
+                && isTargetFit(view, move, placement))
         ? view.log()
         : view.log().editLog().setMove(null).buildLog();
+  }
+
+  /** A target may restart or be in backoff, because its copy resumes. */
+  private static boolean isTargetFit(ChainView view, ReplicaMove move, Placement placement) {
+    ReplicaView target = view.replicas().get(move.targetNode());
+    if (target != null
+        && (target.isDiverged()
+            || target.avoided()
+            || target.isCopyStalled()
+            || view.isStalledLearner(target))) {
+      return false;
+    }
+    return placement.getNodes().stream()
+        .filter(node -> node.getId().equals(move.targetNode()))
+        .anyMatch(
+            node ->
+                node.silenceMs() < Timeouts.UNREACHABLE_MS
+                    && !node.isDiskFull()
+                    && !node.isSlow()
+                    && !node.node().draining());
   }
 
   private static boolean isSettled(ChainHealth health) {

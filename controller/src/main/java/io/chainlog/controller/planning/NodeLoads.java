@@ -39,6 +39,10 @@ public final class NodeLoads {
       nodeIds.add(log.move().targetNode());
     }
     nodeIds.forEach(nodeId -> addReplicas(nodeId, weight));
+    addHead(log, weight);
+  }
+
+  void addHead(LogRecord log, int weight) {
     if (!log.isFenced()) {
       addHeads(log.getMemberIds().getFirst(), weight);
     }

@@ -84,4 +84,14 @@ public record NodeView(
   public boolean isAvailable() {
     return isUsable() && !isDiskFull() && !node.draining() && !inBackoff;
   }
+
+  /** Returns whether it is fit for a role that no repair depends on. */
+  public boolean acceptsPlannedRole() {
+    return isAvailable() && !isSlow();
+  }
+
+  /** Returns whether it has also run long enough that it is unlikely to fail again. */
+  public boolean isSteady() {
+    return acceptsPlannedRole() && uptimeMs >= Timeouts.BALANCE_MS;
+  }
 }

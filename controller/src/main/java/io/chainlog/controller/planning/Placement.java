@@ -2,11 +2,13 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +23,16 @@ public final class Placement {
   /** Bounds the time for which one round keeps polls waiting to a few milliseconds. */
   private static final int MAX_RANKED_NODES_PER_ROUND = 6000;
 
+  /** Heads that gather on one node would make it slower than the node that hands them over. */
+  private static final double MAX_HEADS_TO_MEAN_RATIO = 1.5;
+
   private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
   private @Nullable List<NodeView> nodes;
   private @Nullable NodeLoads loads;
+  private @Nullable Double meanHeadCount;
   private int rankedNodeCount;
 
   public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<NodeLoads> loadSupplier) {
@@ -130,6 +136,22 @@ public final class Placement {
 
   boolean hasCopyCapacity(String nodeId) {
     return getLoads().countCopies(nodeId) < MAX_PLANNED_COPIES_PER_NODE;
+  }
+
+  boolean hasHeadCapacity(String nodeId) {
+    if (meanHeadCount == null) {
+      meanHeadCount =
+          getNodes().stream()
+              .filter(NodeView::isLive)
+              .collect(Collectors.averagingInt(node -> getLoads().countHeads(node.getId())));
+    }
+    return getLoads().countHeads(nodeId) < MAX_HEADS_TO_MEAN_RATIO * meanHeadCount;
+  }
+
+  /** Counts the head of a planned epoch, so that the next choices of this round spread. */
+  public void recordEpoch(LogRecord previous, LogRecord next) {
+    getLoads().addHead(previous, -1);
+    getLoads().addHead(next, 1);
   }
 
   /** Returns a cost in which one shared host outweighs any number of shared racks. */

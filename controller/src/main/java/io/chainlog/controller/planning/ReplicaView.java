@@ -58,6 +58,10 @@ public record ReplicaView(
     return report != null && report.complete() && report.missingRanges().isEmpty();
   }
 
+  public boolean isCopyStalled() {
+    return durations.copyStallMs() >= Timeouts.COPY_STALL_MS;
+  }
+
   public long getStoredBytes() {
     return report == null ? 0 : report.storedBytes();
   }

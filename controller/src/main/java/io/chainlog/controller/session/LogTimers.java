@@ -47,12 +47,12 @@ final class LogTimers {
     log = change.log();
   }
 
-  /** It caused a fence, or a learner displaced it during its copy. */
+  /** It caused a fence, or it left during its copy without having failed. */
   private static boolean isToBeAvoided(ChainMember member, Change.Cause cause) {
     return switch (cause.kind()) {
       case FENCE -> cause.failedNodes().contains(member.identity().nodeId());
-      case JOIN -> member.state() == ChainMember.State.SYNCING;
-      case FAILURE, PLANNED, RECOVERY -> false;
+      case JOIN, PLANNED -> member.state() == ChainMember.State.SYNCING;
+      case FAILURE, RECOVERY -> false;
     };
   }
 

@@ -25,6 +25,10 @@ final class ReplicaTracker {
   boolean recordReport(ReplicaReport next, long nowMs) {
     ReplicaReport previous = report;
     report = next;
+    if (next.copy().blocker().equals(CopyProgress.QUEUED_BLOCKER)) {
+      // The timer only pauses, so that a copy that fails in each of its turns counts as stalled.
+      copyProgressTimeMs += nowMs - reportTimeMs;
+    }
     reportTimeMs = nowMs;
     if (next.epoch() != previous.epoch() || hasNewSuspect(previous, next)) {
       suspicionSinceMs = nowMs;
@@ -34,7 +38,6 @@ final class ReplicaTracker {
     }
     if (previous.missingRanges().isEmpty()
         || next.epoch() != previous.epoch()
-        || next.copy().blocker().equals(CopyProgress.QUEUED_BLOCKER)
         || next.copy().copiedBytes() != previous.copy().copiedBytes()) {
       copyProgressTimeMs = nowMs;
     }
