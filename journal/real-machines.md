@@ -67,11 +67,21 @@ the five busiest logs.
 **The full-size repeat on a400327 gave no latency and no checked history.** The machines stood idle for six minutes after their start,
 which left compute budget for only 64 s of peak load. I then released them 28 s into the read-back, before any shard had written
 its result. What remains is the controllers' log and one status from about 6 s after the load ended. All 64 chains were whole, and 26.24 million
-entries were committed of about 26.4 million offered. **The difference was the busiest log's**: it was 164,000 entries behind, and committed
-12,400/s where 27,400/s had been offered. One of its 8-core members had been replaced for a round trip of 79 ms, by a 4-core spare that then
-also copied. Whether that helped or caused the backlog is unknown. Another member was removed for 0.6 s without a fault.
-The destroyed head and the cut tail had replacements 1.8 and 1.7 s after their removal. A shard should save its
-histograms before the read-back; that was not built.
+entries were committed of about 26.4 million offered. The difference was the busiest log's: it was 164,000 entries behind. One of its 8-core members had been
+replaced for a round trip of 79 ms, by a 4-core spare that then also copied, and another was removed for 0.6 s without a fault.
+The destroyed head and the cut tail had replacements 1.8 and 1.7 s after their removal.
+
+**I blamed the smaller spare, and the saved logs contradict that.** 63 of the 64 shards had drained, and they send 79% of that log's
+appends, so the chain had no general backlog. The copy had ended, and the members' delays were 4 to 7 ms. The backlog was in shard 0,
+whose appends to the other logs had drained too. Its largest client offers 5,233 appends/s with at most 1,024 in flight, so it falls behind
+at any latency above 196 ms. Two causes of such a latency were found by reading; the run cannot tell them apart.
+
+- Clients were dealt to shards in turn, so shard 0 offered 11,078 appends/s where the mean was 6,250. It also received 84 MB/s for the
+  busiest log's three readers, through a tunnel that carries 120 to 190 MB/s. Shards are now balanced by load.
+- A subscription that lost its member moved to the next one and stayed there. Members rejoin as tails, so every fault moved readers
+  toward the head, the busiest member. A subscription now goes to the tail first, and later to its member's replacement.
+
+I had started on placement by processor count, and dropped it when this evidence removed its reason.
 
 The smaller sizes were slower on 65fc8c9 than on 98bdb0c and 8d06b06. At 1/16 the floor's p50 had also risen, from 4.4 to 8.0 ms, so
 the hosts are the likely cause. The commits were not alternated on the same machines.

@@ -142,6 +142,16 @@ final class LogState {
       return LATE_NANOS - waitedNanos;
     }
     long intervalNanos = RouteResolver.computePollIntervalNanos(waitedNanos);
+    requestRefresh(intervalNanos, waitedNanos, nowNanos);
+    return lastRefreshNanos + intervalNanos - nowNanos;
+  }
+
+  /** Asks for the current route although no operation waits for it. */
+  void refreshIfOlder(long maxAgeNanos, long nowNanos) {
+    requestRefresh(maxAgeNanos, 0, nowNanos);
+  }
+
+  private void requestRefresh(long intervalNanos, long waitedNanos, long nowNanos) {
     if (nowNanos - lastRefreshNanos >= intervalNanos) {
       lastRefreshNanos = nowNanos;
       if (isResolved()) {
@@ -150,7 +160,6 @@ final class LogState {
         cache.requestTopic(name.topic());
       }
     }
-    return lastRefreshNanos + intervalNanos - nowNanos;
   }
 
   @Override

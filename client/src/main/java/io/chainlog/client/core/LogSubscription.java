@@ -42,11 +42,11 @@ public final class LogSubscription extends Activity implements Subscription {
   /** Null until the log and the first offset are known. */
   private @Nullable LogState log;
 
+  private @Nullable MemberSelector members;
   private EntryCursor cursor = new EntryCursor(0);
   private @Nullable Attempt attempt;
   private boolean isPaused;
   private boolean isClosed;
-  private int memberIndex;
   private int failureCount;
   private int timeoutCount;
   private long retryNanos;
@@ -101,7 +101,7 @@ public final class LogSubscription extends Activity implements Subscription {
     } else if (log != null && log.getFatalFailure() != null) {
       failSubscription(log.getFatalFailure());
     }
-    if (isClosed || log == null) {
+    if (isClosed || log == null || members == null) {
       return IDLE;
     }
     List<String> addresses = log.getAddresses();
@@ -113,10 +113,12 @@ public final class LogSubscription extends Activity implements Subscription {
         endAttempt();
       }
     }
-    if (attempt == null && !addresses.isEmpty() && nowNanos - retryNanos >= 0) {
-      memberIndex = (memberIndex + 1) % addresses.size();
-      attempt = new Attempt(client.getPool().getSession(addresses.get(memberIndex)), log, nowNanos);
-      attempt.session.ensureReady(this, nowNanos);
+    String replacement = attempt == null ? null : members.selectReplacement(nowNanos);
+    if (replacement != null) {
+      endAttempt();
+      startAttempt(replacement, log, nowNanos);
+    } else if (attempt == null && !addresses.isEmpty() && nowNanos - retryNanos >= 0) {
+      startAttempt(members.selectMember(nowNanos), log, nowNanos);
     }
     if (attempt != null && log.isResolved()) {
       attempt.subscribeIfConnected(nowNanos);
@@ -143,7 +145,7 @@ public final class LogSubscription extends Activity implements Subscription {
   private void startAtOffset(LogState resolvedLog, long offset) {
     log = resolvedLog;
     cursor = new EntryCursor(offset);
-    memberIndex = resolvedLog.allocateReaderIndex();
+    members = new MemberSelector(resolvedLog);
     lastResponseNanos = context.getNowNanos();
     retryNanos = lastResponseNanos;
     context.activities.runActivity(this);
@@ -161,6 +163,11 @@ public final class LogSubscription extends Activity implements Subscription {
     if (attempt != null) {
       attempt.grantCredit();
     }
+  }
+
+  private void startAttempt(String address, LogState subscribedLog, long nowNanos) {
+    attempt = new Attempt(client.getPool().getSession(address), subscribedLog, nowNanos);
+    attempt.session.ensureReady(this, nowNanos);
   }
 
   /** Discards undelivered entries too, so that repeated moves of a paused reader use no memory. */

@@ -143,6 +143,42 @@ class ReadTest {
     assertDelivered(0, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesToTheReplacementOfItsMember(boolean isSameNode) {
+    subscribeAt(StartPosition.atOffset(0));
+    appendEntries(2);
+    String member = listSubscribedAddresses().get(0);
+    String replacement = isSameNode ? member : "spare:1";
+    var members = new ArrayList<>(cluster.getMembers());
+    members.remove(member);
+    cluster.startEpoch(List.copyOf(members), true);
+    network.scheduler.advanceMillis(20_000);
+    appendEntries(2);
+
+    members.add(replacement);
+    cluster.startEpoch(members, true);
+    network.scheduler.advanceMillis(7000);
+    appendEntries(2);
+
+    assertDelivered(0, 6);
+    assertThat(listSubscribedAddresses()).containsExactly(member, members.get(1), replacement);
+    long pollCount = cluster.countRequests(Request.GetRoute.class);
+    network.scheduler.advanceMillis(20_000);
+    assertThat(cluster.countRequests(Request.GetRoute.class)).isEqualTo(pollCount);
+  }
+
+  @Test
+  void doesNotReturnToAnUnreachableMemberInTheSameEpoch() {
+    subscribeAt(StartPosition.atOffset(0));
+    network.scheduler.advanceMillis(100);
+    network.silentAddresses.add(listSubscribedAddresses().get(0));
+
+    network.scheduler.advanceMillis(30_000);
+
+    assertThat(listSubscribedAddresses()).hasSize(2);
+  }
+
   @Test
   void leavesAMemberThatOnlyTheReaderCannotReach() {
     subscribeAt(StartPosition.atOffset(0));
