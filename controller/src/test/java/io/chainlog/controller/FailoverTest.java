@@ -6,8 +6,8 @@ import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
-import java.util.List;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Times are those of the model: 5 ms for a commit, 10 ms for a step of a node. */

@@ -40,7 +40,8 @@ class RestoreTest {
     cluster.logBytes = 0;
     head.killProcess();
     cluster.endOffset = 5000;
-    cluster.waitUntilChain(3000, middle, tail, spare);
+    // The middle gets a head of the later topic first.
+    cluster.waitUntilChain(3000, tail, middle, spare);
     long epoch = cluster.getLog().epoch();
 
     cluster.replaceLeader(oldSnapshot);
