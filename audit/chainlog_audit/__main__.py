@@ -89,6 +89,7 @@ def print_report(history: History, violations: list[Violation]) -> None:
     print("append attempts:", dict(Counter(append.outcome for append in history.appends)))
     print("queries:", dict(Counter(query.kind for query in history.queries)))
     print("entries read:", sum(len(read.entries) for read in history.reads))
+    print("of them by HTTP follow:", sum(read.node.endswith(" follow") for read in history.reads))
     print("final offsets:", {replica.log: replica[2:] for replica in history.replicas})
     print("epochs seen:", len(history.heads))
     print("stop notices:", len(history.stop_notices))

@@ -42,6 +42,7 @@ class FaultInjector:
             "wipe_two_nodes": self._wipe_two_nodes,
             "corrupt_running_node": self._corrupt_running_node,
             "trim_log": self._trim_log,
+            "drain_node": self._drain_node,
             "damage_controller": partial(self._damage_controller, []),
             "damage_controller_and_kill_all": partial(self._damage_controller, controllers),
         }
@@ -64,6 +65,10 @@ class FaultInjector:
             is_whole = await self._session.wait_until_whole(RECOVERY_TIMEOUT_S, name)
             if not self._check_processes(name) or not is_whole:
                 return
+        # Chains become whole without a spare or a controller that hangs at its start.
+        for process in self._cluster.processes:
+            if not await process.wait_until_listening(RECOVERY_TIMEOUT_S):
+                self._session.record_failure("recovery", f"{process.name} has not started")
 
     def _check_processes(self, cause: str) -> bool:
         exited = [p for p in self._cluster.processes if p.get_exit_status() is not None]
@@ -187,6 +192,18 @@ class FaultInjector:
         await self._session.trim_log()
         await self._sleep_up_to(0.5)
         await stop_processes([self._choose_head()])
+
+    async def _drain_node(self) -> None:
+        """Kills a head while replicas move, and leaves further moves to the next scenario."""
+        node = self._choose_head().name
+        await self._session.send_admin_request(type="DrainNode", node=node, preview=False)
+        await self._sleep_up_to(2)
+        await self._stop_head(signal.SIGKILL)
+        self._cluster.start_processes()
+        while not await self._session.send_admin_request(type="UndrainNode", node=node):
+            await asyncio.sleep(0.1)
+        await self._session.wait_until_whole(RECOVERY_TIMEOUT_S, "drain_node")
+        await self._session.send_admin_request(type="Rebalance", preview=False)
 
     async def _damage_head(self, kind: str, other_victims: list[ServerProcess]) -> None:
         await self._damage_directory(self._choose_head(), kind, other_victims)

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import http.client
 import itertools
 import json
@@ -11,6 +12,10 @@ import time
 from .history import ACKNOWLEDGED, UNKNOWN, Entry, Query, Read, SubmissionOrder, create_entry
 from .session import JsonObject, Session
 from .writers import create_payload
+
+MAX_FOLLOWED_ROWS = 300
+# Includes every kind of character that JSON escapes, and each length of UTF-8 sequence.
+TEXT_CHARACTERS = 'abcdefghijklmnop "\\/\n\t\x00\x1f\x7fü包\U0001f4e6'
 
 
 def parse_entry(row: JsonObject) -> Entry:
@@ -36,6 +41,24 @@ def _send_request(address: str, path: str, body: bytes | None) -> list[JsonObjec
         return []
     finally:
         connection.close()
+
+
+def _read_stream(address: str, path: str) -> list[JsonObject]:
+    """Returns the first entries of a `follow` stream, up to a failure or a second of silence."""
+    rows: list[JsonObject] = []
+    connection = http.client.HTTPConnection(address, timeout=1)
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("GET", path)
+        for line in itertools.islice(connection.getresponse(), MAX_FOLLOWED_ROWS):
+            if line.endswith(b"}\n"):
+                rows.append(json.loads(line))
+    return [row for row in rows if "error" not in row]
+
+
+def _create_body(generator: random.Random) -> bytes:
+    if generator.randrange(2):
+        return create_payload(generator)
+    return "".join(generator.choices(TEXT_CHARACTERS, k=generator.randrange(16, 200))).encode()
 
 
 async def _append_payloads(
@@ -79,7 +102,7 @@ async def run_http_client(session: Session, generator: random.Random, log: int) 
     client_id, request_ids = f"http-{log}", itertools.count()
     while not session.is_stopping:
         count = generator.choice([1, 10])
-        payloads = {next(request_ids): create_payload(generator) for _ in range(count)}
+        payloads = {next(request_ids): _create_body(generator) for _ in range(count)}
         order = list(payloads)
         generator.shuffle(order)
         payloads = {request_id: payloads[request_id] for request_id in order}
@@ -92,3 +115,14 @@ async def run_http_client(session: Session, generator: random.Random, log: int) 
         if attempt_index == 0:
             session.history.orders.append(SubmissionOrder(log, client_id, order))
         await _read_page(session, generator.choice(session.http_addresses), log)
+
+
+async def run_http_follower(session: Session, generator: random.Random, log: int) -> None:
+    """Follows the log from random offsets, most of which a restarted node reads from disk."""
+    while not session.is_stopping:
+        await asyncio.sleep(0.5)
+        address = generator.choice(session.http_addresses)
+        offset = generator.randint(0, session.end_offsets[log])
+        path = f"/v1/topics/{session.topic}/logs/{log}/follow?from={offset}"
+        rows = await asyncio.to_thread(_read_stream, address, path)
+        record_rows(session, log, f"{address} follow", offset, rows)

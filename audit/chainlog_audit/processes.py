@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 LOCAL_CLUSTER_SIZE = 4
@@ -41,6 +42,18 @@ class ServerProcess:
         while self._process is not None and self._process.poll() is None:
             await asyncio.sleep(0.005)
         self._process = None
+
+    async def wait_until_listening(self, timeout_s: float) -> bool:
+        deadline = time.monotonic() + timeout_s
+        while time.monotonic() < deadline:
+            try:
+                _, writer = await asyncio.open_connection(*self.address.split(":"))
+            except OSError:
+                await asyncio.sleep(0.1)
+            else:
+                writer.close()
+                return True
+        return False
 
     async def create_backup(self) -> None:
         """Copies the data directory of the paused process, which equals its state at a crash."""

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from .cli_client import run_cli_reader, run_cli_writer
-from .http_client import run_http_client
+from .http_client import run_http_client, run_http_follower
 from .readers import follow_log, read_replicas, send_queries
 from .session import LOG_COUNT, TRIMMED_LOG, Session
 from .writers import PipelinedWriter, generate_request_ids, repeat_appends, send_conflicting_appends
@@ -37,6 +37,7 @@ def _start_clients(
         clients.append(follow_log(session, create_generator(), log))
         if session.http_addresses and log != TRIMMED_LOG:
             clients.append(run_http_client(session, create_generator(), log))
+            clients.append(run_http_follower(session, create_generator(), log))
     if executable:
         clients.append(run_cli_writer(session, create_generator(), executable, 0))
         clients.append(run_cli_reader(session, executable, 0))
