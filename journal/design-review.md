@@ -79,7 +79,7 @@ They were renamed into place without a sync of the directory. That sync is added
 | HTTP took `since` in seconds for a time in 1970 | The whole log was returned | Status 400 |
 | HTTP `follow` sent chunks to HTTP/1.0 callers | Chunk sizes among the entries | No chunks |
 | `append --request-id` without `--client-id` | A repeat stored every line again | It prints the random id with which to repeat |
-| `bench` printed `PASSED` with unacknowledged appends | A soak on a full disk looked good | `DEGRADED` and exit status 1, after the report is written. The status was 0 at first, because no promise is broken, but scripts read only the status |
+| `bench` printed `PASSED` with unacknowledged appends | A soak on a full disk looked good | `DEGRADED`. Exit status 1 was tried in `adcfbeb` and withdrawn: the workload format ties the status to completion and promises, and an overload breaks neither |
 
 ### Listing checkpoints
 

@@ -129,8 +129,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (shardCount == 1) {
       reportFlags.publishReport(List.of(result), commandLine.getOut());
     } else {
-      ReportFlags.checkPassed(
-          result.violations(), result.errors(), result.measurements().countUnacknowledged());
+      ReportFlags.checkPassed(result.violations(), result.errors());
       commandLine
           .getErr()
           .printf("shard %d found no violation; 'bench merge' completes the check%n", shardIndex);

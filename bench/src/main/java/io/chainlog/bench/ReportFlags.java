@@ -51,11 +51,10 @@ public final class ReportFlags {
     }
     output.print(json ? ReportFiles.formatJsonLine(report) + "\n" : Summary.formatSummary(report));
     output.flush();
-    checkPassed(report.violations(), report.errors(), report.unacknowledged());
+    checkPassed(report.violations(), report.errors());
   }
 
-  static void checkPassed(
-      List<Violation> violations, List<String> errors, long unacknowledgedCount) {
+  static void checkPassed(List<Violation> violations, List<String> errors) {
     if (!violations.isEmpty()) {
       Violation first = violations.getFirst();
       throw new IllegalStateException(
@@ -63,11 +62,6 @@ public final class ReportFlags {
     }
     if (!errors.isEmpty()) {
       throw new IllegalStateException("the run is incomplete: " + errors.getFirst());
-    }
-    if (unacknowledgedCount > 0) {
-      throw new IllegalStateException(
-          "the run violated no promise, but %d appends were not acknowledged"
-              .formatted(unacknowledgedCount));
     }
   }
 }

@@ -125,7 +125,7 @@ class BenchCommandTest {
   }
 
   @Test
-  void failsARunWithUnacknowledgedAppendsAfterWritingItsReport() throws IOException {
+  void reportsUnacknowledgedAppendsWithoutFailing() throws IOException {
     Path result = directory.resolve("result");
     var appends = new AppendHistory();
     appends.addAppend(0, 0, 0);
@@ -133,8 +133,7 @@ class BenchCommandTest {
     ReportFiles.writeJsonLine(
         result, ShardResults.createResult(Shard.WHOLE, appends, List.of(), List.of()));
 
-    assertThatThrownBy(() -> runCommand("merge", result, "--report", getReportFile()))
-        .hasMessageContaining("1 appends were not acknowledged");
+    runCommand("merge", result, "--report", getReportFile());
     assertThat(ReportFiles.readJson(getReportFile(), Report.class).unacknowledged()).isEqualTo(1);
   }
 

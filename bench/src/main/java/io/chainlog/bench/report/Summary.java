@@ -123,7 +123,7 @@ public final class Summary {
         report.unacknowledged());
   }
 
-  /** An unacknowledged append breaks no promise, so it has a verdict of its own. */
+  /** An unacknowledged append breaks no promise, so it does not fail the run. */
   private static String getVerdict(Report report) {
     if (!report.completed() || !report.violations().isEmpty()) {
       return "FAILED";
