@@ -84,6 +84,28 @@ class FailoverTest {
   }
 
   @Test
+  void passesHeadsOfStoppingNodeToTheNextMembers() {
+    var denseCluster = ModelCluster.startCluster(6, 64, 0);
+    ModelNode stoppingNode = denseCluster.getMember(0);
+    List<String> expectedHeadIds =
+        denseCluster.getStatus().logs().stream()
+            .flatMap(
+                log ->
+                    log.members().stream()
+                        .map(LogStatus.Replica::node)
+                        .filter(id -> !id.equals(stoppingNode.id))
+                        .limit(1))
+            .toList();
+
+    stoppingNode.stopping = true;
+    denseCluster.runFor(300);
+
+    assertThat(denseCluster.getStatus().logs())
+        .extracting(log -> log.members().getFirst().node())
+        .isEqualTo(expectedHeadIds);
+  }
+
+  @Test
   void promotesSuccessorOfCrashedHeadWithoutFence() {
     head.killProcess();
     cluster.waitUntilChain(40, middle, tail);

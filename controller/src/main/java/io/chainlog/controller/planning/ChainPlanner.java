@@ -94,20 +94,29 @@ final class ChainPlanner {
     return coversAlone(head) ? createEpoch(next) : planFence();
   }
 
+  /** On a tie, the earliest candidate has the longest log, so the fewest appends are sent again. */
+  private @Nullable ReplicaView chooseSuccessor(NodeLoads loads) {
+    Comparator<ReplicaView> ranking =
+        Comparator.comparing(health::getDeparture)
+            .thenComparing(member -> member.node().isSlow())
+            .thenComparing(member -> !member.holdsWholeLog());
+    // Nodes rejoin as tails, so the chain's order gathers heads on the nodes that never fail.
+    // But the clients of a stopping head have already connected to the next member.
+    if (members.stream().noneMatch(member -> view.isHead(member) && member.node().isStopping())) {
+      ranking =
+          ranking
+              .thenComparing(member -> member.node().inBackoff())
+              .thenComparingInt(member -> loads.countHeads(member.getId()));
+    }
+    return members.stream()
+        .filter(member -> !view.isHead(member) && member.node().isLive())
+        .filter(member -> member.isComplete() && coversAlone(member))
+        .min(ranking)
+        .orElse(null);
+  }
+
   private @Nullable ReplicaView chooseHead(NodeLoads loads) {
-    // Nodes rejoin as tails, so choosing by order alone gathers heads on the nodes that never fail.
-    // On a tie, the earliest candidate has the longest log, so the fewest appends are sent again.
-    ReplicaView successor =
-        members.stream()
-            .filter(member -> !view.isHead(member) && member.node().isLive())
-            .filter(member -> member.isComplete() && coversAlone(member))
-            .min(
-                Comparator.comparing(health::getDeparture)
-                    .thenComparing(member -> member.node().isSlow())
-                    .thenComparing(member -> !member.holdsWholeLog())
-                    .thenComparing(member -> member.node().inBackoff())
-                    .thenComparingInt(member -> loads.countHeads(member.getId())))
-            .orElse(null);
+    ReplicaView successor = chooseSuccessor(loads);
     if (members.isEmpty() || !view.isHead(members.getFirst())) {
       return successor;
     }
