@@ -45,4 +45,4 @@ What remains at this size: the tick that searches 1,000 nodes for about 90 spare
 A leader halts when a node knows a higher epoch. At first that halt had no end, which made a restore
 from a lagging controller useless. The epochs in between are unknown, so the coverage rule has no
 input. `adopt-node-state` therefore treats each reporting holder as an epoch of its own, so that all
-of them must report after the fence.
+of them must report after the fence. [controller-restore.md](controller-restore.md) continues this.

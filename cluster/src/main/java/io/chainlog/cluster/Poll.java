@@ -13,6 +13,7 @@ import java.util.List;
  * @param majorityContact whether a recent poll was confirmed, without which a head admits nothing
  * @param extraDelayMs how much later than usual the next poll may follow, because the node is idle
  * @param replicas a report for every replica on the node's disk
+ * @param topics those of the node's table after a {@link PollReply.Halted}, and otherwise none
  */
 public record Poll(
     long clusterId,
@@ -25,4 +26,5 @@ public record Poll(
     long freeDiskBytes,
     int extraDelayMs,
     NodeDelay delay,
-    List<ReplicaReport> replicas) {}
+    List<ReplicaReport> replicas,
+    List<TopicDescriptor> topics) {}

@@ -21,6 +21,9 @@ public sealed interface PollReply {
   /** Sent unasked: the controller, which last answered {@link NotLeader}, now leads. */
   record Elected() implements PollReply {}
 
+  /** The leader decides and confirms nothing, because its table may be stale. */
+  record Halted() implements PollReply {}
+
   /** The process must exit: it is of another cluster, was removed, or its node id is in use. */
   record Rejected(long incarnation, String reason) implements PollReply {}
 }

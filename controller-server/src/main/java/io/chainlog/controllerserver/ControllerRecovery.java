@@ -30,7 +30,7 @@ public final class ControllerRecovery {
       }
       if (!preview) {
         long groupId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-        directory.writeIdentity(
+        directory.replaceIdentity(
             new DirectoryIdentity(identity.controllerId(), groupId, lastEntry.term()));
       }
       return List.of(

@@ -135,7 +135,18 @@ class ControllerServerTest {
       client.sendMessage(
           new ControlMessage.PollRequest(
               new Poll(
-                  0, NODE, 1, 0, false, false, true, 1L << 40, 0, NodeDelay.UNKNOWN, List.of())));
+                  0,
+                  NODE,
+                  1,
+                  0,
+                  false,
+                  false,
+                  true,
+                  1L << 40,
+                  0,
+                  NodeDelay.UNKNOWN,
+                  List.of(),
+                  List.of())));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -129,8 +129,7 @@ final class Leadership {
     if (!wasHalted) {
       registry.revokeResponders();
     }
-    connection.sendReply(
-        new PollReply.Accepted(state.getSettings().clusterId(), identity.incarnation(), 0, null));
+    connection.sendReply(new PollReply.Halted());
   }
 
   void handleConnectionClose(PollConnection connection) {

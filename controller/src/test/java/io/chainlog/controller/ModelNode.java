@@ -14,6 +14,7 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ReplicaReport.Status;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.TopicDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,6 +79,8 @@ final class ModelNode implements PollConnection {
   private final Map<String, Long> faultDurationsMs = new HashMap<>();
   private long msSincePoll;
   private boolean isPollDue;
+  private boolean leaderHalted;
+  private final Map<String, TopicDescriptor> topics = new TreeMap<>();
 
   ModelNode(ModelCluster cluster, String id) {
     this.cluster = cluster;
@@ -95,6 +98,7 @@ final class ModelNode implements PollConnection {
     sequence = 0;
     confirmedSequence = 0;
     chains.clear();
+    topics.clear();
     faultDurationsMs.clear();
     for (Replica replica : replicas.values()) {
       replica.epoch = 0;
@@ -119,6 +123,7 @@ final class ModelNode implements PollConnection {
     if (!running || paused || cutOffFromController) {
       return;
     }
+    leaderHalted = reply instanceof PollReply.Halted;
     if (reply instanceof PollReply.Rejected rejected
         && rejected.incarnation() == identity.incarnation()) {
       rejection = rejected.reason();
@@ -132,6 +137,7 @@ final class ModelNode implements PollConnection {
           && update.baseVersion() <= tableVersion
           && tableVersion < update.version()) {
         tableVersion = update.version();
+        update.topics().forEach(topic -> topics.put(topic.name(), topic));
         update.chains().forEach(this::applyChain);
       }
     }
@@ -309,6 +315,7 @@ final class ModelNode implements PollConnection {
         1L << 50,
         extraDelayMs,
         measureDelay(),
-        reports);
+        reports,
+        leaderHalted ? List.copyOf(topics.values()) : List.of());
   }
 }

@@ -56,6 +56,21 @@ class RestoreTest {
     assertThat(cluster.getChanges()).anyMatch(change -> change.reason().contains("offset 5000"));
     assertThat(cluster.getStatus().logs())
         .extracting(LogStatus::topic)
+        .containsExactly("events", "later", "later");
+  }
+
+  @Test
+  void namesTopicByFirstLogIdIfEveryNodeHasRestarted() {
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 2, 3, 2, 0, 0));
+    cluster.waitUntilWhole(1000);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    restoreControllers(oldSnapshot);
+
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+
+    assertThat(cluster.getStatus().logs())
+        .extracting(LogStatus::topic)
         .containsExactly("events", "adopted-1", "adopted-1");
   }
 

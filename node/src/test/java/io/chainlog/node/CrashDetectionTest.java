@@ -68,7 +68,19 @@ class CrashDetectionTest {
     try (var listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       var peer = new NodeDescriptor(PEER, "", "127.0.0.1:" + listener.getLocalPort(), "", "", "");
       var poll =
-          new Poll(CLUSTER_ID, peer, 1, 0, false, false, true, 0, 0, NodeDelay.UNKNOWN, List.of());
+          new Poll(
+              CLUSTER_ID,
+              peer,
+              1,
+              0,
+              false,
+              false,
+              true,
+              0,
+              0,
+              NodeDelay.UNKNOWN,
+              List.of(),
+              List.of());
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

@@ -137,6 +137,21 @@ class NodeServerTest {
   }
 
   @Test
+  void refusesRequestsOfEarlierTopicGenerationAndClosesConnection() throws IOException {
+    long tableVersion = cluster.controller.getPolls().get("head").tableVersion();
+    cluster.controller.topicGeneration = 7;
+    cluster.controller.publishChain(List.of("head", "middle", "tail"));
+    await().until(() -> cluster.controller.getPolls().get("head").tableVersion() > tableVersion);
+
+    Response response = client.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10));
+
+    assertRefused(response, ErrorCode.UNAVAILABLE);
+    if (response.correlationId() != 0) {
+      assertThat(client.receiveResponse().correlationId()).isZero();
+    }
+  }
+
+  @Test
   void followsRedirectOfAdminRequest() throws IOException {
     String json = AdminJson.encodeJson(new AdminRequest.ListTopics());
     try (var leader = new TestController(cluster.security)) {

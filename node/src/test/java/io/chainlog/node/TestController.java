@@ -1,5 +1,7 @@
 package io.chainlog.node;
 
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.node.warmup.ScriptedController;
@@ -21,6 +23,8 @@ final class TestController extends ScriptedController {
   volatile Function<ControlMessage.AdminRequest, ControlMessage> adminHandler =
       request -> new ControlMessage.AdminResponse(request.correlationId(), request.json());
 
+  volatile long topicGeneration;
+
   TestController(SecurityContext security) throws IOException {
     super(
         security,
@@ -31,6 +35,35 @@ final class TestController extends ScriptedController {
 
   void publishChain(List<String> nodeIds) {
     publishChain(nodeIds, List.of());
+  }
+
+  @Override
+  protected void sendMessage(Channel channel, ControlMessage message) {
+    if (message
+            instanceof
+            ControlMessage.PollResponse(
+                _,
+                PollReply.Accepted(
+                    long clusterId,
+                    long incarnation,
+                    long sequence,
+                    TableUpdate table))
+        && table != null) {
+      var update =
+          new TableUpdate(
+              table.baseVersion(),
+              table.version(),
+              table.nodes(),
+              table.topics(),
+              table.chains(),
+              table.controllerAddresses(),
+              table.copyLimitBytesPerSecond(),
+              topicGeneration);
+      message =
+          new ControlMessage.PollResponse(
+              new PollReply.Accepted(clusterId, incarnation, sequence, update));
+    }
+    super.sendMessage(channel, message);
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class NodeCore {
   private long syncStartNanos;
   private boolean idleTickScheduled;
   private boolean stopping;
+  private boolean leaderHalted;
   private long shutdownStartNanos;
   private @Nullable Runnable shutdownCallback;
 
@@ -136,6 +137,10 @@ public final class NodeCore {
       case PollReply.Rejected rejected when rejected.incarnation() == incarnation ->
           environment.stopWithError("the controller rejected this node: " + rejected.reason());
       case PollReply.Elected _ -> poller.handleElection(controllerAddress);
+      case PollReply.Halted _ -> {
+        leaderHalted = true;
+        poller.handleConfirmation(controllerAddress, 0);
+      }
       case PollReply.NotLeader notLeader -> {
         poller.handleLeaderHint(notLeader.leaderAddress());
         poller.handleLeaderLoss(controllerAddress);
@@ -220,7 +225,8 @@ public final class NodeCore {
         store.getFreeDiskBytes(),
         poller.getExtraDelayMs(),
         getDelays().getDelay(),
-        createReports());
+        createReports(),
+        leaderHalted ? getTable().getTopics() : List.of());
   }
 
   private void recordSync() {
@@ -281,6 +287,7 @@ public final class NodeCore {
               .formatted(store.getClusterId(), controllerAddress, reply.clusterId()));
       return;
     }
+    leaderHalted = false;
     poller.handleConfirmation(controllerAddress, reply.confirmedSequence());
     TableUpdate update = reply.update();
     if (update != null) {

@@ -10,6 +10,7 @@ import static io.chainlog.systemtest.support.Clusters.waitForRepair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.admin.ControllerStatus;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The runbook's procedures for lost controllers, under load. */
 final class ControllerRepairIT {
+  private static final String ADOPT_COMMAND = "controller adopt-node-state --yes";
+
   @TempDir Path directory;
   private LocalCluster cluster;
   private VerifiedLoad load;
@@ -94,39 +97,40 @@ final class ControllerRepairIT {
   }
 
   @Test
-  void adoptsNodeStateAfterRestoreFromStaleController() throws InterruptedException {
-    LocalProcess leader = fetchLeader(cluster);
-    LocalProcess stale = listOtherControllers(leader).getFirst();
-    stale.killProcess();
-    cli.runCommand("topic create late --logs 1").assertSuccess();
-    var log = new LogName("late", 0);
-    try (var client =
-        ChainlogClient.connect(
-            cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "truck")) {
-      client.appendAndWait(log, 0, "before".getBytes(UTF_8)).getOffsetOrThrow();
-      restoreControllers(stale);
-      createWait("polls of all nodes")
-          .ignoreExceptions()
-          .until(
-              () ->
-                  cluster.fetchStatus().nodes().stream()
-                      .allMatch(node -> node.state() == NodeStatus.State.UP));
+  void keepsTopicAndAdvisesNoLossAfterRestoreFromStaleController() {
+    try (var client = connectClient()) {
+      restoreControllers(createTopicWithoutOneController(client));
+      waitForPolls();
       assertThat(cli.runCommand("cluster status").assertFailure("adopt-node-state").toString())
           .doesNotContain("declare-lost");
       LocalProcess node = cluster.getNodes().getFirst();
       cli.runCommand("node declare-lost --yes " + node.getId()).assertFailure("running");
       node.killProcess();
       waitUntilDown(node);
-      cli.runCommand("controller adopt-node-state --yes").assertFailure("start " + node.getId());
+      cli.runCommand(ADOPT_COMMAND).assertFailure("start " + node.getId());
       node.startProcess();
-      createWait("the adoption")
-          .until(() -> cli.runCommand("controller adopt-node-state --yes").status() == 0);
-      cluster.waitUntilWhole(TIMEOUT);
+      adoptNodeState();
 
-      assertThat(client.appendAndWait(log, 1, "misrouted".getBytes(UTF_8)).errorCode())
-          .isEqualTo(ErrorCode.UNKNOWN_TOPIC);
+      assertThat(appendText(client, 1, "after").getOffsetOrThrow()).isEqualTo(1);
+    }
+    assertThat(cli.runCommand("read --topic late --log 0").getLines())
+        .containsExactly("before", "after");
+    verifyControllersDecide();
+  }
+
+  @Test
+  void keepsRunningClientOffLogsThatLostTheirName() {
+    try (var client = connectClient()) {
+      LocalProcess stale = createTopicWithoutOneController(client);
+      cluster.getNodes().forEach(LocalProcess::killProcess);
+      restoreControllers(stale);
+      cluster.getNodes().forEach(LocalProcess::startProcess);
+      waitForPolls();
+      adoptNodeState();
+
+      assertThat(appendText(client, 1, "misrouted").errorCode()).isEqualTo(ErrorCode.UNKNOWN_TOPIC);
       cli.runCommand("topic create late --logs 1").assertSuccess();
-      client.appendAndWait(log, 2, "after".getBytes(UTF_8)).getOffsetOrThrow();
+      assertThat(appendText(client, 2, "after").getOffsetOrThrow()).isZero();
     }
     assertThat(cli.runCommand("read --topic adopted-1 --log 0").getLines())
         .containsExactly("before");
@@ -147,9 +151,7 @@ final class ControllerRepairIT {
                   "(?m)^controllers.*",
                   "controllers = 127.0.0.1:" + silentController.getLocalPort()));
       node.startProcess();
-      try (var client =
-          ChainlogClient.connect(
-              cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "probe")) {
+      try (var client = connectClient()) {
         client.pingNode(node.getAddress()).join();
       }
       waitUntilDown(node);
@@ -159,6 +161,38 @@ final class ControllerRepairIT {
       node.killProcess();
       cli.runCommand("node declare-lost --yes " + node.getId()).assertSuccess();
     }
+  }
+
+  private ChainlogClient connectClient() {
+    return ChainlogClient.connect(
+        cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "truck");
+  }
+
+  private static AppendResult appendText(ChainlogClient client, long requestId, String payload) {
+    return client.append(new LogName("late", 0), requestId, payload.getBytes(UTF_8)).join();
+  }
+
+  /** Returns the controller that does not know the topic. */
+  private LocalProcess createTopicWithoutOneController(ChainlogClient client) {
+    LocalProcess stale = listOtherControllers(fetchLeader(cluster)).getFirst();
+    stale.killProcess();
+    cli.runCommand("topic create late --logs 1").assertSuccess();
+    appendText(client, 0, "before").getOffsetOrThrow();
+    return stale;
+  }
+
+  private void adoptNodeState() {
+    createWait("the adoption").until(() -> cli.runCommand(ADOPT_COMMAND).status() == 0);
+    cluster.waitUntilWhole(TIMEOUT);
+  }
+
+  private void waitForPolls() {
+    createWait("polls of all nodes")
+        .ignoreExceptions()
+        .until(
+            () ->
+                cluster.fetchStatus().nodes().stream()
+                    .allMatch(node -> node.state() == NodeStatus.State.UP));
   }
 
   private void waitUntilDown(LocalProcess node) {

@@ -10,7 +10,10 @@ import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,8 +88,32 @@ final class OperationsIT {
   }
 
   @Test
+  void writesCredentialForOwnerOnly(@TempDir Path workingDirectory) throws IOException {
+    Cli issuer = Cli.createCli(workingDirectory);
+    issuer
+        .runCommand("certificate create --authority authority --out member --hosts localhost")
+        .assertSuccess();
+    Path file = Files.createFile(workingDirectory.resolve("credential"));
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+    Process process =
+        issuer
+            .createProcessBuilder("credential issue --authority authority --allow read --topics *")
+            .redirectOutput(file.toFile())
+            .start();
+
+    assertThat(Cli.waitForExit(process)).isZero();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
   void advancesCheckpointOnlyOnConfirmation() {
+    cli.runCommand("topic create checkpoints --logs 2 --retention-age 1d")
+        .assertFailure("would delete");
     cli.runCommand("topic create checkpoints --logs 2").assertSuccess();
+    cli.runCommand("topic set-retention checkpoints --retention-size 1GB --yes")
+        .assertFailure("would delete");
     cli.runCommand("append --log 1", createInput(3)).assertSuccess();
 
     assertThat(cli.runCommand("read --log 1 --checkpoint billing").getLines()).hasSize(3);

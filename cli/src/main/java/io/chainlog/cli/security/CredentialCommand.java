@@ -5,7 +5,10 @@ import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -65,11 +68,23 @@ public final class CredentialCommand {
     var issued =
         ClusterAuthority.openAuthority(authorityDirectory).issueCredential(permissions, validity);
     Credential claims = issued.claims();
+    restrictOutputFile();
     output.printResult(
         new Issued(claims.id(), claims.expiresAt().toString(), issued.token()),
         () -> List.of(issued.token()));
     if (!output.isJson()) {
       System.err.printf("Credential %s expires at %s.%n", claims.id(), claims.expiresAt());
+    }
+  }
+
+  /** A shell creates the target of a redirection readable by every user under the usual umask. */
+  private static void restrictOutputFile() throws IOException {
+    Path output = Path.of("/proc/self/fd/1");
+    if (Files.isRegularFile(output)) {
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(output);
+      if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        Files.setPosixFilePermissions(output, permissions);
+      }
     }
   }
 }

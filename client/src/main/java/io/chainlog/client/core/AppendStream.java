@@ -68,8 +68,8 @@ final class AppendStream extends Activity {
     this.requestIds = new RequestIdTracker(context, this);
   }
 
-  boolean isInvalidated() {
-    return log.getFatalFailure() != null;
+  LogState getLog() {
+    return log;
   }
 
   void submitAppend(

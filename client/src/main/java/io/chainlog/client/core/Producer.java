@@ -112,7 +112,8 @@ final class Producer {
     }
     LogState log = logs.get(logIndex);
     AppendStream stream = streamsByLogId.get(log.getLogId());
-    if (stream == null || stream.isInvalidated()) {
+    // After an adoption, a log id may belong to another topic.
+    if (stream == null || !stream.getLog().equals(log)) {
       stream = new AppendStream(this, log);
       streamsByLogId.put(log.getLogId(), stream);
       pool.addAppendedLog(log);

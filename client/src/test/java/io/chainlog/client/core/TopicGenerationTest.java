@@ -7,8 +7,10 @@ import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.testing.FakeCluster;
@@ -103,5 +105,17 @@ class TopicGenerationTest implements SubscriptionListener {
 
     assertThatThrownBy(() -> network.awaitResult(client.pingNode(HEAD)))
         .hasMessageContaining("expected topicGeneration=1");
+  }
+
+  @Test
+  void appendsToAdoptedLogUnderItsNewName() {
+    ClientCore writer = network.createClient(createOptions());
+    network.awaitResult(appendText(writer, 1, "before"));
+    adoptTopic(LOG.topic());
+
+    var result = new CompletableFuture<AppendResult>();
+    writer.append(new LogName("adopted", 0), 2, new byte[1], result::complete);
+
+    assertThat(network.awaitResult(result).getOffsetOrThrow()).isEqualTo(2);
   }
 }

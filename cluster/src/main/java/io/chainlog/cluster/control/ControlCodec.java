@@ -37,6 +37,7 @@ public final class ControlCodec {
   private static final int ADMIN_RESPONSE = 6;
   private static final int ADMIN_REDIRECT = 7;
   private static final int ELECTED = 8;
+  private static final int HALTED = 9;
 
   private ControlCodec() {}
 
@@ -86,6 +87,7 @@ public final class ControlCodec {
       case PollReply.NotLeader(String leaderAddress) ->
           writeString(output.writeByte(NOT_LEADER).writeLong(sequence), leaderAddress);
       case PollReply.Elected _ -> output.writeByte(ELECTED).writeLong(sequence);
+      case PollReply.Halted _ -> output.writeByte(HALTED).writeLong(sequence);
       case PollReply.Rejected(long incarnation, String reason) ->
           writeString(
               output.writeByte(REJECTED).writeLong(sequence).writeLong(incarnation), reason);
@@ -106,6 +108,7 @@ public final class ControlCodec {
           case NOT_LEADER ->
               new PollResponse(frame.readLong(), new PollReply.NotLeader(readString(frame)));
           case ELECTED -> new PollResponse(frame.readLong(), new PollReply.Elected());
+          case HALTED -> new PollResponse(frame.readLong(), new PollReply.Halted());
           case REJECTED ->
               new PollResponse(
                   frame.readLong(), new PollReply.Rejected(frame.readLong(), readString(frame)));

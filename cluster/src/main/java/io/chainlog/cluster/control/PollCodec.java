@@ -35,6 +35,7 @@ final class PollCodec {
         .writeInt(poll.delay().roundTripMicros())
         .writeInt(poll.delay().clientMicros());
     writeList(output, poll.replicas(), PollCodec::writeReport);
+    writeList(output, poll.topics(), TableUpdateCodec::writeTopic);
   }
 
   static Poll readPoll(ByteBuf input) {
@@ -49,7 +50,8 @@ final class PollCodec {
         input.readLong(),
         input.readUnsignedShort(),
         new NodeDelay(input.readInt(), input.readInt(), input.readInt()),
-        readList(input, PollCodec::readReport));
+        readList(input, PollCodec::readReport),
+        readList(input, TableUpdateCodec::readTopic));
   }
 
   private static void writeReport(ByteBuf output, ReplicaReport report) {

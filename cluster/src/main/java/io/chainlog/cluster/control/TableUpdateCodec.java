@@ -57,7 +57,7 @@ final class TableUpdateCodec {
         input.readLong());
   }
 
-  private static void writeTopic(ByteBuf output, TopicDescriptor topic) {
+  static void writeTopic(ByteBuf output, TopicDescriptor topic) {
     Fields.writeString(output, topic.name());
     writeList(output, topic.logIds(), ByteBuf::writeInt);
     output
@@ -67,7 +67,7 @@ final class TableUpdateCodec {
         .writeLong(topic.retentionMs());
   }
 
-  private static TopicDescriptor readTopic(ByteBuf input) {
+  static TopicDescriptor readTopic(ByteBuf input) {
     return new TopicDescriptor(
         Fields.readString(input),
         readList(input, ByteBuf::readInt),

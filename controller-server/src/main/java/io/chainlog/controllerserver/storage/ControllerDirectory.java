@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -85,6 +86,14 @@ public final class ControllerDirectory implements Closeable {
   public void writeIdentity(DirectoryIdentity newIdentity) throws IOException {
     newIdentity.writeIdentity(root.resolve(IDENTITY_FILE));
     identity = newIdentity;
+  }
+
+  /** Writes the identity for an operator, who may be root while the controller is not. */
+  public void replaceIdentity(DirectoryIdentity newIdentity) throws IOException {
+    Path file = root.resolve(IDENTITY_FILE);
+    UserPrincipal owner = Files.getOwner(file);
+    writeIdentity(newIdentity);
+    Files.setOwner(file, owner);
   }
 
   public RaftFiles getRaftFiles() {

@@ -53,7 +53,8 @@ public final class SyntheticNode {
         1L << 42,
         0,
         NodeDelay.UNKNOWN,
-        reports);
+        reports,
+        List.of());
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -12,8 +12,10 @@ import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.RestoreRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ final class Adoption {
   /** By log id. */
   private final NavigableMap<Integer, List<NodeIdentity>> reporters = new TreeMap<>();
 
+  /** The topics of the newest table that a node has, in order of log id. */
+  private final List<TopicDescriptor> knownTopics;
+
   private long knownEpoch;
   private long knownVersion;
 
@@ -46,11 +51,17 @@ final class Adoption {
     this.nodes = nodes;
     knownVersion = state.getTableVersion();
     knownEpoch = state.getSettings().restore().baseEpoch();
-    for (NodeView node : nodes) {
-      if (node.isLive() && node.poll() != null) {
-        recordPoll(node.poll());
-      }
-    }
+    List<Poll> polls =
+        nodes.stream()
+            .filter(NodeView::isLive)
+            .map(node -> Objects.requireNonNull(node.poll()))
+            .toList();
+    polls.forEach(this::recordPoll);
+    knownTopics =
+        polls.stream().max(Comparator.comparingLong(Poll::tableVersion)).stream()
+            .flatMap(poll -> poll.topics().stream())
+            .sorted(Comparator.comparing(topic -> topic.logIds().getFirst()))
+            .toList();
   }
 
   static long getKnownEpoch(ReplicaReport report) {
@@ -80,9 +91,7 @@ final class Adoption {
         new Change.Cause(
             Reconfiguration.Kind.FENCE, List.of(), "an operator adopted the nodes' state");
     state.getLogs().forEach(log -> fenceLog(log, cause));
-    if (!reporters.isEmpty() && reporters.lastKey() >= state.getLogCount()) {
-      addUnknownLogs(state.getLogCount(), reporters.lastKey());
-    }
+    addUnknownTopics();
     return AdminOutcome.createResult(preview, changes, effects);
   }
 
@@ -111,24 +120,36 @@ final class Adoption {
     }
   }
 
-  private void addUnknownLogs(int firstLogId, int lastLogId) {
-    var topic =
-        new TopicDescriptor(
-            "adopted-" + firstLogId,
-            IntStream.rangeClosed(firstLogId, lastLogId).boxed().toList(),
-            ADOPTED_CHAIN_LENGTH,
-            ADOPTED_MIN_CHAIN_LENGTH,
-            0,
-            0);
+  /** Log ids are consecutive, so the topics that the table lacks follow its last log. */
+  private void addUnknownTopics() {
+    int nextLogId = state.getLogCount();
+    for (TopicDescriptor topic : knownTopics) {
+      if (topic.logIds().getFirst() == nextLogId && state.findTopic(topic.name()) == null) {
+        effects.add("Topic %s is taken from the nodes' tables.".formatted(topic.name()));
+        addTopic(topic);
+        nextLogId += topic.logIds().size();
+      }
+    }
+    if (!reporters.isEmpty() && reporters.lastKey() >= nextLogId) {
+      List<Integer> logIds = IntStream.rangeClosed(nextLogId, reporters.lastKey()).boxed().toList();
+      String name = "adopted-" + nextLogId;
+      effects.add(
+          "%d logs whose topics no running process knows become topic %s."
+              .formatted(logIds.size(), name));
+      addTopic(
+          new TopicDescriptor(name, logIds, ADOPTED_CHAIN_LENGTH, ADOPTED_MIN_CHAIN_LENGTH, 0, 0));
+    }
+  }
+
+  private void addTopic(TopicDescriptor topic) {
     changes.add(new Change.PutTopic(topic));
-    effects.add(
-        "%d logs of topics that the controllers do not know become topic %s."
-            .formatted(topic.logIds().size(), topic.name()));
+    disableRetention(topic);
+    List<NodeIdentity> liveNodes =
+        nodes.stream().filter(NodeView::isLive).map(NodeView::getIdentity).toList();
     for (int logId : topic.logIds()) {
-      NodeIdentity owner =
-          reporters.getOrDefault(logId, reporters.lastEntry().getValue()).getFirst();
-      fenceLog(
-          LogRecord.createLog(topic.name(), logId - firstLogId, logId, 1, List.of(owner)), null);
+      NodeIdentity owner = reporters.getOrDefault(logId, liveNodes).getFirst();
+      int index = logId - topic.logIds().getFirst();
+      fenceLog(LogRecord.createLog(topic.name(), index, logId, 1, List.of(owner)), null);
     }
   }
 

@@ -230,7 +230,8 @@ class LogPlannerTest {
             1L << 40,
             0,
             NodeDelay.UNKNOWN,
-            List.of(report));
+            List.of(report),
+            List.of());
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

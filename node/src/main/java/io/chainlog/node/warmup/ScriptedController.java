@@ -113,7 +113,7 @@ public class ScriptedController implements AutoCloseable {
     }
   }
 
-  protected static void sendMessage(Channel channel, ControlMessage message) {
+  protected void sendMessage(Channel channel, ControlMessage message) {
     var _ = channel.writeAndFlush(ControlCodec.encodeMessage(message, channel.alloc().buffer()));
   }
 
