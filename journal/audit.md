@@ -9,7 +9,7 @@ Models that wrote none of the audited code, except for the fix in finding 4, did
 | --- | --- |
 | P1: an acknowledged append keeps one offset | Every acknowledgement, late retries included, matches the entry at its offset. Nothing is trimmed unasked. |
 | P2: a request occupies at most one offset | No pair is stored twice. Every `REQUEST_ID_REUSED` and `REQUEST_EXPIRED` is true. |
-| P3: no gaps, and all readers agree | All reads, subscriptions, HTTP pages and `read --follow` agree, and skip or repeat nothing. Both checksums hold. |
+| P3: no gaps, and all readers agree | All reads, subscriptions, HTTP pages, HTTP `follow` from random offsets and `read --follow` agree, and skip or repeat nothing. Both checksums hold. |
 | P4: reads are current and committed | Latest offsets, empty reads, out-of-range refusals, lookups and highest ids, sent to all nodes, cover whatever was acknowledged before they started. Everything read is in the final log. |
 | P5: no false acknowledgement | No new append is acknowledged with one node left, or from 3.2 s after the controller majority is lost. A request that was only refused is not stored. |
 | P6: one head | In each epoch one node is named as head and admits appends. Epochs never decrease along a log. |
@@ -20,7 +20,9 @@ Models that wrote none of the audited code, except for the fix in finding 4, did
 | A slow node loses its roles safely | P1 to P8 hold while one node runs for 5 ms between pauses of up to 60 ms. |
 | A query by time gives the first batch at or after it | Each answer is compared with the batches' timestamps, on which all readers agree. |
 | `Stopping` may be ignored, and goes only to version 2 | Connections alternate between versions 1 and 2, and ignore it. |
-| Recovery needs no operator | Within 45 s of each scenario all chains are whole and acknowledge appends. No process exits by itself. |
+| Draining and rebalancing lose nothing | P1 to P8 hold when a head is killed during a drain, and when the next fault meets the moves of a rebalance. |
+| JSON changes no byte of a payload | Half of the HTTP payloads are text with quotes, control characters and multibyte characters. |
+| Recovery needs no operator | Within 45 s of each scenario all chains are whole and acknowledge appends. No process exits by itself, and every process listens at the end. |
 
 ## Runs
 
@@ -99,14 +101,19 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.
 
+`1dc6300` lets `wipe_directory` accept a missing directory. A model that did not write it found the audit as strict: the process
+starts on an empty disk either way, other errors still raise, and no check changed. The crash did show that nothing waited for a
+spare or a controller to start, so the audit now checks that at its end.
+
 ## Not checked
 
 - Full disks, and the timing of P5 in `record` mode. `PREDECESSOR_MISSING` is rare in these runs, so the rule of finding 3
   rests on the simulator.
 - Overlap of leases (P6) and a controller's votes (P8), which a client cannot observe.
 - Load above about 1,000 new appends/s from the recorder, logs above 275,000 entries, and payloads above 9 KB.
-- TLS and credentials, retention by size or age, HTTP `follow`, the client's disk queue, reader
-  checkpoints, and the operator's recovery commands.
+- TLS and credentials, retention by size or age, the client's disk queue, reader
+  checkpoints, the operator's recovery commands, and topic generations after a restore. The Maven tests cover these.
+- The targets for waits, throughput and size, and the memory limits. They are measurements, which `bench` makes.
 - The Raft startup code and most of the planner were exercised but not read.
 
 Corruption that no read has found yet stays on a disk during later scenarios. A run could therefore destroy all copies of a

@@ -74,6 +74,7 @@ They were renamed into place without a sync of the directory. That sync is added
 | HTTP had 1,024 connections of its own beside the client limit | Together they could take all descriptors reserved for replication | One `ConnectionLimits` |
 | A gateway kept the state of every client id with automatic ids | Unbounded memory | Freed after one to two idle minutes; the next id starts at the clock, as after a restart |
 | A line of `revoked-credentials` had to equal an id | With a comment, quotes or the token itself, the credential stayed valid without a message | Each word counts, and a token stands for its id |
+| A failed reload of the security directory was repeated only after a size or modification time changed | A revocation or certificate that was copied with the wrong owner stayed without effect after `chown` | Retried every second |
 | A token's `nbf` claim was ignored | A provisioning service's credential was valid early | Refused until then |
 | HTTP ignored `Content-Encoding` | A compressed body became the payload | Status 415 |
 | HTTP took `since` in seconds for a time in 1970 | The whole log was returned | Status 400 |
@@ -97,6 +98,9 @@ It read every save ever made.
 Variants of a node's configuration (22), a workload (48) and an HTTP batch (22), with other line ends, byte order marks, quotes
 and spellings of numbers, were each read correctly or refused with the cause. A key in another Unicode normal form is other
 bytes, and may map to another log.
+
+A later pass repeated these and added a controller's configuration (22), `revoked-credentials` (10), a credential (10), `ca.crt` (11)
+and the input of `append` (11). None was misread. The client refuses a `ca.crt` with spaces at the ends of its lines.
 
 ## Assumptions about Netty and Linux
 
@@ -160,6 +164,45 @@ weakened. One changed with the behaviour: an idle head no longer holds a lease, 
 | The next copy write overlaps indexing | Can a checkpoint cover a batch that is not indexed? | No; none starts during a write or inside the completion |
 | A slow node's heads are spread | Can the target lack entries or coverage? | No; it holds the whole log and covers alone |
 | A fixed heap of 2 GiB | Do the tests fit a small machine? | Those that use `node run` did not, and now skip touching the heap |
+
+## Problems that users of other commit logs report
+
+Checked at `19c206d` on a local cluster of real processes.
+
+| Situation | Result |
+| --- | --- |
+| A retry after a head's crash, and from a new process | The 20,000 original offsets |
+| A retry after an unknown outcome | One entry |
+| An idle producer | Its retries were deduplicated after a restart of every process. The state has no expiry; days of idleness were not simulated. |
+| A producer is killed with queued events | The disk queue sent all 500 with their original ids |
+| A silent head (SIGSTOP) | The producer and a follower moved, without a gap or a duplicate |
+| An advertised address of `0.0.0.0` | Refused at the start. Client errors name the address. |
+| One key from Java, the command line and HTTP | The same log for each of four keys, two of them not ASCII |
+| A replica that differs after a restart | The damage was logged and repaired, and `log compare` found three identical replicas |
+| A node returns with its id and an empty directory | It caught up, and then answered with the right end |
+| Restart time with 1 MB, 206 MB and 2.1 GB | 2.0, 1.6 and 2.5 s on a busy machine; the log names each replayed file |
+| All syncs 5 s slower for 15 s, at 33 MB/s, with two stalled readers | Resident memory stayed at 2,265 to 2,282 MiB, of which the heap is 2,048; every append was acknowledged |
+| A reader's offset is trimmed | It fails with the valid range |
+| A reader stops before it has processed an entry | Reading does not move its checkpoint |
+| Bit errors on the head, and SIGKILL of all processes | No wrong byte was served. Power loss is covered by [the audit](audit.md). |
+
+## The commands in the docs
+
+The README and the pages on use and operation were followed from a fresh clone of `19c206d`. The tarball was deployed outside the
+checkout, on loopback addresses and under an unprivileged user, with five controllers, four nodes and TLS. That covered a rolling
+restart, revocation, renewal, a controller's replacement, a restore with adoption, and draining, removing and losing a node.
+
+| Finding | Remedy |
+| --- | --- |
+| A renewed certificate was not loaded after `chown` | The retry above |
+| `controller restore` as root leaves a file that belongs to root | Run it as the directory's owner |
+| A removed node exits with status 1, so its unit would restart it for ever | Disable the unit |
+| The command for `ControllerScaleBenchmark` failed, because `jvm` is a property of Surefire | Another property name |
+
+The units have still not run under systemd: `systemd --user` refuses to start on a machine that was not booted with it.
+`systemd-analyze verify` accepts both. Their commands ran with only `PATH` set and without new privileges, and exited 0 on SIGTERM.
+`StateDirectory`, `ProtectSystem`, `ProtectHome` and `PrivateTmp` are untested. Of the workloads, this pass ran only `smoke.json`,
+on chainlog and on Kafka. It did not run the 300 processes, the commands for several machines or `mvnw install`.
 
 ## Open findings
 
