@@ -28,6 +28,18 @@ class AdaptiveTimeoutTest {
   }
 
   @Test
+  void followsOneDelayAtOnceAndForAtMostHalfASecond() {
+    assertThat(runSeconds(10, 1)).isEqualTo(75);
+    timeout.recordDelay(MILLISECONDS.toNanos(40));
+
+    for (int elapsedMs = 25; elapsedMs <= 500; elapsedMs += 25) {
+      timeout.handleTick(nowNanos + MILLISECONDS.toNanos(elapsedMs));
+      assertThat(timeout.getTimeoutNanos())
+          .isEqualTo(MILLISECONDS.toNanos(elapsedMs < 500 ? 120 : 75));
+    }
+  }
+
+  @Test
   void staysBelowItsMaximum() {
     assertThat(runSeconds(3, 60_000)).isEqualTo(2000);
   }
