@@ -105,7 +105,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
 
   @Override
   public void deleteFile(String name) throws IOException {
-    Files.deleteIfExists(path.resolve(name));
+    GradualDeletion.deleteFile(path.resolve(name), directoryChannel);
     forgetFile(name);
   }
 
