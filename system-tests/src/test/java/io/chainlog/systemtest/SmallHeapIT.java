@@ -13,7 +13,11 @@ import io.chainlog.client.SubscriptionListener;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Clusters;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -114,6 +118,26 @@ final class SmallHeapIT {
 
     assertThat(runOnAllClients(index -> replayFirstEntries(clients.get(index))))
         .containsOnly(REPLAYED_ENTRY_COUNT - 1L);
+  }
+
+  @Test
+  void servesHttpFollowersWhileEarlierOnesStopReading() throws InterruptedException, IOException {
+    fillFirstLog();
+    URI uri =
+        URI.create(
+            "http://%s/v1/topics/default/logs/0/follow?from=0"
+                .formatted(cluster.getNodes().getFirst().getHttpAddress()));
+    var streams = new ArrayList<InputStream>();
+    try {
+      for (int index = 0; index < 40; index++) {
+        streams.add(uri.toURL().openStream());
+        assertThat(streams.getLast().readNBytes(PAYLOAD.length)).hasSize(PAYLOAD.length);
+      }
+    } finally {
+      for (InputStream stream : streams) {
+        stream.close();
+      }
+    }
   }
 
   private void fillFirstLog() throws InterruptedException {

@@ -21,7 +21,16 @@ import java.util.concurrent.TimeUnit;
 /** An HTTP/1.1 server on a thread of its own, with TLS when security is on. */
 public final class HttpListener implements AutoCloseable {
 
-  private static final int MAX_TOTAL_BODY_BYTES = 2 * HttpConnection.MAX_BODY_BYTES;
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A body is in memory up to four times while it is parsed. */
+  private static final int MAX_TOTAL_BODY_BYTES =
+      Math.clamp(
+          MAX_HEAP_BYTES / 16, HttpConnection.MAX_BODY_BYTES, 2 * HttpConnection.MAX_BODY_BYTES);
+
+  /** A paused stream holds its subscription's credit of 4 MiB, so these take 1/4 of the heap. */
+  private static final long MAX_UNWRITABLE_COUNT = Math.max(1, MAX_HEAP_BYTES / (16 << 20));
+
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
@@ -29,6 +38,7 @@ public final class HttpListener implements AutoCloseable {
   private final Semaphore connectionBudget =
       new Semaphore(ConnectionLimits.computeLimits(DescriptorTable.getLimit(), true).httpLimit());
   private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
+  private final BacklogLimiter backlogLimiter = new BacklogLimiter(MAX_UNWRITABLE_COUNT);
   private final Router router;
 
   private HttpListener(Router router) {
@@ -64,6 +74,7 @@ public final class HttpListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
+            backlogLimiter,
             new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
             new HttpServerCodec(
                 new HttpDecoderConfig()
