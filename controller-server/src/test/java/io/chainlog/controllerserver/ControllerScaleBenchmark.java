@@ -195,7 +195,7 @@ class ControllerScaleBenchmark {
 
   private void startController(String id) throws IOException {
     var command = new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
-    command.addAll(List.of(System.getProperty("jvm", "-Xmx512m").split(" ", -1)));
+    command.addAll(List.of(System.getProperty("jvmOptions", "-Xmx512m").split(" ", -1)));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
     command.addAll(List.of(id, root.resolve(id).toString()));
     for (ControllerPeer peer : peers) {

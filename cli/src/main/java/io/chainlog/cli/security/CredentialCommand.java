@@ -5,6 +5,7 @@ import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -83,7 +84,12 @@ public final class CredentialCommand {
     if (Files.isRegularFile(output)) {
       Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(output);
       if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
-        Files.setPosixFilePermissions(output, permissions);
+        try {
+          Files.setPosixFilePermissions(output, permissions);
+        } catch (FileSystemException e) {
+          // The file belongs to another user, as under sudo, or its file system has no modes.
+          System.err.println("Other users can read the output file: " + e.getReason());
+        }
       }
     }
   }

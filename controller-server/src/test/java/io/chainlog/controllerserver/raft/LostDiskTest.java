@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.controllerserver.ControllerRecovery;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -136,6 +138,22 @@ class LostDiskTest {
       TestGroup.waitUntil(
           () -> group.getReplica("c2").replica.getStatus().waitReason().contains("restore"));
       assertThat(group.getReplica("c2").replica.getStatus().caughtUp()).isFalse();
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void keepsOwnerOfIdentityFileInRestoreByRoot() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(1);
+      group.stopAll();
+      Path identityFile = group.getDirectory("c0").resolve("identity");
+      Files.setAttribute(identityFile, "unix:uid", 65534);
+
+      ControllerRecovery.restoreMajority(group.getDirectory("c0"), false);
+
+      assertThat(Files.getAttribute(identityFile, "unix:uid")).isEqualTo(65534);
     }
   }
 
