@@ -20,6 +20,7 @@ showed that they were two of several defects. Each now has a test in `RestoreTes
 
 The first guess was that `declare-lost` succeeded during the halt. It was refused, like every change; the loss came from the
 adoption. The test of the cut-off node found one more defect: a command retried through that same node until its timeout.
+The first fix covered only a refusal, and the test then failed on a client that timed out before the node did.
 
 ## Options for clients
 

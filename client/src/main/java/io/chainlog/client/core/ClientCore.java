@@ -40,6 +40,9 @@ public final class ClientCore {
   /** The producers of other client ids, each kept only while it has state that matters. */
   private final Map<String, Producer> gatewayProducers = new HashMap<>();
 
+  /** Whether the last one timed out or failed, so that the next should go to another node. */
+  private boolean hasAdminRequestFailed;
+
   ClientCore(SessionPool pool, RouteCache routes, String clientId) {
     this.pool = pool;
     this.routes = routes;
@@ -131,15 +134,17 @@ public final class ClientCore {
   }
 
   public CompletableFuture<String> sendAdminRequest(String json) {
-    return queryAdmin(json, routes.targetAnyNode());
+    return queryAdmin(json, !hasAdminRequestFailed);
   }
 
   public CompletableFuture<String> resendAdminRequest(String json) {
-    return queryAdmin(json, new Query.Target(routes.targetAnyNode().addresses(), null, false));
+    return queryAdmin(json, false);
   }
 
-  private CompletableFuture<String> queryAdmin(String json, Query.Target target) {
+  private CompletableFuture<String> queryAdmin(String json, boolean prefersConnected) {
+    var target = new Query.Target(routes.targetAnyNode().addresses(), null, prefersConnected);
     return Query.startQuery(pool, target, id -> new Request.Admin(id, json), Response.Admin.class)
+        .whenComplete((answer, failure) -> hasAdminRequestFailed = failure != null)
         .thenApply(Response.Admin::json);
   }
 

@@ -251,4 +251,20 @@ class FailoverTest {
         .extracting(FakeCluster.Received::address)
         .containsExactlyInAnyOrder(HEAD, TAIL);
   }
+
+  @Test
+  void sendsAdminRequestThroughAnotherNodeAfterTimeout() {
+    ClientCore operator = network.createClient(ClientOptions.builder(HEAD + "," + TAIL));
+    // The node stays responsive, and never answers the admin request.
+    cluster.script = request -> request instanceof Request.Admin ? new Response.Pong(-1) : null;
+    assertThatThrownBy(() -> network.awaitResult(operator.sendAdminRequest("{}")))
+        .hasMessageContaining("timed out");
+    cluster.script = request -> null;
+    network.awaitResult(operator.sendAdminRequest("{}"));
+
+    assertThat(cluster.received)
+        .filteredOn(item -> item.request() instanceof Request.Admin)
+        .extracting(FakeCluster.Received::address)
+        .containsExactlyInAnyOrder(HEAD, TAIL);
+  }
 }
