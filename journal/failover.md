@@ -12,7 +12,7 @@ controller's side, [client-failover.md](client-failover.md) the client's, and [c
 | The controller's silence timeout | Not built: at least two polls of 100 ms, and blind to disks and to links between members. |
 | Closed connections alone | Finds a crash in 25 to 45 ms, and never a pause or a partition. Kept as the fast path. |
 | Heartbeats between members, with a fixed timeout of 75 ms | Not measured. It is the chosen rule's lower bound, and even that rule removed healthy nodes on an overloaded machine. |
-| The same, at three times the second highest round trip of ten seconds, from 75 ms to 2 s | Chosen. One outlier is a fault and changes nothing; two are noise. |
+| The same, at three times the second highest round trip of ten seconds, from 75 ms to 2 s | Chosen. One outlier is a fault, and [counts for half a second](node-threads.md#removals-at-the-start-of-an-overload); two are noise. |
 
 Silence is counted in the observer's own 25 ms ticks, so a node that was paused accuses nobody. A pause is then found after 100 to
 125 ms. A disk counts as stalled only if the observer's own disk has completed a sync during the stall.
@@ -105,6 +105,37 @@ in the private table that descriptor number was a socket. The table now keeps th
 would close all sockets early, and was not built, because a node should be one process.
 
 With the close out of the way, the controller's commit was most of the wait: 9 to 36 ms of interpreted Ratis code, now 4 ms.
+
+### Slow crashes of a middle
+
+Three of five crashes of a middle had made appends wait 81 to 126 ms, in runs that shared the disk two at a time. I guessed cold code, a
+first garbage collection, or a node that rejoins during its warm-up. A build of `19c206d` logged slow syncs, round trips and safepoints
+for 17 crashes on 24 vCPUs, and supported none of those guesses.
+
+| Crashes | Worst wait, ms |
+| --- | --- |
+| Nine, with spares | 9 to 45 |
+| Four, in two simultaneous runs | 16 to 35 |
+| Four without a spare, so that the node rejoins | 9, 14, 14 and **106** |
+
+In the slow one, the syncs of **all** members took 12 to 71 ms from 2 to 4 s after the crash, while other jobs used the machine. So the shared
+disk was slow. I then timed a loop of syncs beside each thing that a restart or a replacement does, four times each:
+
+| Beside the loop | Worst sync, ms |
+| --- | --- |
+| Nothing; writing or reading 160 MiB; freeing preallocated space; touching a 2 GiB heap | 1 to 3 |
+| Deleting 160 MiB | 23 to 28 |
+
+This ext4 is mounted with `discard`. Without any fault, another process that deleted 2 GiB made appends wait 122 ms, and every benchmark
+run ends with such a deletion. That is the likely cause of the three slow crashes, but those runs had no trace that could prove it.
+
+A node deletes files too, for retention and after a replica has moved. It now truncates a deleted file in steps (`GradualDeletion`).
+Steps of 4, 8 and 16 MiB gave a worst sync of 5, 8 and 10 ms. With 8 MiB, in three alternating pairs that delete two files of 256 MiB:
+
+| ms | At once | In steps |
+| --- | --- | --- |
+| Worst write and sync | 36, 54, 25 | 8, 9, 8 |
+| The deletion | 84, 106, 82 | 171, 165, 132 |
 
 ## A planned stop
 

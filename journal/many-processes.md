@@ -132,5 +132,5 @@ times what it could store, after a pause of all nodes that filled the sockets.
 | One iteration of a client loop read all sockets while the core's answers waited: a heap histogram had 170,824 refusals | The loop sends responses after every 16 chunks |
 | The start of a frame kept a read buffer of up to 128 KiB on each connection | The buffer shrinks: 410 to 231 MiB resident, one run each |
 
-With 16-byte and 1 KB payloads, at most 60 MiB then survived a full collection. **With 1 MiB payloads and 100 point reads a second, a 96 MiB heap still runs out.**
-Without the point reads, or with 256 MiB, it did not, but nodes reached 290 to 430 MiB and stored under a quarter of the 400 appends/s offered. The limits on reads and large frames do not follow the heap.
+With 16-byte and 1 KB payloads, at most 60 MiB then survived a full collection. With 1 MiB payloads and 100 point reads a second, a 96 MiB heap still ran out.
+Without the point reads, or with 256 MiB, it did not, but nodes reached 290 to 430 MiB and stored under a quarter of the 400 appends/s offered. [memory-limits.md](memory-limits.md) has the causes and the fix.

@@ -257,6 +257,7 @@ I expected G1's pauses of 5 to 16 ms to decide the p99. They add 1 to 3 ms: with
 
 ### Open questions
 
+[The fourth round](#fourth-round) answers the one about `overload`.
 Three single runs at `a400327` were worse than single runs at `241e65d` or shortly before it. They were not alternated, and the first
 two lost 9% and 5% of the machine to the host.
 
@@ -275,3 +276,39 @@ Workloads that were not run again had these figures at the earlier commits:
 | `shuffled-ids` | 100,007 | 5.8, 13 |
 | `sparse-ids`, with a busy host and 21 unnecessary removals | 99,871 | 4.9, 432 |
 | Kafka with `flush.messages=1` | Saturated at 4,500 | p99 13 at 500/s, 54 at 2,500/s |
+
+## Fourth round
+
+These runs had 24 of the VM's 32 vCPUs, with builds on the others, and the full history check.
+
+### The suspected regression was steal time
+
+`overload.json` with an overload of 4 s, alternating. Steal is the CPU time that the host took during a whole run of about 40 s.
+
+| Pair | `b736bed`: appends/s | Steal s | `19c206d`: appends/s | Steal s |
+| --- | --- | --- | --- | --- |
+| 1 | 328,666 | 39 | 380,496 | 18 |
+| 2 | 438,140 | 0 | 470,334 | 0 |
+| 3 | 448,219 | 0 | 437,414 | 0 |
+
+The unchanged file gave 455,141/s at `19c206d` with 1 s of steal, and 315,552/s at `610a5ee` with 53 s. Those match the two figures that had
+raised the suspicion. The generators ran 1.5 to 6.7 s late, so the rate is that of the whole machine and not of the nodes.
+`peak` and `cold-reads` were not alternated.
+
+### Removals at the start of an overload
+
+The run with 1 s of steal had 4 unnecessary removals, all in one decision 0.95 s into the overload. A trace showed round trips to one busy node
+rising from under 12 ms to 38, 42 and then 95 ms within 150 ms. The silence timeout needed delays in two different seconds, so it was still
+75 ms. The shortened runs had hidden this, because their overload began within the longer timeout of a new process.
+
+A single delay now counts for 250 to 500 ms, which would have given that trace timeouts of 114 and 126 ms. **The gain is not confirmed**:
+the host was busy afterwards, which raises the timeouts anyway, and neither version removed a member in three alternating pairs.
+Pauses, a partition and a stalled disk still cost 95 to 126 ms. A disk that stalled within 8 s of two pauses cost 330 ms, and 328 ms before the change.
+
+### Without a result
+
+- That run also had one full collection of 75 ms. G1 starts no marking while mixed collections remain, and each of those promoted
+  200 MB. One run with `G1MixedGCCountTarget=2` had none, but neither had one without it. The run with it reached 284,057/s with 42 s of
+  steal, and removed a member as `DISK_STALLED` in its first second.
+- A new profile of `average.json` matches the third round's: sends take 24% of the CPU time, the JIT 8%, epoll 8%, writes and syncs 7% and
+  receives 6%. The costliest computation, `ClientTable.findSlot`, takes 1%. Nothing was changed.
