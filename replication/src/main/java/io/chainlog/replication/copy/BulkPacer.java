@@ -96,12 +96,12 @@ public final class BulkPacer {
 
   public void recordSync(long durationNanos) {
     lastSyncNanos = scheduler.getMonotonicNanos();
-    syncs.recordDuration(durationNanos, isDisturbed(durationNanos));
+    recordDuration(syncs, durationNanos);
   }
 
   /** Records the time from a heartbeat to another member until its reply. */
   public void recordRoundTrip(long durationNanos) {
-    roundTrips.recordDuration(durationNanos, isDisturbed(durationNanos));
+    recordDuration(roundTrips, durationNanos);
   }
 
   public void handleTick() {
@@ -208,8 +208,7 @@ public final class BulkPacer {
         // The next reply or tick continues.
         return;
       }
-      long probeRemainingMs =
-          PROBE_DURATION_MS - Math.floorMod(scheduler.getWallClockMillis(), PROBE_PERIOD_MS);
+      long probeRemainingMs = computeProbeRemainingMs(scheduler.getWallClockMillis());
       if (probeRemainingMs > 0) {
         scheduleTransfers(TimeUnit.MILLISECONDS.toNanos(probeRemainingMs));
         return;
@@ -228,6 +227,22 @@ public final class BulkPacer {
         recordDiskUse();
       }
     }
+  }
+
+  /**
+   * Outside the common pause, the transfers of other nodes can delay an operation, so it counts as
+   * undisturbed only while the meter lacks samples.
+   */
+  private void recordDuration(SlowdownMeter meter, long durationNanos) {
+    long startMs = scheduler.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(durationNanos);
+    boolean disturbed = isDisturbed(durationNanos);
+    if (disturbed || computeProbeRemainingMs(startMs) > 0 || meter.lacksUndisturbedSamples()) {
+      meter.recordDuration(durationNanos, disturbed);
+    }
+  }
+
+  private static long computeProbeRemainingMs(long wallClockMs) {
+    return PROBE_DURATION_MS - Math.floorMod(wallClockMs, PROBE_PERIOD_MS);
   }
 
   /** Only the start counts. Otherwise operations would look disturbed because they were slow. */

@@ -32,6 +32,10 @@ final class SlowdownMeter {
     }
   }
 
+  boolean lacksUndisturbedSamples() {
+    return undisturbed.sampleCount < AVERAGED_SAMPLE_COUNT;
+  }
+
   /** Transfers shorten nothing, so the disturbed time limits the effect of a stall in a pause. */
   double getUndisturbedNanos() {
     return Math.min(undisturbed.nanos, disturbed.nanos);

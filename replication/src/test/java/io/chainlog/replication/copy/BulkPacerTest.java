@@ -93,6 +93,22 @@ class BulkPacerTest {
   }
 
   @Test
+  void keepsUndisturbedTimeWhileTransfersOfOtherNodesDelaySyncs() {
+    syncs.disturbedDurationMs = 10;
+    // Other nodes read at all times but the pause at 3000 ms.
+    while (scheduler.nowMs < 4500) {
+      if (scheduler.nowMs < 2980 || scheduler.nowMs >= 3100) {
+        lastReadMs = scheduler.nowMs;
+      }
+      runFor(1);
+    }
+    submitEndlessReads();
+    runFor(500);
+
+    assertThat(pacer.isCongested()).isTrue();
+  }
+
+  @Test
   void restoresInitialRateWithoutDemand() {
     for (int count = 0; count < 100; count++) {
       pacer.recordSourceCongestion();
