@@ -54,14 +54,14 @@ class StorageScenarioTest extends Scenario {
     appendPastCache();
     corruptEntry(nodeB, loop.getRandom().nextInt(4, 12), EntryFormat.HEADER_BYTES);
 
-    // A credit of one byte makes each read of the subscription one entry long.
+    // The initial credit sets the size of each disk read, here to a few batches.
     var subscriptionId = new int[1];
     List<Response> responses =
         client.sendRequest(
             nodeB,
             id -> {
               subscriptionId[0] = id;
-              return new Request.Subscribe(id, LOG_ID, 0, 1);
+              return new Request.Subscribe(id, LOG_ID, 0, 400);
             });
     client.sendRequest(nodeB, _ -> new Request.GrantCredit(subscriptionId[0], LOG_ID, 1 << 20));
     runFor(2000);
