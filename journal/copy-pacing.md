@@ -89,3 +89,52 @@ no measured gain here.
 
 **Smaller chunks and more read-ahead do not speed up one replay.** On one machine the previous code gave 944, 809 and 729 MB/s. Six
 reads of 384 KiB gave 538 before the fix for bursts and 691 after it, ten gave 595, and four of 768 KiB gave 673.
+
+The cause was found later: see the next section.
+
+## Replays that read batches twice
+
+This section and the next use 24 cores of one shared 32-core machine. *Short replay* is `replay.json` with 1 GB and 4 measured seconds.
+The runs without steal time, and those that the docs attribute to `8bacba3`, used `19c206d` with only the read changes applied.
+
+`replay.json` was slower than at `b736bed`. The suspects were the pacer, limited inlining and the removed time slice. A trace cleared the
+pacer: after its ramp of one second the rate stayed above the demand, and a build without pacing was no faster (1,418 against 1,607 MB/s).
+The other two were not tested.
+
+The cause was in `ReadAhead`. Its ranges end at estimated offsets, so inside a batch, and both neighbouring reads fetched that batch. By
+arithmetic, a read of 384 KiB takes 2.5 batches of 256 KiB to deliver 1.5; the smaller chunks had raised the waste. A read that follows
+another now starts at the next batch boundary. Short replay, MB/s:
+
+| | `b736bed` | `19c206d` | Each batch once |
+| --- | --- | --- | --- |
+| No steal time, append p50 1.6 ms | | 1,188, under a profiler | 1,607 (this change alone) |
+| Three alternating runs, append p50 2.8 to 3.8 ms | 824, 629, 801 | 580, 665, 708 | 819, 914, 837 (`96bac04`) |
+
+The host's state moves the result more than the code does. In the slow state the reader's thread is 74% busy, with `recv` first at
+15% of the client threads' samples. Not tried: larger socket reads in the client, and waking the core when a connection is writable again.
+
+## A baseline that included other nodes' transfers
+
+In `cold-reads.json` with 30% of its data, append p50 is 3.3 ms without the two replays, both at `b736bed` and now. So the replays cause
+the whole increase. A trace showed an undisturbed time of 2.5 ms, where the pauses give 1.2. The readers move from node to node,
+and a node without transfers of its own took the delay from the others' as undisturbed. Now, after its first 64 samples, only the common
+pause counts. Pairs of runs with 8 s of warm-up and 7 measured seconds:
+
+| Steal, cores | Before: MB/s; append p50, p99 ms | After |
+| --- | --- | --- |
+| 0.05, 0.01 | 1,130; 9.9, 21.9 | 1,320; 6.2, 13.1 |
+| 3.3, 2.3 | 488; 28.5, 61.2 | 640; 22.0, 47.1 |
+| 0.5, 1.5 | 948; 10.8, 32.8 | 642; 15.1, 40.7 |
+| 0.6, 0.4 | 952; 10.6, 26.6 | 903; 9.1, 21.1 |
+| 1.4, 0.9 | 839; 14.5, 29.4 | 908; 11.1, 25.7 |
+
+**The run with less steal won every pair, so these runs prove no gain.** The change stays because the trace shows the right baseline.
+That takes three pauses, and with 4 s of warm-up p50 was 8.2 and 6.4 ms against 7.8 and 7.9. `b736bed` gave 506 MB/s with 6.5 and 27.4 ms
+beside the first pair. A copy of 1.6 GB ended 6.1 s after the kill, against 7.0 s before, at the same append latency (one pair).
+
+Two other constants had one run each and were not adopted:
+
+| Option | `cold-reads`: MB/s; p50, p99 ms | Short replay, MB/s |
+| --- | --- | --- |
+| An average of 32 samples, which converges sooner | 742; 6.3, 23.8 | 1,158 |
+| Two read queues instead of four, with the old baseline and 4 s of warm-up | 1,021; 7.6, 18.7, against 1,262; 7.8, 15.6 | 1,176 |

@@ -30,3 +30,21 @@ shared at a load average of 56 to 78.
 
 No input size is out of proportion. The widest gap is a page of entries, which is slower than `follow` and occupies the
 node's one HTTP thread while it is encoded. It was left as it is; bulk readers should use `follow`.
+
+## Encoding entries
+
+`follow` was reported at 125 to 153 MB/s, which included a pipe into `head`. With payloads of JSON text, a profile of the encoding thread
+showed 49% in Jackson's escaping and 11% in Netty's UTF-8 check, both of which take one byte at a time. Each line also had a generator of its
+own. `JsonText` now checks and escapes eight bytes at a time, and the lines of a chunk share a generator.
+
+Three nodes on 24 cores, data on disk, a reader that discards the bytes, no class cache. Old and new ran alternately.
+
+| | `19c206d` | Shared generator alone | Both |
+| --- | --- | --- | --- |
+| `follow`, 16 B, MB/s of JSON | 168, 228, 155 | 266 | 346, 350, 229 |
+| `follow`, 1 KB | 232, 232, 174 | 308 | 387, 458, 375 |
+| `follow`, 1 MB | 283, 329, 234 | 335 | 483, 586, 600 |
+| A page of 1,000 × 1 KB, ms | 10.1, 12.4, 12.3 | 10.2 | 7.4, 11.7, 9.3 |
+| `chainlog read --json`, 500,000 × 1 KB, s | 2.9, 3.6, 3.4 | 2.5 | 2.2, 2.7, 2.9 |
+
+Plain `chainlog read` did not change: 1.2 to 2.3 s, with the JVM's start, for 3 million × 16 B, 500,000 × 1 KB or 400 × 1 MB.

@@ -139,6 +139,15 @@ was rejected without a measurement, because the kernel waits for an AIO context'
 The gap is now 32 KiB, which covers the second row. A subscription has six reads in flight, so it is faster than one of these. The fallback
 has one request for each read, and so is half as fast as the threads that it replaced.
 
+The fallback now gives its requests to a pool of 16 threads. `ScaleBenchmark` on 24 cores, MB/s in alternating runs:
+
+| Logs | In turn | 16 threads | io_uring |
+| --- | --- | --- | --- |
+| 8 | 171 | 261 | 323 |
+| 32 | 43, 32, 40, 38 | 183, 115, 121, 99 | 222, 119, 121, 123 |
+
+io_uring is then at most a quarter faster. It stays for its processor time, 5 against 30 µs a request in the C program.
+
 ## A stall on the first append
 
 Every build had one round of 90 to 140 ms. Linking `fallocate` through the foreign function API when the directory opens, and
