@@ -237,6 +237,27 @@ class OperationsTest {
   }
 
   @Test
+  void refusesRetentionOnCheckpointTopic() {
+    var cluster = ModelCluster.startCluster(3, 1, 0);
+    assertRetentionRefused(cluster, new AdminRequest.CreateTopic("checkpoints", 2, 3, 2, 4096, 0));
+    assertRetentionRefused(cluster, new AdminRequest.CreateTopic("checkpoints", 2, 3, 2, 0, 1000));
+    assertThat(cluster.sendAdmin(new AdminRequest.CreateTopic("checkpoints", 2, 3, 2, 0, 0)))
+        .isNotInstanceOf(AdminResponse.Failure.class);
+
+    assertRetentionRefused(cluster, new AdminRequest.SetRetention("checkpoints", 4096, 0, false));
+    assertRetentionRefused(cluster, new AdminRequest.SetRetention("checkpoints", 0, 1000, true));
+    assertThat(cluster.sendAdmin(new AdminRequest.SetRetention("checkpoints", 0, 0, false)))
+        .isNotInstanceOf(AdminResponse.Failure.class);
+  }
+
+  private static void assertRetentionRefused(ModelCluster cluster, AdminRequest request) {
+    assertFailure(
+        cluster.sendAdmin(request),
+        AdminResponse.Code.INVALID_ARGUMENT,
+        "would delete current checkpoints");
+  }
+
+  @Test
   void refusesBadRequestsByNameAndValue() {
     var cluster = ModelCluster.startCluster(3, 1, 0);
     var invalid = AdminResponse.Code.INVALID_ARGUMENT;

@@ -8,7 +8,6 @@ import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.TextTable;
-import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -60,14 +59,6 @@ public final class TopicCommand {
       return requireNonNullElse(sizeBytes, fallbackBytes);
     }
 
-    /** A reader that saves rarely would lose its only checkpoint. */
-    void checkTopic(String topic) {
-      if (topic.equals(CheckpointStore.DEFAULT_TOPIC) && (getBytes(0) > 0 || getAgeMs(0) > 0)) {
-        throw new CommandException(
-            "retention on topic '" + topic + "' would delete current checkpoints");
-      }
-    }
-
     long getAgeMs(long fallbackMs) {
       return age == null ? fallbackMs : age.toMillis();
     }
@@ -101,7 +92,6 @@ public final class TopicCommand {
       @Mixin RetentionOptions retention,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
-    retention.checkTopic(topic);
     connection.sendChange(
         new AdminRequest.CreateTopic(
             topic,
@@ -143,7 +133,6 @@ public final class TopicCommand {
     if (retention.sizeBytes == null && retention.age == null) {
       throw new CommandException("give --retention-size, --retention-age or both");
     }
-    retention.checkTopic(name);
     Topic topic =
         fetchTopics(connection).stream()
             .filter(candidate -> candidate.name().equals(name))

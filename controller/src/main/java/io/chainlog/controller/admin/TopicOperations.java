@@ -8,6 +8,7 @@ import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -66,7 +67,7 @@ final class TopicOperations {
   }
 
   static AdminOutcome setRetention(AdminRequest.SetRetention request, TopicDescriptor topic) {
-    validateRetention(request.retentionBytes(), request.retentionMs());
+    validateRetention(request.topic(), request.retentionBytes(), request.retentionMs());
     TopicDescriptor next = topic.withRetention(request.retentionBytes(), request.retentionMs());
     return AdminOutcome.createResult(
         request.preview(), new Change.PutTopic(next), formatTopic(next));
@@ -81,12 +82,18 @@ final class TopicOperations {
     AdminException.checkRange("chain_length", request.chainLength(), 1, MAX_CHAIN_LENGTH);
     AdminException.checkRange(
         "min_chain_length", request.minChainLength(), 1, request.chainLength());
-    validateRetention(request.retentionBytes(), request.retentionMs());
+    validateRetention(request.topic(), request.retentionBytes(), request.retentionMs());
   }
 
-  private static void validateRetention(long retentionBytes, long retentionMs) {
+  private static void validateRetention(String topic, long retentionBytes, long retentionMs) {
     AdminException.checkRange("retention_bytes", retentionBytes, 0, Long.MAX_VALUE);
     AdminException.checkRange("retention_ms", retentionMs, 0, Long.MAX_VALUE);
+    // A reader that saves rarely would lose its only checkpoint.
+    if (topic.equals(TopicNames.CHECKPOINTS) && (retentionBytes > 0 || retentionMs > 0)) {
+      throw AdminException.rejectArgument(
+          "retention_bytes=%d and retention_ms=%d on topic '%s' would delete current checkpoints"
+              .formatted(retentionBytes, retentionMs, topic));
+    }
   }
 
   private static String formatTopic(TopicDescriptor topic) {
