@@ -36,9 +36,23 @@ None was measured. The chosen one adds one comparison to an append on the node, 
 The generation is at least the leader's wall clock, because a second restore can lose the first adoption's counter. If that
 clock went back, clients refuse the nodes instead of using them wrongly.
 
+## Checkpoints
+
+They were keyed by topic name and index, so a new topic with a lost name inherited them, and its readers skipped entries.
+
+| Option | Result |
+| --- | --- |
+| The log id alone as the key | Rejected: checkpoints would follow an adoption, but a listing needs names, and no client request maps an id to one. |
+| The log id added to the key | Chosen. A load resolves the name again afterwards, because the cached id may be stale. |
+
+The key alone is not enough: a running reader would save its old offset under the new id. A store therefore pins each log's id
+at first use. `CheckpointStoreTest` covers both cases.
+
 ## Not solved
 
 - A stopped node that joined after the restored log ended is unknown, so nothing waits for it.
 - Copying old directories back to all controllers, without `controller restore`, is noticed only through a node that knows more.
-- Checkpoints name a topic, so they apply to a new topic that is given a lost name. Storing topic names on the nodes would
+- If every node that knew the newest logs is lost, adoption cannot see their ids, and a new topic gets them again. With the same
+  name and index too, such a log inherits the lost log's checkpoints.
+- Checkpoints do not follow a log to its `adopted-` name. Storing topic names on the nodes would
   remove the `adopted-` topics altogether, at the cost of a new record in the storage format.

@@ -154,6 +154,11 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.getLogCount(topic));
   }
 
+  /** Returns the cluster-wide id of a log, from the cached routes if there are any. */
+  public CompletableFuture<Integer> getLogId(LogName log) {
+    return handle.callCore(core -> core.getLogId(log));
+  }
+
   /** Asks a node for the routes of a topic, by log index. */
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
     return handle.callCore(core -> core.getRoutes(topic));

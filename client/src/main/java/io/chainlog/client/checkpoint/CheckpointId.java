@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /** The checkpoint of the reader {@code name} in one log. */
 public record CheckpointId(String name, LogName log) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
-  private static final Pattern CLIENT_ID = Pattern.compile("(" + NAME + "):([^:]+):([0-9]{1,9})");
+  private static final Pattern CLIENT_ID =
+      Pattern.compile("(" + NAME + "):([^:]+):([0-9]{1,9}):[0-9]+");
 
   public CheckpointId {
     if (!NAME.matcher(name).matches()) {
@@ -25,7 +26,7 @@ public record CheckpointId(String name, LogName log) {
                     match.group(1), new LogName(match.group(2), Integer.parseInt(match.group(3)))));
   }
 
-  String formatClientId() {
-    return name + ":" + log.topic() + ":" + log.index();
+  String formatClientId(int logId) {
+    return name + ":" + log.topic() + ":" + log.index() + ":" + logId;
   }
 }

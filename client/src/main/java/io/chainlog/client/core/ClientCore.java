@@ -105,6 +105,10 @@ public final class ClientCore {
     return routes.resolveTopic(topic).thenApply(List::size);
   }
 
+  public CompletableFuture<Integer> getLogId(LogName log) {
+    return routes.resolveLog(log).thenApply(LogState::getLogId);
+  }
+
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
     return routes
         .resolveTopic(topic)

@@ -116,6 +116,65 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void ignoresCheckpointOfFormerLogWithSameName() throws Exception {
+    store.saveOffset("billing", LOG, 7).get();
+    adoptTopic();
+    recreateTopic();
+
+    // The client still caches the former log id.
+    var newStore = new CheckpointStore(client);
+    assertThat(newStore.loadOffset("billing", LOG).get()).isEmpty();
+    assertThat(newStore.listCheckpoints().get()).isEmpty();
+
+    newStore.saveOffset("billing", LOG, 2).get();
+    assertThat(otherStore.loadOffset("billing", LOG).get()).hasValue(2);
+    assertThat(otherStore.listCheckpoints().get())
+        .containsExactly(new CheckpointId("billing", LOG));
+  }
+
+  @Test
+  void refusesToSaveOffsetOfFormerLogForNewLog() throws Exception {
+    store.loadOffset("billing", LOG).get();
+    adoptTopic();
+    recreateTopic();
+    store.listCheckpoints().get(); // The handshake reports the new topic generation.
+
+    assertThatThrownBy(() -> store.saveOffset("billing", LOG, 7).get())
+        .hasMessageContaining("expected logId=0");
+    assertThat(otherStore.loadOffset("billing", LOG).get()).isEmpty();
+  }
+
+  @Test
+  void omitsCheckpointsOfUnknownTopicsAndLogsFromList() throws Exception {
+    store.saveOffset("billing", new LogName(LOG.topic(), 1), 7).get();
+    adoptTopic();
+    assertThat(store.listCheckpoints().get()).isEmpty();
+
+    recreateTopic();
+    assertThat(store.listCheckpoints().get()).isEmpty();
+  }
+
+  @Test
+  void refusesToLoadForNewLogAfterUsingFormerLog() throws Exception {
+    store.saveOffset("billing", LOG, 7).get();
+    assertThat(store.loadOffset("billing", LOG).get()).hasValue(7);
+    adoptTopic();
+    recreateTopic();
+
+    assertThatThrownBy(() -> store.loadOffset("billing", LOG).get())
+        .hasMessageContaining("expected logId=0");
+  }
+
+  private void adoptTopic() {
+    server.changeCluster(fake -> fake.renameTopic(LOG.topic(), "adopted-0"));
+    client.dropConnections();
+  }
+
+  private void recreateTopic() {
+    server.changeCluster(fake -> fake.createTopic(LOG.topic(), 1));
+  }
+
+  @Test
   void failsWithoutItsTopicOrWithAnAmbiguousName() {
     assertThatThrownBy(() -> new CheckpointStore(client, "absent").loadOffset("a", LOG).get())
         .hasMessageContaining("UNKNOWN_TOPIC");
