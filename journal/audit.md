@@ -74,6 +74,14 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | cffd397 | `record`, 22 | 19, of which 12 were power losses | 281,880 | 1,360,184 | 101 | 0 |
 | 1b41072 | `local`, 46 | 29, on 4 cores | 103,074 | 686,600 | 198 | 0 |
 | 697edf3 | `local`, 47 | 52; a first attempt crashed in the audit itself, on a missing directory | 186,443 | 1,005,947 | 442 | 0 |
+| 5a7d9d3 | `local`, 51 | 61, all 27 kinds, on 8 cores of the shared VM, as the next two | 214,152 | 1,410,514 | 494 | 0 |
+| 5a7d9d3 | `local`, 52 | 59, all 27 kinds, 5 controllers | 199,159 | 1,362,273 | 433 | 0 |
+| 5a7d9d3 | `local`, 53 | 63, all 27 kinds | 227,862 | 1,478,582 | 506 | 0 |
+| 5a7d9d3 | `record`, 54 | 33, of which 26 were power losses: 13 of all nodes and 10 of all controllers | 304,741 | 1,875,054 | 172 | 0 |
+
+Seed 54 had 4 nodes with 2 cores and 5 controllers with 1. Another model ran it, and the auditing model read its report and the
+process logs, which show 14 or 15 starts of each node. That run covers neither the command line nor trimming: no log's start offset
+moved. The likely cause is that the recorder sent each trim once, even during an outage. It now repeats it until a leader answers.
 
 ## Findings
 
@@ -97,6 +105,12 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
    ignores the move, so a former member displaces its target. The move ends, the former member is surplus, and 10 s later
    the balancer starts again. No promise was broken, so no checker reported it; it showed in the progress output.
    No replica now displaces another during a move; the test is `finishesMovesAlthoughFormerMembersHoldTheLogs`.
+
+6. **Two defects in new code, found by reading `19c206d..5a7d9d3`. Both fixed.** After an adoption, a client's first append under a
+   log's new name used the stream of its former name and got a false `UNKNOWN_TOPIC` (`19eff4e`). And a stopping head's
+   successor was no longer the member that `Stopping` names, which cost time only (`7d98317`). The same reading found no loss of
+   data and no weakened test. The auditing model wrote that range's changes to `bench` and to the reload of security files, so
+   these had no independent reader.
 
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.

@@ -195,7 +195,7 @@ restart, revocation, renewal, a controller's replacement, a restore with adoptio
 | Finding | Remedy |
 | --- | --- |
 | A renewed certificate was not loaded after `chown` | The retry above |
-| `controller restore` as root leaves a file that belongs to root | Run it as the directory's owner |
+| `controller restore` as root leaves a file that belongs to root | It keeps the owner |
 | A removed node exits with status 1, so its unit would restart it for ever | Disable the unit |
 | The command for `ControllerScaleBenchmark` failed, because `jvm` is a property of Surefire | Another property name |
 

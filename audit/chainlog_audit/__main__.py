@@ -69,10 +69,14 @@ async def audit_local_cluster(arguments: argparse.Namespace, directory: Path) ->
 async def audit_running_cluster(arguments: argparse.Namespace) -> History:
     session = Session(arguments.bootstrap.split(","), f"audit-{time.time_ns()}")
 
+    async def trim_until_answered() -> None:
+        while not session.is_stopping and not await session.trim_log():
+            await asyncio.sleep(0.5)
+
     async def trim_twice() -> None:
         for _ in range(2):
             await asyncio.sleep(arguments.duration / 3)
-            session.start_task(session.trim_log())
+            session.start_task(trim_until_answered())
         await asyncio.sleep(arguments.duration / 3)
 
     timeout_s = arguments.recovery_timeout

@@ -143,12 +143,14 @@ class Session:
             )
             await asyncio.sleep(0.2)
 
-    async def trim_log(self) -> None:
+    async def trim_log(self) -> bool:
+        """Returns whether a controller leader answered."""
         offset = self.end_offsets[TRIMMED_LOG] * 3 // 4
         self.history.trim_offsets[TRIMMED_LOG] = offset
-        await self.send_admin_request(
+        answer = await self.send_admin_request(
             type="TrimLog", topic=self.topic, log=TRIMMED_LOG, offset=offset, preview=False
         )
+        return answer is not None
 
     async def wait_until_whole(self, timeout_s: float, cause: str) -> bool:
         """Waits until all chains are whole and acknowledge appends; records a failure if not."""
