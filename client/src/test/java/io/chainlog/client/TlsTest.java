@@ -38,7 +38,11 @@ class TlsTest {
   }
 
   private AppendResult appendOnce(LoopbackServer server, X509Bundle trusted) throws Exception {
-    Path caFile = Files.writeString(directory.resolve("ca.crt"), trusted.getCertificatePEM());
+    return appendOnce(server, trusted.getCertificatePEM());
+  }
+
+  private AppendResult appendOnce(LoopbackServer server, String caFileText) throws Exception {
+    Path caFile = Files.writeString(directory.resolve("ca.crt"), caFileText);
     ClientOptions options =
         server.createOptions().setTrustedCertificates(caFile).setCredential("token\r\n").build();
     try (var client = ChainlogClient.connect(options, "truck")) {
@@ -61,6 +65,15 @@ class TlsTest {
       assertThat(appendOnce(server, authority).offset()).isZero();
       assertThat(server.<Request>inspectCluster(fake -> fake.received.get(0).request()))
           .isEqualTo(new Request.Hello(0, 2, "token"));
+    }
+  }
+
+  @Test
+  void acceptsCaFileWithByteOrderMarkCrlfAndTrailingSpaces() throws Exception {
+    X509Bundle authority = createAuthority();
+    String caFileText = "\uFEFF" + authority.getCertificatePEM().replaceAll("\\R", "  \r\n");
+    try (var server = startServer(authority, "127.0.0.1")) {
+      assertThat(appendOnce(server, caFileText).offset()).isZero();
     }
   }
 

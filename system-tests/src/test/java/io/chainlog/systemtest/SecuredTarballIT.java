@@ -108,6 +108,8 @@ final class SecuredTarballIT {
     truck.runCommand("topic create other --logs 1").assertFailure("credential");
     anonymous.runCommand("latest --topic parcels --log 0").assertFailure("credential");
     plain.runCommand("latest --topic parcels --log 0 --timeout 2s").assertFailure("TLS");
+    operator.runCommand("topic create checkpoints --logs 2").assertSuccess();
+    assertCheckpointsNeedAccessToTheirTopic(anonymous);
 
     startNode(3, port);
     Process stopped = servers.get(1);
@@ -126,6 +128,16 @@ final class SecuredTarballIT {
     operator.runCommand("log compare --topic parcels --log 0").assertSuccess();
     assertThat(operator.runCommand("read --topic parcels --log 0").getLines())
         .isEqualTo(createInput(1000).lines().toList());
+  }
+
+  private void assertCheckpointsNeedAccessToTheirTopic(Cli anonymous) throws IOException {
+    String grants = "--allow append,read --client-id alerts:* --topics checkpoints";
+    String setOffset = "checkpoint set alerts --topic parcels --log 0 --offset ";
+    Cli reader = issueCredential(anonymous, grants + ",parcels");
+    reader.runCommand(setOffset + 998).assertSuccess();
+    issueCredential(anonymous, grants).runCommand(setOffset + 0).assertFailure("credential");
+    assertThat(reader.runCommand("read --topic parcels --log 0 --checkpoint alerts").getLines())
+        .isEqualTo(createInput(1000).lines().skip(998).toList());
   }
 
   private Cli issueCredential(Cli client, String grants) throws IOException {

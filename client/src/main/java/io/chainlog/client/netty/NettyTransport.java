@@ -1,15 +1,16 @@
 package io.chainlog.client.netty;
 
 import io.chainlog.platform.EventLoops;
+import io.chainlog.platform.SecurityFileReader;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A runtime's event loops and TLS settings. */
@@ -55,11 +56,11 @@ public final class NettyTransport implements AutoCloseable {
   private static SslContext createSslContext(Path trustedCertificates) {
     try {
       return SslContextBuilder.forClient()
-          .trustManager(trustedCertificates.toFile())
+          .trustManager(SecurityFileReader.readCertificates(trustedCertificates))
           .endpointIdentificationAlgorithm("HTTPS")
           .protocols("TLSv1.3")
           .build();
-    } catch (SSLException e) {
+    } catch (IOException e) {
       throw new IllegalArgumentException(
           "cannot use trustedCertificates=" + trustedCertificates + ": " + e.getMessage(), e);
     }

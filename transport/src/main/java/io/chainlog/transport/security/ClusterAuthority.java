@@ -1,6 +1,7 @@
 package io.chainlog.transport.security;
 
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.SecurityFileReader;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -117,7 +118,8 @@ public final class ClusterAuthority {
     var hostNames =
         new GeneralNames(
             hosts.stream().map(ClusterAuthority::parseHost).toArray(GeneralName[]::new));
-    X509Certificate authority = SecurityFiles.readCertificates(getCaCertificateFile()).getFirst();
+    X509Certificate authority =
+        SecurityFileReader.readCertificates(getCaCertificateFile()).getFirst();
     checkMemberDirectory(memberDirectory, authority);
     PrivateKey authorityKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.CA_KEY));
     try {
@@ -164,7 +166,7 @@ public final class ClusterAuthority {
     }
     Path trustedFile = memberDirectory.resolve(SecurityFiles.CA_CERTIFICATE);
     if (Files.exists(trustedFile)
-        && !SecurityFiles.readCertificates(trustedFile).contains(authority)) {
+        && !SecurityFileReader.readCertificates(trustedFile).contains(authority)) {
       throw new IOException(
           memberDirectory
               + " belongs to another authority; give that one, or use an empty directory");

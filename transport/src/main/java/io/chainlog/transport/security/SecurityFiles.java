@@ -1,18 +1,12 @@
 package io.chainlog.transport.security;
 
-import java.io.ByteArrayInputStream;
+import io.chainlog.platform.SecurityFileReader;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -45,21 +39,8 @@ public final class SecurityFiles {
 
   private SecurityFiles() {}
 
-  static List<X509Certificate> readCertificates(Path file) throws IOException {
-    var input = new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.UTF_8));
-    try {
-      var certificates = CertificateFactory.getInstance("X.509").generateCertificates(input);
-      if (certificates.isEmpty()) {
-        throw new IOException(file + " holds no certificate");
-      }
-      return certificates.stream().map(X509Certificate.class::cast).toList();
-    } catch (CertificateException exception) {
-      throw new IOException(file + " is not a PEM certificate file: " + exception, exception);
-    }
-  }
-
   static PrivateKey readPrivateKey(Path file) throws IOException {
-    String text = readText(file);
+    String text = SecurityFileReader.readText(file);
     try (var parser = new PEMParser(new StringReader(text))) {
       return new JcaPEMKeyConverter()
           .getPrivateKey(
@@ -78,7 +59,8 @@ public final class SecurityFiles {
         "%s must hold one Base64 key of at least %d bytes on each line"
             .formatted(file, CREDENTIAL_KEY_BYTES);
     try {
-      List<byte[]> keys = readLines(file).stream().map(Base64.getDecoder()::decode).toList();
+      List<byte[]> keys =
+          SecurityFileReader.readLines(file).stream().map(Base64.getDecoder()::decode).toList();
       if (keys.isEmpty() || keys.stream().anyMatch(key -> key.length < CREDENTIAL_KEY_BYTES)) {
         throw new IOException(error);
       }
@@ -96,24 +78,10 @@ public final class SecurityFiles {
     if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
       return Set.of();
     }
-    return readLines(file).stream()
+    return SecurityFileReader.readLines(file).stream()
         .filter(line -> !line.startsWith("#"))
         .flatMap(line -> Stream.concat(Stream.of(line), WORD_SEPARATOR.splitAsStream(line)))
         .map(Credential::parseId)
         .collect(Collectors.toUnmodifiableSet());
-  }
-
-  private static List<String> readLines(Path file) throws IOException {
-    return readText(file).lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
-  }
-
-  private static String readText(Path file) throws IOException {
-    try {
-      return Files.readString(file).replace("\uFEFF", "").strip() + "\n";
-    } catch (NoSuchFileException exception) {
-      throw new IOException("security file " + file + " does not exist", exception);
-    } catch (AccessDeniedException exception) {
-      throw new IOException("cannot read security file " + file + ": permission denied", exception);
-    }
   }
 }

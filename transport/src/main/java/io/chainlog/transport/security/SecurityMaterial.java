@@ -1,5 +1,6 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.platform.SecurityFileReader;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -33,10 +34,10 @@ final class SecurityMaterial {
   SecurityMaterial(Path directory) throws IOException {
     privateKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.MEMBER_KEY));
     Path certificateFile = directory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
-    certificateChain = SecurityFiles.readCertificates(certificateFile);
+    certificateChain = SecurityFileReader.readCertificates(certificateFile);
     checkCertificate(certificateFile, certificateChain.getFirst(), privateKey);
     List<X509Certificate> trustedCertificates =
-        SecurityFiles.readCertificates(directory.resolve(SecurityFiles.CA_CERTIFICATE));
+        SecurityFileReader.readCertificates(directory.resolve(SecurityFiles.CA_CERTIFICATE));
     trustManager = createTrustManager(trustedCertificates);
     credentialKeys =
         SecurityFiles.readCredentialKeys(directory.resolve(SecurityFiles.CREDENTIAL_KEYS));
