@@ -24,7 +24,7 @@ public final class TrainingRun {
   private static final int MAX_ATTEMPTS = 100;
 
   private final Path directory;
-  private final int basePort = Ports.findFreeRange(PROCESS_COUNT * PORTS_PER_INDEX);
+  private final int basePort = Ports.reserveRange(PROCESS_COUNT * PORTS_PER_INDEX);
 
   private TrainingRun(Path directory) {
     this.directory = directory;

@@ -44,7 +44,7 @@ record ClusterLayout(
         requireNonNullElse(options.logCount(), 4),
         requireNonNullElse(options.chainLength(), Math.min(3, nodeCount)),
         requireNonNullElseGet(
-            options.basePort(), () -> Ports.findFreeRange(countPorts(nodeCount, controllerCount))));
+            options.basePort(), () -> Ports.reserveRange(countPorts(nodeCount, controllerCount))));
   }
 
   static boolean isStored(Path directory) {

@@ -82,7 +82,7 @@ final class LocalProcessTest {
 
   @Test
   void refusesPortInUseBeforeStoringCluster() throws IOException {
-    int port = Ports.findFreeRange(1);
+    int port = Ports.reserveRange(1);
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       LocalClusterOptions options =
           LocalClusterOptions.createBuilder(directory).setBasePort(port).build();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
+import io.chainlog.launcher.Ports;
 import io.chainlog.protocol.KeyHash;
 import io.chainlog.systemtest.support.Cli;
 import java.io.IOException;
@@ -31,7 +32,9 @@ final class CommandContractIT {
   @BeforeAll
   static void startCluster() {
     cli = Cli.createCli(directory);
-    started = cli.runCommand("cluster start --logs 6 --json").parseJson();
+    // Reserved by this process, because a test stops the cluster and restarts it on these ports.
+    int basePort = Ports.reserveRange(21);
+    started = cli.runCommand("cluster start --logs 6 --json --base-port " + basePort).parseJson();
   }
 
   @AfterAll

@@ -79,7 +79,7 @@ final class SecuredTarballIT {
 
   @Test
   void enforcesCredentialsAndKeepsEntriesThroughNodeReplacement() throws IOException {
-    int port = Ports.findFreeRange(10);
+    int port = Ports.reserveRange(10);
     cli.runCommand("certificate create --authority authority --out security --hosts 127.0.0.1")
         .assertSuccess();
     Files.writeString(

@@ -24,7 +24,7 @@ class KafkaBenchMainTest {
 
   @Test
   void storesEachAppendOnceAcrossReconnectsAndALeaderCrash() throws Exception {
-    Report report = runBench("kill", Ports.findFreeRange(PROCESS_COUNT));
+    Report report = runBench("kill", Ports.reserveRange(PROCESS_COUNT));
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.unacknowledged()).isZero();
@@ -35,7 +35,7 @@ class KafkaBenchMainTest {
 
   @Test
   void refusesAFaultThatItCannotInject() {
-    assertThatThrownBy(() -> runBench("isolate", Ports.findFreeRange(PROCESS_COUNT)))
+    assertThatThrownBy(() -> runBench("isolate", Ports.reserveRange(PROCESS_COUNT)))
         .hasMessageContaining("action isolate");
   }
 
