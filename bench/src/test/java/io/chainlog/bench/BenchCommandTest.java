@@ -125,6 +125,23 @@ class BenchCommandTest {
   }
 
   @Test
+  void continuesToTheCheckIfAnEarlySaveFails() throws IOException {
+    // The atomic write cannot create its temporary file while this directory exists.
+    Files.createDirectories(directory.resolve("report.json.tmp/child"));
+
+    Process bench =
+        runUntilOutput(
+            "cannot save the unchecked result",
+            "--workload=" + writeWorkload("[]"),
+            "--dir=" + directory,
+            "--report=" + getReportFile());
+
+    assertThat(bench.inputReader().lines().toList())
+        .anyMatch(line -> line.contains("reading the logs back"));
+    assertThat(bench.onExit().join().exitValue()).as("the final write fails too").isNotZero();
+  }
+
+  @Test
   void reportsUnacknowledgedAppendsWithoutFailing() throws IOException {
     Path result = directory.resolve("result");
     var appends = new AppendHistory();

@@ -65,7 +65,7 @@ final class LogReader {
             if (!closed) {
               long entryId = codec.identifyEntry(clientIndex, requestId, buffer, index, length);
               image.addEntry(offset, entryId);
-              recordDelivery(entryId, codec.getIntendedNanos(entryId, buffer, index, length));
+              recordDelivery(log, entryId, codec.getIntendedNanos(entryId, buffer, index, length));
             }
           });
     }
@@ -148,14 +148,15 @@ final class LogReader {
   }
 
   /** Only an entry from this machine has a send time on this machine's clock. */
-  private void recordDelivery(long entryId, long intendedNanos) {
+  private void recordDelivery(int log, long entryId, long intendedNanos) {
     if (intendedNanos >= 0 && plan.isLocalEntry(entryId)) {
       long latencyNanos = clock.getTimeNanos() - intendedNanos;
+      long weight = plan.getDeliveryWeight(log);
       measurements
           .getPhase(workload.findPhaseIndex(intendedNanos))
           .deliveries
-          .recordNanos(latencyNanos);
-      measurements.getSecond(intendedNanos).deliveries.recordNanos(latencyNanos);
+          .recordNanos(latencyNanos, weight);
+      measurements.getSecond(intendedNanos).deliveries.recordNanos(latencyNanos, weight);
     }
   }
 

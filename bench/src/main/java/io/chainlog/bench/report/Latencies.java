@@ -40,7 +40,11 @@ public final class Latencies implements Serializable {
   }
 
   public void recordNanos(long latencyNanos) {
-    histogram.recordValue(Math.max(0, latencyNanos / 1000));
+    recordNanos(latencyNanos, 1);
+  }
+
+  public void recordNanos(long latencyNanos, long sampleCount) {
+    histogram.recordValueWithCount(Math.max(0, latencyNanos / 1000), sampleCount);
   }
 
   public void addSamples(Latencies other) {

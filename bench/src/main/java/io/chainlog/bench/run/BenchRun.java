@@ -128,9 +128,8 @@ public final class BenchRun {
       Consumer<List<GeneratorResult>> saveMeasurements =
           results -> {
             addMeasurements(results, createOutcomes(monitor, faults));
-            options
-                .onUncheckedResult()
-                .accept(createResult(cluster, monitor, sampler, faults, Verification.UNCHECKED));
+            saveUncheckedResult(
+                createResult(cluster, monitor, sampler, faults, Verification.UNCHECKED));
           };
       List<GeneratorResult> appendResults = generators.finishAppenders();
       appendResults.forEach(result -> warnings.addAll(result.failures()));
@@ -149,6 +148,17 @@ public final class BenchRun {
               saveMeasurements);
       findUnexpectedExits(cluster, injector);
       return createResult(cluster, monitor, sampler, faults, verification);
+    }
+  }
+
+  /**
+   * A failure must not end the check: a full disk has space again once the run's data is deleted.
+   */
+  private void saveUncheckedResult(ShardResult result) {
+    try {
+      options.onUncheckedResult().accept(result);
+    } catch (UncheckedIOException e) {
+      options.progress().accept("cannot save the unchecked result: " + e.getMessage());
     }
   }
 

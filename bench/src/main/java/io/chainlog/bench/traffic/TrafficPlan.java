@@ -29,6 +29,7 @@ public final class TrafficPlan {
   private final int[] clientsByShare;
 
   private final int[] shardIndexByClient;
+  private final long[] deliveryWeights;
 
   public TrafficPlan(Workload workload, Shard shard) {
     this.workload = workload;
@@ -43,6 +44,7 @@ public final class TrafficPlan {
             .mapToInt(Integer::intValue)
             .toArray();
     this.shardIndexByClient = assignShards(shares);
+    this.deliveryWeights = computeDeliveryWeights();
   }
 
   public Workload getWorkload() {
@@ -101,14 +103,37 @@ public final class TrafficPlan {
     return findShardIndex(EntryIds.getClientIndex(entryId)) == shard.index();
   }
 
+  /** Returns how many entries of {@code log} each entry from this shard represents. */
+  public long getDeliveryWeight(int log) {
+    return deliveryWeights[log];
+  }
+
+  private long[] computeDeliveryWeights() {
+    double[] totalShares = sumLogShares(clientsByShare);
+    double[] localShares = sumLogShares(listShardClients());
+    return IntStream.range(0, totalShares.length)
+        .mapToLong(
+            log -> localShares[log] == 0 ? 0 : Math.round(totalShares[log] / localShares[log]))
+        .toArray();
+  }
+
+  private double[] sumLogShares(int[] clients) {
+    var shares = new double[workload.cluster().logs()];
+    for (int client : clients) {
+      for (int log : listLogs(client)) {
+        shares[log] += getShare(client, log);
+      }
+    }
+    return shares;
+  }
+
   /** Assigns each client, the busiest first, to the shard with the least load, readers included. */
   private int[] assignShards(double[] clientShares) {
     var loads = new double[shard.count()];
     double readerCost = workload.readers().tailingPerLog() * DELIVERY_COST_RATIO;
-    for (int client : clientsByShare) {
-      for (int log : listLogs(client)) {
-        loads[shard.findOwnerIndex(log)] += getShare(client, log) * readerCost;
-      }
+    double[] logShares = sumLogShares(clientsByShare);
+    for (int log = 0; log < logShares.length; log++) {
+      loads[shard.findOwnerIndex(log)] += logShares[log] * readerCost;
     }
     Map<Integer, Integer> ownerByClient = reserveOwnerClients();
     ownerByClient.forEach((client, owner) -> loads[owner] += clientShares[client]);

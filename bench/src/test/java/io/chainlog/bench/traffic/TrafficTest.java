@@ -82,6 +82,24 @@ class TrafficTest {
   }
 
   @Test
+  void weightsDeliverySamplesByTheTrafficOfTheirLog() {
+    double[] expectedShares = {0.48, 0.24, 0.16, 0.12};
+    for (int log = 0; log < 4; log++) {
+      var plan = new TrafficPlan(SKEWED, new Shard(log, 16));
+      double sampledShare = 0;
+      for (int client : plan.listShardClients()) {
+        for (int clientLog : plan.listLogs(client)) {
+          sampledShare += clientLog == log ? plan.getShare(client, log) : 0;
+        }
+      }
+
+      assertThat(sampledShare * plan.getDeliveryWeight(log))
+          .isCloseTo(expectedShares[log], withinPercentage(20));
+      assertThat(new TrafficPlan(SKEWED, Shard.WHOLE).getDeliveryWeight(log)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void arrivalsArePoissonAtEachPhasesRate() {
     Workload workload =
         WorkloadParser.parseWorkload(
