@@ -78,6 +78,20 @@ class TlsTest {
   }
 
   @Test
+  void acceptsCaFileWithCommentsAKeyAndConcatenatedCertificates() throws Exception {
+    X509Bundle other = createAuthority();
+    X509Bundle authority = createAuthority();
+    String caFileText =
+        "0 s:CN=authority\n# ----- Zürich -----\n"
+            + other.getPrivateKeyPEM()
+            + other.getCertificatePEM().strip()
+            + authority.getCertificatePEM();
+    try (var server = startServer(authority, "127.0.0.1")) {
+      assertThat(appendOnce(server, caFileText).offset()).isZero();
+    }
+  }
+
+  @Test
   void sendsNothingToANodeOfAnotherAuthority() throws Exception {
     try (var server = startServer(createAuthority(), "127.0.0.1")) {
       assertRejected(server, createAuthority());

@@ -2,6 +2,8 @@ package io.chainlog.platform;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -10,44 +12,56 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads security files for clients and servers, so that both accept the same copy of a file. */
 public final class SecurityFileReader {
+  private static final Pattern CERTIFICATE_BODY =
+      Pattern.compile("-----BEGIN CERTIFICATE-----([^-]*)");
+
   private SecurityFileReader() {}
 
-  /** Returns the PEM certificates in {@code file}, of which there is at least one. */
+  /**
+   * Returns the PEM certificates in {@code file}, of which there is at least one. Text between them
+   * is ignored, as RFC 7468 requires and the JDK's PEM parser does not.
+   */
   public static List<X509Certificate> readCertificates(Path file) throws IOException {
-    var input = new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.UTF_8));
+    Matcher matcher = CERTIFICATE_BODY.matcher(readString(file, StandardCharsets.ISO_8859_1));
     try {
-      var certificates = CertificateFactory.getInstance("X.509").generateCertificates(input);
-      if (certificates.isEmpty()) {
-        throw new IOException(file + " holds no certificate");
+      var factory = CertificateFactory.getInstance("X.509");
+      List<X509Certificate> certificates = new ArrayList<>();
+      while (matcher.find()) {
+        var input = new ByteArrayInputStream(Base64.getMimeDecoder().decode(matcher.group(1)));
+        certificates.add((X509Certificate) factory.generateCertificate(input));
       }
-      return certificates.stream().map(X509Certificate.class::cast).toList();
-    } catch (CertificateException exception) {
+      if (certificates.isEmpty()) {
+        throw new IOException(file + " holds no PEM certificate");
+      }
+      return certificates;
+    } catch (CertificateException | IllegalArgumentException exception) {
       throw new IOException(file + " is not a PEM certificate file: " + exception, exception);
     }
   }
 
-  /** Returns the lines of {@link #readLines} as one string. PEM parsers reject trailing spaces. */
-  public static String readText(Path file) throws IOException {
-    return String.join("\n", readLines(file)) + "\n";
-  }
-
   /** Returns the non-blank lines of {@code file}, stripped and without byte-order marks. */
   public static List<String> readLines(Path file) throws IOException {
+    String text = readString(file, StandardCharsets.UTF_8).replace("\uFEFF", "");
+    return text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+  }
+
+  private static String readString(Path file, Charset charset) throws IOException {
     try {
-      return Files.readString(file)
-          .replace("\uFEFF", "")
-          .lines()
-          .map(String::strip)
-          .filter(line -> !line.isEmpty())
-          .toList();
+      return Files.readString(file, charset);
     } catch (NoSuchFileException exception) {
       throw new IOException("security file " + file + " does not exist", exception);
     } catch (AccessDeniedException exception) {
       throw new IOException("cannot read security file " + file + ": permission denied", exception);
+    } catch (CharacterCodingException exception) {
+      throw new IOException("security file " + file + " is not " + charset + " text", exception);
     }
   }
 }

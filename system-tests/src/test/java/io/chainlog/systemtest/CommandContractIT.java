@@ -43,6 +43,23 @@ final class CommandContractIT {
   }
 
   @Test
+  void choosesPortsBesideARunningCluster(@TempDir Path otherDirectory) {
+    Cli other = Cli.createCli(otherDirectory);
+    try {
+      assertThat(
+              other
+                  .runCommand("cluster start --nodes 1 --controllers 1 --json")
+                  .parseJson()
+                  .get("bootstrap"))
+          .isNotNull()
+          .isNotEqualTo(started.get("bootstrap"));
+      other.runCommand("append --log 0", "entry\n").assertSuccess();
+    } finally {
+      other.runCommand("cluster stop");
+    }
+  }
+
+  @Test
   void printsStatusWithProcessesOnlyForLocalDirectory() {
     JsonNode status = waitForWholeStatus("--dir " + started.get("dir").asString());
 

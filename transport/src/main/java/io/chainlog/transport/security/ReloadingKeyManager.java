@@ -12,9 +12,9 @@ import javax.net.ssl.X509ExtendedKeyManager;
 final class ReloadingKeyManager extends X509ExtendedKeyManager {
   private static final String ALIAS = "member";
 
-  private final Supplier<SecurityMaterial> material;
+  private final Supplier<TlsMaterial> material;
 
-  ReloadingKeyManager(Supplier<SecurityMaterial> material) {
+  ReloadingKeyManager(Supplier<TlsMaterial> material) {
     this.material = material;
   }
 

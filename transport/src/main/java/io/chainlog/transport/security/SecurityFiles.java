@@ -40,7 +40,7 @@ public final class SecurityFiles {
   private SecurityFiles() {}
 
   static PrivateKey readPrivateKey(Path file) throws IOException {
-    String text = SecurityFileReader.readText(file);
+    String text = String.join("\n", SecurityFileReader.readLines(file));
     try (var parser = new PEMParser(new StringReader(text))) {
       return new JcaPEMKeyConverter()
           .getPrivateKey(

@@ -109,13 +109,39 @@ class CredentialTest {
   }
 
   @Test
+  void appliesRevocationAndKeyRotationWhileTheCertificateIsInvalid() throws Exception {
+    var revoked = authority.issueCredential(TRUCK, VALIDITY);
+    var signedByOldKey = authority.issueCredential(TRUCK, VALIDITY);
+    Files.writeString(memberDirectory.resolve("member.crt"), "invalid");
+
+    Files.writeString(memberDirectory.resolve("revoked-credentials"), revoked.claims().id());
+    security.reloadIfChanged();
+    assertRefused(revoked.token(), "revoked");
+
+    Files.writeString(memberDirectory.resolve("credential.keys"), "B".repeat(64));
+    security.reloadIfChanged();
+    assertRefused(signedByOldKey.token(), "not issued by this cluster");
+    assertThat(security.authenticateClient(security.getMemberToken()).permissions())
+        .isEqualTo(Permissions.UNRESTRICTED);
+  }
+
+  @Test
+  void namesARevocationFileThatIsNotUtf8() throws IOException {
+    Path file = memberDirectory.resolve("revoked-credentials");
+    Files.writeString(file, "id", StandardCharsets.UTF_16);
+
+    assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig()))
+        .hasMessageContaining(file + " is not UTF-8");
+  }
+
+  @Test
   void retriesAFailedReloadAlthoughNoSizeOrModificationTimeHasChanged() throws IOException {
     var issued = authority.issueCredential(TRUCK, VALIDITY);
     Path file = memberDirectory.resolve("revoked-credentials");
     // Root ignores permissions, so invalid UTF-8 makes the file unreadable.
     Files.writeString(file, issued.claims().id() + "\u00ff", StandardCharsets.ISO_8859_1);
     FileTime modificationTime = Files.getLastModifiedTime(file);
-    security.reloadIfChanged(memberDirectory);
+    security.reloadIfChanged();
 
     Path readableFile =
         Files.writeString(directory.resolve("readable"), issued.claims().id() + "\n");
@@ -123,7 +149,7 @@ class CredentialTest {
         Files.setLastModifiedTime(readableFile, modificationTime),
         file,
         StandardCopyOption.ATOMIC_MOVE);
-    security.reloadIfChanged(memberDirectory);
+    security.reloadIfChanged();
 
     assertRefused(issued.token(), "revoked");
   }

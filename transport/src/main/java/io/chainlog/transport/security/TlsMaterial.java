@@ -12,26 +12,21 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
-/** The contents of a member directory at one time. */
-final class SecurityMaterial {
+/** The certificates and the private key of a member directory at one time. */
+final class TlsMaterial {
   private static final String TLS_VERSION = "TLSv1.3";
 
   final PrivateKey privateKey;
   final List<X509Certificate> certificateChain;
   final X509TrustManager trustManager;
-  final List<byte[]> credentialKeys;
-  final Set<String> revokedCredentialIds;
-  final String memberToken;
   final SslContext publicServerTls;
   final SslContext memberServerTls;
   final SslContext memberClientTls;
 
-  SecurityMaterial(Path directory) throws IOException {
+  TlsMaterial(Path directory) throws IOException {
     privateKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.MEMBER_KEY));
     Path certificateFile = directory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
     certificateChain = SecurityFileReader.readCertificates(certificateFile);
@@ -39,17 +34,6 @@ final class SecurityMaterial {
     List<X509Certificate> trustedCertificates =
         SecurityFileReader.readCertificates(directory.resolve(SecurityFiles.CA_CERTIFICATE));
     trustManager = createTrustManager(trustedCertificates);
-    credentialKeys =
-        SecurityFiles.readCredentialKeys(directory.resolve(SecurityFiles.CREDENTIAL_KEYS));
-    revokedCredentialIds =
-        SecurityFiles.readRevokedIds(directory.resolve(SecurityFiles.REVOKED_CREDENTIALS));
-    memberToken =
-        new Credential(
-                "member-" + UUID.randomUUID(),
-                Permissions.UNRESTRICTED,
-                certificateChain.getFirst().getNotAfter().toInstant())
-            .signToken(credentialKeys.getFirst());
-
     publicServerTls =
         SslContextBuilder.forServer(privateKey, certificateChain)
             .protocols(TLS_VERSION, "TLSv1.2")

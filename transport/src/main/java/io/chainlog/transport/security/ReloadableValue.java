@@ -1,0 +1,67 @@
+package io.chainlog.transport.security;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The last valid contents of some files. Any thread may read it, and one at a time reloads it. */
+final class ReloadableValue<T> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReloadableValue.class);
+
+  interface Loader<T> {
+    T loadValue() throws IOException;
+  }
+
+  private final List<Path> files;
+  private final Loader<T> loader;
+  private volatile T value;
+  private List<String> fileVersions;
+  private @Nullable String lastFailure;
+
+  ReloadableValue(Loader<T> loader, Path... files) throws IOException {
+    this.files = List.of(files);
+    this.loader = loader;
+    fileVersions = readFileVersions();
+    value = loader.loadValue();
+  }
+
+  T getValue() {
+    return value;
+  }
+
+  /**
+   * Returns whether the value was replaced. A failure is retried, because its remedy, such as
+   * chown, may leave the versions unchanged.
+   */
+  boolean reloadIfChanged() {
+    List<String> versions = readFileVersions();
+    boolean changed = !versions.equals(fileVersions);
+    if (!changed && lastFailure == null) {
+      return false;
+    }
+    fileVersions = versions;
+    try {
+      value = loader.loadValue();
+      lastFailure = null;
+      LOGGER.info("Reloaded {}", files);
+      return true;
+    } catch (IOException | RuntimeException exception) {
+      String failure = String.valueOf(exception.getMessage());
+      if (changed || !failure.equals(lastFailure)) {
+        LOGGER.warn("Keeping the previous contents of {}: {}", files, failure);
+      }
+      lastFailure = failure;
+      return false;
+    }
+  }
+
+  private List<String> readFileVersions() {
+    return files.stream()
+        .map(Path::toFile)
+        .map(file -> file.lastModified() + "/" + file.length())
+        .toList();
+  }
+}
