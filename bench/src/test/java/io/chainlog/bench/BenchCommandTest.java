@@ -137,7 +137,8 @@ class BenchCommandTest {
             "--report=" + getReportFile());
 
     assertThat(bench.inputReader().lines().toList())
-        .anyMatch(line -> line.contains("reading the logs back"));
+        .anyMatch(line -> line.contains("reading the logs back"))
+        .anyMatch(line -> line.contains("ReportFlags.publishReport"));
     assertThat(bench.onExit().join().exitValue()).as("the final write fails too").isNotZero();
   }
 

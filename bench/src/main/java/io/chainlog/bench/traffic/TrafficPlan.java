@@ -3,7 +3,6 @@ package io.chainlog.bench.traffic;
 import io.chainlog.bench.workload.Workload;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -18,6 +17,9 @@ import java.util.stream.IntStream;
 public final class TrafficPlan {
   /** An estimate of the work of reading and verifying an entry, relative to appending one. */
   private static final double DELIVERY_COST_RATIO = 0.1;
+
+  /** Bounds the weight of a delivery sample, so that no single entry determines a percentile. */
+  private static final double MIN_SAMPLED_FRACTION = 0.02;
 
   private final Workload workload;
   private final Shard shard;
@@ -135,7 +137,7 @@ public final class TrafficPlan {
     for (int log = 0; log < logShares.length; log++) {
       loads[shard.findOwnerIndex(log)] += logShares[log] * readerCost;
     }
-    Map<Integer, Integer> ownerByClient = reserveOwnerClients();
+    Map<Integer, Integer> ownerByClient = reserveOwnerClients(logShares);
     ownerByClient.forEach((client, owner) -> loads[owner] += clientShares[client]);
     var shardIndexes = new int[clientShares.length];
     for (int client : clientsByShare) {
@@ -148,15 +150,16 @@ public final class TrafficPlan {
   }
 
   /**
-   * Maps one small client of each log to the log's owner, because delivery latency is measured only
-   * for entries from the reader's own shard.
+   * Maps the smallest clients of each log to the log's owner, because delivery latency is measured
+   * only for entries from the reader's own shard.
    */
-  private Map<Integer, Integer> reserveOwnerClients() {
+  private Map<Integer, Integer> reserveOwnerClients(double[] logShares) {
     var ownerByClient = new TreeMap<Integer, Integer>();
-    var coveredLogs = new HashSet<Integer>();
+    var reservedShares = new double[logShares.length];
     for (int rank = clientsByShare.length - 1; rank >= 0; rank--) {
       for (int log : listLogs(clientsByShare[rank])) {
-        if (coveredLogs.add(log)) {
+        if (reservedShares[log] < MIN_SAMPLED_FRACTION * logShares[log]) {
+          reservedShares[log] += getShare(clientsByShare[rank], log);
           ownerByClient.put(clientsByShare[rank], shard.findOwnerIndex(log));
           break;
         }

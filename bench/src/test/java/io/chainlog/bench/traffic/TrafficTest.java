@@ -100,6 +100,17 @@ class TrafficTest {
   }
 
   @Test
+  void boundsTheDeliveryWeightOfALogThatOverloadsItsOwner() {
+    Workload workload =
+        WorkloadParser.parseWorkload(
+            """
+            {"cluster": {"logs": 4}, "log_skew": 2, "clients": {"count": 4000, "skew": 1}}
+            """);
+
+    assertThat(new TrafficPlan(workload, new Shard(0, 20)).getDeliveryWeight(0)).isBetween(1L, 50L);
+  }
+
+  @Test
   void arrivalsArePoissonAtEachPhasesRate() {
     Workload workload =
         WorkloadParser.parseWorkload(
