@@ -1,7 +1,10 @@
 package io.chainlog.client;
 
+import io.chainlog.platform.SecurityFileReader;
 import io.chainlog.protocol.Addresses;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +18,7 @@ public final class ClientOptions {
   private final List<String> bootstrapAddresses;
   private final int threadCount;
   private final String credential;
-  private final @Nullable Path trustedCertificates;
+  private final @Nullable List<X509Certificate> trustedAuthorities;
   private final long clusterId;
   private final long appendTimeoutNanos;
   private final long requestTimeoutNanos;
@@ -28,7 +31,7 @@ public final class ClientOptions {
     bootstrapAddresses = builder.bootstrapAddresses;
     threadCount = builder.threadCount;
     credential = builder.credential;
-    trustedCertificates = builder.trustedCertificates;
+    trustedAuthorities = builder.trustedAuthorities;
     clusterId = builder.clusterId;
     appendTimeoutNanos = builder.appendTimeout.toNanos();
     requestTimeoutNanos = builder.requestTimeout.toNanos();
@@ -48,7 +51,7 @@ public final class ClientOptions {
     return new Builder(String.join(",", bootstrapAddresses))
         .setThreadCount(threadCount)
         .setCredential(credential)
-        .setTrustedCertificates(trustedCertificates)
+        .setTrustedAuthorities(trustedAuthorities)
         .setClusterId(clusterId)
         .setAppendTimeout(Duration.ofNanos(appendTimeoutNanos))
         .setRequestTimeout(Duration.ofNanos(requestTimeoutNanos))
@@ -70,8 +73,8 @@ public final class ClientOptions {
     return credential;
   }
 
-  public @Nullable Path getTrustedCertificates() {
-    return trustedCertificates;
+  public @Nullable List<X509Certificate> getTrustedAuthorities() {
+    return trustedAuthorities;
   }
 
   public long getClusterId() {
@@ -107,7 +110,7 @@ public final class ClientOptions {
     private final List<String> bootstrapAddresses;
     private int threadCount = 1;
     private String credential = "";
-    private @Nullable Path trustedCertificates;
+    private @Nullable List<X509Certificate> trustedAuthorities;
     private long clusterId;
     private Duration appendTimeout = Duration.ofMinutes(2);
     private Duration requestTimeout = Duration.ofSeconds(10);
@@ -133,9 +136,23 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Enables TLS with host name verification, trusting the authorities in this PEM file. */
-    public Builder setTrustedCertificates(@Nullable Path trustedCertificates) {
-      this.trustedCertificates = trustedCertificates;
+    /** Reads a PEM file, and passes its certificates to {@link #setTrustedAuthorities}. */
+    public Builder setTrustedCertificates(@Nullable Path file) {
+      try {
+        return setTrustedAuthorities(
+            file == null ? null : SecurityFileReader.readCertificates(file));
+      } catch (IOException e) {
+        throw new IllegalArgumentException(e.getMessage(), e);
+      }
+    }
+
+    /** Enables TLS with host name verification, trusting only these authorities. */
+    public Builder setTrustedAuthorities(@Nullable List<X509Certificate> authorities) {
+      if (authorities != null && authorities.isEmpty()) {
+        throw new IllegalArgumentException(
+            "authorities is empty, expected at least one certificate");
+      }
+      trustedAuthorities = authorities == null ? null : List.copyOf(authorities);
       return this;
     }
 

@@ -27,7 +27,7 @@ public final class ClientRuntime implements AutoCloseable {
   private ClientRuntime(ClientOptions options) {
     this.options = options;
     checkCredential(options.getCredential());
-    transport = new NettyTransport(options.getThreadCount(), options.getTrustedCertificates());
+    transport = new NettyTransport(options.getThreadCount(), options.getTrustedAuthorities());
     for (EventLoop loop : transport.getEventLoops()) {
       var environment =
           new CoreEnvironment(
@@ -125,7 +125,7 @@ public final class ClientRuntime implements AutoCloseable {
 
   /** Whoever sees a credential can use it, so none is sent without TLS. */
   private void checkCredential(String credential) {
-    if (!credential.isEmpty() && options.getTrustedCertificates() == null) {
+    if (!credential.isEmpty() && options.getTrustedAuthorities() == null) {
       throw new IllegalArgumentException(
           "a credential is sent only over TLS; give the cluster's ca.crt as the trusted certificates");
     }

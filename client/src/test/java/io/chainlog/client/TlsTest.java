@@ -92,6 +92,16 @@ class TlsTest {
   }
 
   @Test
+  void doesNotTrustACommentedOutAuthority() throws Exception {
+    X509Bundle removed = createAuthority();
+    String comment = removed.getCertificatePEM().replaceAll("(?m)^", "# ");
+    String caFileText = comment + createAuthority().getCertificatePEM() + comment;
+    try (var server = startServer(removed, "127.0.0.1")) {
+      assertThat(appendOnce(server, caFileText).errorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+  }
+
+  @Test
   void sendsNothingToANodeOfAnotherAuthority() throws Exception {
     try (var server = startServer(createAuthority(), "127.0.0.1")) {
       assertRejected(server, createAuthority());

@@ -5,6 +5,7 @@ import static io.chainlog.node.TestController.OTHER_LOG_ID;
 import static io.chainlog.node.WireClient.assertRefused;
 import static io.chainlog.node.WireClient.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -111,6 +112,33 @@ class AuthorizationTest {
       Files.writeString(memberDirectory.resolve("revoked-credentials"), issued.claims().id());
       assertRefused(client.receiveResponse(), ErrorCode.UNAUTHENTICATED);
       client.assertEndOfStream();
+    }
+  }
+
+  @Test
+  void closesOnlyTheConnectionsWhoseSigningKeyIsRemoved(@TempDir Path otherDirectory)
+      throws IOException {
+    var other = ClusterAuthority.createOrOpenAuthority(otherDirectory.resolve("authority"));
+    String token = other.issueCredential(Permissions.UNRESTRICTED, VALIDITY).token();
+    Path keyFile = memberDirectory.resolve("credential.keys");
+    String keys = Files.readString(keyFile);
+    Files.writeString(
+        keyFile,
+        keys + "\n" + Files.readString(otherDirectory.resolve("authority/credential.keys")));
+    await()
+        .untilAsserted(
+            () -> {
+              try (WireClient client = cluster.openConnection("head")) {
+                assertAllowed(client, new Request.Hello(0, 1, token));
+              }
+            });
+
+    try (WireClient removed = cluster.connectClient("head", token);
+        WireClient retained = connectClient(Action.APPEND, "parcels")) {
+      Files.writeString(keyFile, keys);
+      assertRefused(removed.receiveResponse(), ErrorCode.UNAUTHENTICATED);
+      removed.assertEndOfStream();
+      assertAllowed(retained, createAppend(LOG_ID, "truck-retained", 1, 10));
     }
   }
 

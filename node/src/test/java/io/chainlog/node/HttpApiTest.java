@@ -212,6 +212,8 @@ class HttpApiTest {
       assertThat(http.sendGet(path)).startsWith("401");
     }
 
+    // The gateway's client starts after this, and must use the last valid certificates.
+    Files.writeString(member.resolve("ca.crt"), "invalid");
     var device = new Permissions(Set.of(Action.APPEND), List.of("parcels"), "truck-7");
     http.credential = authority.issueCredential(device, Duration.ofDays(1)).token();
     assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");

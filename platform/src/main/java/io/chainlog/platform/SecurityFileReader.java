@@ -20,8 +20,11 @@ import java.util.regex.Pattern;
 
 /** Reads security files for clients and servers, so that both accept the same copy of a file. */
 public final class SecurityFileReader {
+  /** A block starts a line or directly follows another, so a commented-out one is not trusted. */
   private static final Pattern CERTIFICATE_BODY =
-      Pattern.compile("-----BEGIN CERTIFICATE-----([^-]*)");
+      Pattern.compile(
+          "(?:^(?:\\xEF\\xBB\\xBF)?|\\G)\\h*-----BEGIN CERTIFICATE-----([^-]*)(?:-----END CERTIFICATE-----)?",
+          Pattern.MULTILINE | Pattern.UNIX_LINES);
 
   private SecurityFileReader() {}
 
@@ -35,7 +38,8 @@ public final class SecurityFileReader {
       var factory = CertificateFactory.getInstance("X.509");
       List<X509Certificate> certificates = new ArrayList<>();
       while (matcher.find()) {
-        var input = new ByteArrayInputStream(Base64.getMimeDecoder().decode(matcher.group(1)));
+        String body = matcher.group(1).replaceAll("\\s", "");
+        var input = new ByteArrayInputStream(Base64.getDecoder().decode(body));
         certificates.add((X509Certificate) factory.generateCertificate(input));
       }
       if (certificates.isEmpty()) {

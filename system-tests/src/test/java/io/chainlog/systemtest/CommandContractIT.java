@@ -43,7 +43,7 @@ final class CommandContractIT {
   }
 
   @Test
-  void choosesPortsBesideARunningCluster(@TempDir Path otherDirectory) {
+  void startsASecondClusterWithoutBasePort(@TempDir Path otherDirectory) {
     Cli other = Cli.createCli(otherDirectory);
     try {
       assertThat(

@@ -1,13 +1,12 @@
 package io.chainlog.client.netty;
 
 import io.chainlog.platform.EventLoops;
-import io.chainlog.platform.SecurityFileReader;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +20,8 @@ public final class NettyTransport implements AutoCloseable {
   private final EventLoopGroup group;
   private final List<EventLoop> eventLoops = new ArrayList<>();
 
-  public NettyTransport(int threadCount, @Nullable Path trustedCertificates) {
-    sslContext = trustedCertificates == null ? null : createSslContext(trustedCertificates);
+  public NettyTransport(int threadCount, @Nullable List<X509Certificate> authorities) {
+    sslContext = authorities == null ? null : createSslContext(authorities);
     group = EventLoops.createGroup("chainlog-client", threadCount);
     group.forEach(executor -> eventLoops.add((EventLoop) executor));
   }
@@ -53,16 +52,16 @@ public final class NettyTransport implements AutoCloseable {
     return sslContext;
   }
 
-  private static SslContext createSslContext(Path trustedCertificates) {
+  private static SslContext createSslContext(List<X509Certificate> authorities) {
     try {
       return SslContextBuilder.forClient()
-          .trustManager(SecurityFileReader.readCertificates(trustedCertificates))
+          .trustManager(authorities)
           .endpointIdentificationAlgorithm("HTTPS")
           .protocols("TLSv1.3")
           .build();
     } catch (IOException e) {
       throw new IllegalArgumentException(
-          "cannot use trustedCertificates=" + trustedCertificates + ": " + e.getMessage(), e);
+          "cannot use the trusted authorities: " + e.getMessage(), e);
     }
   }
 }

@@ -40,7 +40,7 @@ public final class ClientGateway implements AutoCloseable {
         ClientOptions.builder(nodeAddress)
             .setThreadCount(1)
             .setCredential(token)
-            .setTrustedCertificates(security.findCaCertificateFile())
+            .setTrustedAuthorities(security.findTrustedAuthorities())
             .setAppendTimeout(TIMEOUT)
             .setRequestTimeout(TIMEOUT)
             .setBlockWhenFull(false)

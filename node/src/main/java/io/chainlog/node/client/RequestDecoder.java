@@ -50,6 +50,9 @@ final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Re
   /** The rest of an oversized append, which is discarded as it arrives. */
   private long skipBytes;
 
+  private String token = "";
+  private int keyGeneration;
+
   private boolean paused;
   private boolean waitingForReservation;
   private int reservedBytes;
@@ -88,6 +91,9 @@ final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Re
           ErrorCode.OVERLOADED, "timed out waiting for the rest of frameBytes=" + reservedBytes);
     } else {
       try {
+        if (keyGeneration != runtime.sockets().getSecurity().getKeyGeneration()) {
+          authenticateClient();
+        }
         runtime.sockets().getSecurity().checkCredential(credential);
       } catch (AuthenticationException exception) {
         client.refuseConnection(ErrorCode.UNAUTHENTICATED, String.valueOf(exception.getMessage()));
@@ -236,9 +242,10 @@ final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Re
                   FrameFormat.PROTOCOL_VERSION));
       return;
     }
+    token = hello.credential();
     Credential credential;
     try {
-      credential = runtime.sockets().getSecurity().authenticateClient(hello.credential());
+      credential = authenticateClient();
     } catch (AuthenticationException exception) {
       client.refuseConnection(ErrorCode.UNAUTHENTICATED, String.valueOf(exception.getMessage()));
       return;
@@ -254,6 +261,12 @@ final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Re
             runtime.identity().nodeId(),
             maxPayloadBytes,
             client.topicGeneration));
+  }
+
+  /** Reads the generation first, so that a concurrent reload causes another verification. */
+  private Credential authenticateClient() throws AuthenticationException {
+    keyGeneration = runtime.sockets().getSecurity().getKeyGeneration();
+    return runtime.sockets().getSecurity().authenticateClient(token);
   }
 
   private boolean hasRequestedReservation() {

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The current contents of a member directory. Its parts reload independently, so that an invalid
@@ -15,6 +16,7 @@ final class MemberDirectory {
   private final ReloadableValue<TlsMaterial> tls;
   private final ReloadableValue<List<byte[]>> credentialKeys;
   private final ReloadableValue<Set<String>> revokedIds;
+  private final AtomicInteger keyGeneration = new AtomicInteger();
   private volatile String memberToken;
 
   MemberDirectory(Path directory) throws IOException {
@@ -41,6 +43,10 @@ final class MemberDirectory {
     return credentialKeys.getValue();
   }
 
+  int getKeyGeneration() {
+    return keyGeneration.get();
+  }
+
   boolean isRevoked(Credential credential) {
     return revokedIds.getValue().contains(credential.id());
   }
@@ -55,6 +61,9 @@ final class MemberDirectory {
     boolean keysReloaded = credentialKeys.reloadIfChanged();
     if (tlsReloaded || keysReloaded) {
       memberToken = signMemberToken();
+    }
+    if (keysReloaded) {
+      keyGeneration.incrementAndGet();
     }
   }
 

@@ -5,7 +5,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -79,10 +81,14 @@ public final class SecurityContext implements AutoCloseable {
     return member == null ? "" : member.getMemberToken();
   }
 
-  /** Returns the file that a client trusts, or null if security is off. */
-  public @Nullable Path findCaCertificateFile() {
-    Path directory = config.directory();
-    return directory == null ? null : directory.resolve(SecurityFiles.CA_CERTIFICATE);
+  /** Returns the certificates that a client trusts, or null if security is off. */
+  public @Nullable List<X509Certificate> findTrustedAuthorities() {
+    return member == null ? null : member.getTls().trustedCertificates;
+  }
+
+  /** Changes after the credential keys do. Open connections must then authenticate again. */
+  public int getKeyGeneration() {
+    return member == null ? 0 : member.getKeyGeneration();
   }
 
   /** Verifies a client's token, which takes microseconds. */

@@ -21,6 +21,7 @@ final class TlsMaterial {
 
   final PrivateKey privateKey;
   final List<X509Certificate> certificateChain;
+  final List<X509Certificate> trustedCertificates;
   final X509TrustManager trustManager;
   final SslContext publicServerTls;
   final SslContext memberServerTls;
@@ -31,7 +32,7 @@ final class TlsMaterial {
     Path certificateFile = directory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
     certificateChain = SecurityFileReader.readCertificates(certificateFile);
     checkCertificate(certificateFile, certificateChain.getFirst(), privateKey);
-    List<X509Certificate> trustedCertificates =
+    trustedCertificates =
         SecurityFileReader.readCertificates(directory.resolve(SecurityFiles.CA_CERTIFICATE));
     trustManager = createTrustManager(trustedCertificates);
     publicServerTls =
