@@ -157,10 +157,14 @@ public final class TrafficPlan {
     var ownerByClient = new TreeMap<Integer, Integer>();
     var reservedShares = new double[logShares.length];
     for (int rank = clientsByShare.length - 1; rank >= 0; rank--) {
-      for (int log : listLogs(clientsByShare[rank])) {
+      int client = clientsByShare[rank];
+      for (int log : listLogs(client)) {
         if (reservedShares[log] < MIN_SAMPLED_FRACTION * logShares[log]) {
-          reservedShares[log] += getShare(clientsByShare[rank], log);
-          ownerByClient.put(clientsByShare[rank], shard.findOwnerIndex(log));
+          int owner = shard.findOwnerIndex(log);
+          ownerByClient.put(client, owner);
+          Arrays.stream(listLogs(client))
+              .filter(sampledLog -> shard.findOwnerIndex(sampledLog) == owner)
+              .forEach(sampledLog -> reservedShares[sampledLog] += getShare(client, sampledLog));
           break;
         }
       }

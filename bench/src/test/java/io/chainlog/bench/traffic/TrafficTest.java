@@ -111,6 +111,24 @@ class TrafficTest {
   }
 
   @Test
+  void balancesShardsWhoseClientsAppendToEveryLog() {
+    Workload workload =
+        WorkloadParser.parseWorkload(
+            """
+            {"cluster": {"logs": 64}, "clients": {"count": 1000, "skew": 0.5, "logs_per_client": 64}}
+            """);
+
+    for (int shardIndex = 0; shardIndex < 16; shardIndex++) {
+      var plan = new TrafficPlan(workload, new Shard(shardIndex, 16));
+      double share =
+          Arrays.stream(plan.listShardClients())
+              .mapToDouble(client -> 64 * plan.getShare(client, 0))
+              .sum();
+      assertThat(share).isCloseTo(1.0 / 16, withinPercentage(3));
+    }
+  }
+
+  @Test
   void arrivalsArePoissonAtEachPhasesRate() {
     Workload workload =
         WorkloadParser.parseWorkload(
