@@ -78,10 +78,18 @@ On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode 
 | 5a7d9d3 | `local`, 52 | 59, all 27 kinds, 5 controllers | 199,159 | 1,362,273 | 433 | 0 |
 | 5a7d9d3 | `local`, 53 | 63, all 27 kinds | 227,862 | 1,478,582 | 506 | 0 |
 | 5a7d9d3 | `record`, 54 | 33, of which 26 were power losses: 13 of all nodes and 10 of all controllers | 304,741 | 1,875,054 | 172 | 0 |
+| 1db876c | `local`, 61 | 48, all 27 kinds | 177,226 | 1,166,171 | 347 | 0 |
+| 1db876c | `local`, 62 | 47, all 27 kinds | 162,105 | 1,074,962 | 389 | 0 |
+| 1db876c | `local`, 63 | 48, all 27 kinds | 161,827 | 1,052,528 | 378 | 0 |
+| 4dede27 | `local`, 64 | 48, all 27 kinds | 160,543 | 1,065,519 | 380 | 0 |
+| 4dede27 | `local`, 65 | 51, all 27 kinds | 169,931 | 1,061,338 | 402 | 0 |
+| 657c7d1 | `local`, 66 | 59, all 27 kinds | 206,997 | 1,275,949 | 431 | 0 |
+| 657c7d1 | `record`, 67 | 25, of which 11 were power losses: 4 of all nodes and 2 of all controllers | 341,755 | 1,980,921 | 147 | 0 |
 
 Seed 54 had 4 nodes with 2 cores and 5 controllers with 1. Another model ran it, and the auditing model read its report and the
 process logs, which show 14 or 15 starts of each node. That run covers neither the command line nor trimming: no log's start offset
 moved. The likely cause is that the recorder sent each trim once, even during an outage. It now repeats it until a leader answers.
+Seed 67 had the same machines, used the command line and trimmed a log. A model that wrote parts of the code ran it.
 
 ## Findings
 

@@ -138,3 +138,14 @@ Two other constants had one run each and were not adopted:
 | --- | --- | --- |
 | An average of 32 samples, which converges sooner | 742; 6.3, 23.8 | 1,158 |
 | Two read queues instead of four, with the old baseline and 4 s of warm-up | 1,021; 7.6, 18.7, against 1,262; 7.8, 15.6 | 1,176 |
+
+## The read changes together
+
+Three alternating runs on an otherwise idle 32-core machine.
+
+| | 19c206d | 5a7d9d3 | Result |
+| --- | --- | --- | --- |
+| Replay, MB/s | 855, 850, 820 | 1,074, 832, 1,045 | Faster in two of three |
+| HTTP `follow`, MB/s, first pass | 293, 270, 258 | 359, 318, 314 | Faster |
+| The same, second pass | 316, 284, 349 | 400, 385, 397 | Faster |
+| `read --json` of 500 MB, seconds | 3.1, 2.9, 2.8 | 2.4, 3.2, 2.8 | No clear gain |

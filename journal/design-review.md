@@ -204,6 +204,22 @@ The units have still not run under systemd: `systemd --user` refuses to start on
 `StateDirectory`, `ProtectSystem`, `ProtectHome` and `PrivateTmp` are untested. Of the workloads, this pass ran only `smoke.json`,
 on chainlog and on Kafka. It did not run the 300 processes, the commands for several machines or `mvnw install`.
 
+## Security files and ports
+
+Three models that did not write the code read these changes in turn, and tried them on secured clusters. Each found a defect in the
+previous fix.
+
+| Defect | Fix |
+| --- | --- |
+| The client refused a `ca.crt` with trailing spaces. | Clients and servers share `SecurityFileReader`. The JDK's PEM parser, tried first, refused comments and concatenated files that Netty's had accepted. An unanchored pattern, tried second, trusted a commented-out authority. |
+| An expired certificate blocked the whole reload, so a revocation had no effect. | Revocations, keys and TLS files reload independently. The HTTP gateway then reread an invalid `ca.crt` after a key change, and now takes the loaded certificates. |
+| Connections outlived the removal of their signing key. | A connection authenticates again when the keys change. |
+| The documented rotation signed with a key that other nodes lacked, and HTTP appends got 401. | The key is distributed first, and signs in a second step. |
+| Two launchers chose overlapping free ports, and `BenchmarkIT` reached another test's cluster. | A launcher locks its range with UDP sockets until it exits. A lock file would need a directory that all users share. |
+
+Left open: a resumed cluster or an explicit `--base-port` reserves nothing. Removing the signing key ends an open HTTP `follow` with
+`UNAUTHENTICATED`, even if its caller's credential is valid. A certificate file with CR-only line endings yields only its first certificate.
+
 ## Open findings
 
 - HTTP `follow` of old 1 KB entries ran at 125 to 153 MB/s on 8 cores, against 390 to 490 MB/s for older code on 32 cores. The

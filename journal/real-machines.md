@@ -83,6 +83,18 @@ at any latency above 196 ms. Two causes of such a latency were found by reading;
 
 I had started on placement by processor count, and dropped it when this evidence removed its reason.
 
+The full size was not run again, because the allowance of machine time was spent. `busiest-log.json` ran its busiest log alone, once for each
+commit on the same machines, the newer first. One run each does not establish a gain, and the steady difference is partly the generator's balance.
+
+| Commit | Steady p50, p99, maximum; ms | Worst wait of a pause | Tail loss and copy: p50, p99, maximum, delivery p99 | The head then sends |
+| --- | --- | --- | --- | --- |
+| 19c206d | 10.9, 117, 200 | 156 | 12.0, 126, 422, 2,056 | 114 to 118 MB/s |
+| 5a7d9d3 | 9.2, 17.4, 30 | 187 | 12.5, 35, 87, 35 | 33 MB/s |
+
+Balancing biased the delivery percentiles of runs with many logs. A shard samples only its own entries, and the busiest log's owner now had the
+fewest clients: at full size that log would have had 0.6% of the samples for 6.9% of the traffic, against 27% under round-robin. Samples are now
+weighted, and an owner keeps 2% of its log's traffic. The published delivery figures of the three sizes predate both changes.
+
 The smaller sizes were slower on 65fc8c9 than on 98bdb0c and 8d06b06. At 1/16 the floor's p50 had also risen, from 4.4 to 8.0 ms, so
 the hosts are the likely cause. The commits were not alternated on the same machines.
 

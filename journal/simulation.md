@@ -47,6 +47,7 @@ On 8-core AMD EPYC virtual machines, a seed takes 17 ms of one core.
 | 62609d5 | 5,000,000 | 210,000 | 0 | |
 | **a3f4f40** | 22 ranges from 11,400,000 | **1,000,000** | **0** | |
 | cffd397 | 30,000,000 | 15,000 | 0 | |
+| **1db876c** | 0 | **1,000,000** | **0** | |
 
 At these rates, CI's 4,000 seeds would miss each of the three defects in most runs.
 
