@@ -312,3 +312,19 @@ Pauses, a partition and a stalled disk still cost 95 to 126 ms. A disk that stal
   steal, and removed a member as `DISK_STALLED` in its first second.
 - A new profile of `average.json` matches the third round's: sends take 24% of the CPU time, the JIT 8%, epoll 8%, writes and syncs 7% and
   receives 6%. The costliest computation, `ClientTable.findSlot`, takes 1%. Nothing was changed.
+
+## Release figures
+
+`docs/performance.md` has the runs of 657c7d1. From `300-processes` on, an idle cluster of one node and three controllers ran beside them, for
+[the controllers' memory](controller-raft.md#memory). Several figures are worse than those of 65fc8c9 and a400327. The host took more time and
+Kafka was slower too, but the commits were not alternated, so a regression is not ruled out.
+
+| Workload | Earlier, with at most 6% steal | 657c7d1 |
+| --- | --- | --- |
+| `compare`, median p99 at 50,000, 100,000, 150,000 and 250,000/s | 5.4, 9.4, 12, 30 ms | 7.5, 12.5, 20, 99 ms |
+| The same for Kafka | 25, 67, 238, 889 ms | 47, 362, 2,818, 4,391 ms |
+| `average`, median p99 and CPU | 13.5 ms, 74 µs | 14.9 ms, 73 µs |
+| `bulk`, first phase | 801 MB/s | 711 MB/s |
+| `low-rate`, p50 at 100 and 1,000/s | 1.3, 3.0 ms | 2.0, 1.8 ms |
+| `many-logs`, `heavy-skew`, `cold-reads`, `replay`: p99 | 35, 11, 25, 8.3 ms | Not comparable: 11 to 28% steal |
+| `bursts`, `fan-out`, `long-chains`: p99 | 13, 11, 10 ms | Not comparable: 31 to 34% steal |
