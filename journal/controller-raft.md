@@ -68,3 +68,18 @@ The loads differ, so the rows do not rank the designs. The two worst runs took s
 an election's syncs did not fit in the timeout on the busy disk, which was not confirmed. So the timeout is long, and
 `LeaderWatch` starts the first election: after a closed connection or 250 ms of silence, followers query each other, and the
 one with the longest log campaigns if no leader answers. The failover of a silent leader was tested but not timed.
+
+## Memory
+
+In the soak of 4dede27 a follower's resident memory rose by 1.7 MiB a minute for all 30 minutes, which looked like a leak. In an idle group of
+three at 657c7d1 it rose by 0.5 to 0.7 MiB a minute. Two class histograms nine minutes apart showed that the live heap's growth was Ratis's cache
+of the open 4 MiB log segment: 6.6 entries a second, with 170 bytes each on disk and 630 in the heap. Native memory was stable.
+
+| Minute | Cached entries | Live heap, MB |
+| --- | --- | --- |
+| 20 | 7,850 | 19.2 |
+| 29 | 11,437 | 21.5 |
+| 73, after the segment closed at 24,775 entries and the next snapshot purged it | 3,917 | 18.9 |
+
+The cache is therefore bounded, at about 18 MB, and the segment size stays. Resident memory also holds old garbage that G1 has not collected.
+Its plateau was not observed; `-Xmx512m` bounds it.
