@@ -9,26 +9,26 @@
   <description>A chain-replicated commit log with managed membership.</description>
 
   <modules>
-    <module>platform</module>
-    <module>linux</module>
-    <module>protocol</module>
-    <module>client</module>
-    <module>cluster</module>
-    <module>storage</module>
-    <module>replication</module>
-    <module>controller</module>
-    <module>transport</module>
-    <module>controller-server</module>
-    <module>http</module>
-    <module>node</module>
-    <module>server</module>
-    <module>launcher</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>distribution</module>
-    <module>simulator</module>
-    <module>system-tests</module>
-    <module>examples</module>
+    <module>runtime/platform</module>
+    <module>runtime/linux</module>
+    <module>api/protocol</module>
+    <module>api/client</module>
+    <module>core/server-protocol</module>
+    <module>core/storage</module>
+    <module>core/replication</module>
+    <module>core/controller</module>
+    <module>runtime/transport</module>
+    <module>runtime/controller-server</module>
+    <module>runtime/http</module>
+    <module>runtime/node-server</module>
+    <module>runtime/server</module>
+    <module>tools/launcher</module>
+    <module>testing/bench</module>
+    <module>tools/cli</module>
+    <module>tools/distribution</module>
+    <module>testing/simulator</module>
+    <module>testing/system-tests</module>
+    <module>tools/examples</module>
   </modules>
 
   <properties>
@@ -258,7 +258,7 @@
     <profile>
       <id>kafka</id>
       <modules>
-        <module>bench-kafka</module>
+        <module>testing/bench-kafka</module>
       </modules>
     </profile>
   </profiles>

@@ -1,7 +1,7 @@
 # Audit
 
 Models that wrote none of the audited code, except for the fix in finding 4, did this audit; no human reviewed it. The recorder and checker are in
-[`audit/`](../audit/README.md). Its native client was written from `docs/wire-protocol.md`, except for the admin JSON.
+[`audit/`](../testing/audit/README.md). Its native client was written from `docs/wire-protocol.md`, except for the admin JSON.
 
 ## Promises and checks
 

@@ -1,0 +1,125 @@
+"""The command line of the audit. The exit status is 1 if any promise was violated."""
+
+import argparse
+import asyncio
+import gc
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from .checker import check_history
+from .faults import RECOVERY_TIMEOUT_S, FaultInjector
+from .history import History, Violation
+from .processes import LocalCluster, stop_processes
+from .session import Session
+from .workload import record_history
+
+MAX_PRINTED_VIOLATIONS = 5
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="testing/audit/run", description=__doc__)
+    modes = parser.add_subparsers(dest="mode", required=True)
+    local = modes.add_parser("local", help="start a cluster on loopback and inject faults")
+    local.add_argument("--base-port", type=int, default=12100, help="the first of 27 ports")
+    local.add_argument("--controllers", type=int, choices=[3, 5], default=3)
+    local.add_argument("--scenario", action="append", default=[], help="only this one; repeatable")
+    record = modes.add_parser("record", help="use a running cluster, with faults from outside")
+    record.add_argument("--bootstrap", required=True, help="HOST:PORT[,...]")
+    record.add_argument("--recovery-timeout", type=float, default=90, help="in seconds")
+    for mode in (local, record):
+        mode.add_argument("--seed", type=int, default=1)
+        mode.add_argument("--duration", type=float, default=220, help="of the faults, in seconds")
+        mode.add_argument("--chainlog", type=Path, help="bin/chainlog of an installation")
+        mode.add_argument("--output-directory", type=Path, help="a new directory, which is kept")
+    return parser.parse_args()
+
+
+def build_checkout() -> Path:
+    script = Path(__file__).resolve().parents[3] / "bin/build-checkout"
+    return Path(subprocess.check_output([script], text=True).strip()) / "bin/chainlog"
+
+
+async def audit_local_cluster(arguments: argparse.Namespace, directory: Path) -> History:
+    executable = arguments.chainlog or build_checkout()
+    cluster = LocalCluster(executable, directory, arguments.base_port, arguments.controllers)
+    session = Session([node.address for node in cluster.nodes], "audit")
+    injector = FaultInjector(session, cluster, random.Random(arguments.seed))
+    if unknown_names := set(arguments.scenario) - set(injector.scenarios):
+        sys.exit(f"unknown --scenario {sorted(unknown_names)}; expected {list(injector.scenarios)}")
+    try:
+        cluster.start_processes()
+        await record_history(
+            session,
+            arguments.seed,
+            executable,
+            RECOVERY_TIMEOUT_S,
+            lambda: injector.inject_faults(arguments.duration, arguments.scenario),
+        )
+    finally:
+        await stop_processes(cluster.processes)
+    return session.history
+
+
+async def audit_running_cluster(arguments: argparse.Namespace) -> History:
+    session = Session(arguments.bootstrap.split(","), f"audit-{time.time_ns()}")
+
+    async def trim_until_answered() -> None:
+        while not session.is_stopping and not await session.trim_log():
+            await asyncio.sleep(0.5)
+
+    async def trim_twice() -> None:
+        for _ in range(2):
+            await asyncio.sleep(arguments.duration / 3)
+            session.start_task(trim_until_answered())
+        await asyncio.sleep(arguments.duration / 3)
+
+    timeout_s = arguments.recovery_timeout
+    await record_history(session, arguments.seed, arguments.chainlog, timeout_s, trim_twice)
+    return session.history
+
+
+def print_report(history: History, violations: list[Violation]) -> None:
+    printed_counts: Counter[str] = Counter()
+    for promise, message in violations:
+        printed_counts[promise] += 1
+        if printed_counts[promise] <= MAX_PRINTED_VIOLATIONS:
+            print(f"VIOLATION {promise}: {message}")
+    print("append attempts:", dict(Counter(append.outcome for append in history.appends)))
+    print("queries:", dict(Counter(query.kind for query in history.queries)))
+    print("entries read:", sum(len(read.entries) for read in history.reads))
+    print("of them by HTTP follow:", sum(read.node.endswith(" follow") for read in history.reads))
+    print("final offsets:", {replica.log: replica[2:] for replica in history.replicas})
+    print("epochs seen:", len(history.heads))
+    print("stop notices:", len(history.stop_notices))
+    print("scenarios:", sum(not name.startswith(" ") for _, name in history.faults))
+    print("violations:", len(violations), dict(printed_counts))
+
+
+def run_audit() -> int:
+    arguments = parse_arguments()
+    directory = arguments.output_directory or Path(tempfile.mkdtemp(prefix="chainlog-audit-"))
+    directory.mkdir(parents=True, exist_ok=True)
+    # The history only grows, and a full collection of it would pause every client.
+    gc.disable()
+    if arguments.mode == "local":
+        history = asyncio.run(audit_local_cluster(arguments, directory))
+    else:
+        history = asyncio.run(audit_running_cluster(arguments))
+    violations = check_history(history)
+    print_report(history, violations)
+    if violations:
+        history.write_file(directory / "history.jsonl.gz")
+        print(f"The history is in {directory}")
+    elif arguments.output_directory is None:
+        shutil.rmtree(directory)
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(run_audit())
