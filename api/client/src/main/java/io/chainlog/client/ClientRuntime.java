@@ -6,12 +6,16 @@ import io.chainlog.client.netty.EventLoopScheduler;
 import io.chainlog.client.netty.NettyConnector;
 import io.chainlog.client.netty.NettyTransport;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The event loops and the route cache that any number of clients share. Each client has its own
@@ -21,19 +25,17 @@ public final class ClientRuntime implements AutoCloseable {
   private final ClientOptions options;
   private final NettyTransport transport;
   private final List<ClientGroup> groups = new ArrayList<>();
+  private final Map<ClientGroup, EventLoop> isolatedGroups = new ConcurrentHashMap<>();
   private final AtomicInteger createdClientCount = new AtomicInteger();
   private final Set<AppendBuffer> openBuffers = ConcurrentHashMap.newKeySet();
 
   private ClientRuntime(ClientOptions options) {
     this.options = options;
     checkCredential(options.getCredential());
-    transport = new NettyTransport(options.getThreadCount(), options.getTrustedAuthorities());
+    SslContext sslContext = NettyTransport.createSslContext(options.getTrustedAuthorities());
+    transport = new NettyTransport(options.getThreadCount());
     for (EventLoop loop : transport.getEventLoops()) {
-      var environment =
-          new CoreEnvironment(
-              new EventLoopScheduler(loop),
-              new NettyConnector(transport, loop),
-              new SplittableRandom());
+      var environment = createEnvironment(loop, sslContext);
       groups.add(
           groups.isEmpty()
               ? new ClientGroup(environment, options)
@@ -66,14 +68,32 @@ public final class ClientRuntime implements AutoCloseable {
     return createClient(clientId, options.getCredential(), loopIndex, false);
   }
 
+  /**
+   * Creates a client that shares only the event loop {@code loopIndex}. It has its own route cache
+   * and TLS sessions, so a load generator can put the load of separate devices on a cluster. They
+   * are released when the runtime closes.
+   */
+  public ChainlogClient createIsolatedClient(String clientId, int loopIndex) {
+    EventLoop loop = getEventLoop(loopIndex);
+    SslContext sslContext = NettyTransport.createSslContext(options.getTrustedAuthorities());
+    var group = new ClientGroup(createEnvironment(loop, sslContext), options);
+    isolatedGroups.put(group, loop);
+    return createClient(group, clientId, options.getCredential(), loopIndex, false);
+  }
+
   ChainlogClient createClient(
       String clientId, String credential, int loopIndex, boolean ownsRuntime) {
+    return createClient(groups.get(loopIndex), clientId, credential, loopIndex, ownsRuntime);
+  }
+
+  private ChainlogClient createClient(
+      ClientGroup group, String clientId, String credential, int loopIndex, boolean ownsRuntime) {
     checkCredential(credential);
     var handle =
         new ClientHandle(
             this,
             getEventLoop(loopIndex),
-            groups.get(loopIndex).createClient(clientId, credential),
+            group.createClient(clientId, credential),
             new AppendBuffer(options));
     Runnable closeAction = ownsRuntime ? this::closeImmediately : () -> closeClient(handle);
     var client = new ChainlogClient(handle, clientId, closeAction);
@@ -87,7 +107,9 @@ public final class ClientRuntime implements AutoCloseable {
 
   /** Returns how many append requests of all clients repeated an earlier attempt. */
   public long getResendCount() {
-    return groups.stream().mapToLong(ClientGroup::getResendCount).sum();
+    return Stream.concat(groups.stream(), isolatedGroups.keySet().stream())
+        .mapToLong(ClientGroup::getResendCount)
+        .sum();
   }
 
   /** Returns the id of the cluster that this runtime is bound to, or 0 before it reaches one. */
@@ -115,7 +137,14 @@ public final class ClientRuntime implements AutoCloseable {
     for (int loopIndex = 0; loopIndex < groups.size(); loopIndex++) {
       new EventLoopScheduler(getEventLoop(loopIndex)).schedule(0, groups.get(loopIndex)::close);
     }
+    isolatedGroups.forEach((group, loop) -> new EventLoopScheduler(loop).schedule(0, group::close));
     transport.close();
+  }
+
+  private static CoreEnvironment createEnvironment(
+      EventLoop loop, @Nullable SslContext sslContext) {
+    return new CoreEnvironment(
+        new EventLoopScheduler(loop), new NettyConnector(sslContext, loop), new SplittableRandom());
   }
 
   private void closeClient(ClientHandle handle) {

@@ -16,17 +16,18 @@ import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one event loop, and writes each at most once per loop iteration. */
 public final class NettyConnector implements Connector {
-  private final NettyTransport transport;
+  private final @Nullable SslContext sslContext;
   private final EventLoop loop;
   private final EventLoopScheduler scheduler;
   private final List<NettyConnection> unflushedConnections = new ArrayList<>();
   private final Runnable flushTask = this::flushConnections;
 
-  public NettyConnector(NettyTransport transport, EventLoop loop) {
-    this.transport = transport;
+  public NettyConnector(@Nullable SslContext sslContext, EventLoop loop) {
+    this.sslContext = sslContext;
     this.loop = loop;
     scheduler = new EventLoopScheduler(loop);
   }
@@ -59,7 +60,7 @@ public final class NettyConnector implements Connector {
   }
 
   private ChannelFuture connectChannel(InetSocketAddress address, NettyConnection connection) {
-    SslContext sslContext = transport.getSslContext();
+
     // The core's silence timeout covers the connection and TLS handshakes.
     return new Bootstrap()
         .group(loop)

@@ -12,16 +12,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A runtime's event loops and TLS settings. */
+/** A runtime's event loops. */
 public final class NettyTransport implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-  private final @Nullable SslContext sslContext;
   private final EventLoopGroup group;
   private final List<EventLoop> eventLoops = new ArrayList<>();
 
-  public NettyTransport(int threadCount, @Nullable List<X509Certificate> authorities) {
-    sslContext = authorities == null ? null : createSslContext(authorities);
+  public NettyTransport(int threadCount) {
     group = EventLoops.createGroup("chainlog-client", threadCount);
     group.forEach(executor -> eventLoops.add((EventLoop) executor));
   }
@@ -48,11 +46,11 @@ public final class NettyTransport implements AutoCloseable {
     }
   }
 
-  @Nullable SslContext getSslContext() {
-    return sslContext;
-  }
-
-  private static SslContext createSslContext(List<X509Certificate> authorities) {
+  /** Creates a context with its own session cache, or returns null for plain text. */
+  public static @Nullable SslContext createSslContext(@Nullable List<X509Certificate> authorities) {
+    if (authorities == null) {
+      return null;
+    }
     try {
       return SslContextBuilder.forClient()
           .trustManager(authorities)

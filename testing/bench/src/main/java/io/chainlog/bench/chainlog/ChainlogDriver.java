@@ -84,7 +84,8 @@ public final class ChainlogDriver implements Driver {
 
   @Override
   public Appender createAppender(int threadIndex, int clientIndex) {
-    return new Client(runtime.createClient(EntryIds.formatClientId(clientIndex), threadIndex));
+    return new Client(
+        runtime.createIsolatedClient(EntryIds.formatClientId(clientIndex), threadIndex));
   }
 
   @Override
