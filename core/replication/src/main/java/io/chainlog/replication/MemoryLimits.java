@@ -1,10 +1,9 @@
 package io.chainlog.replication;
 
-/**
- * The limits of all queues that hold payloads on a node's heap. Each is a number of shares, of
- * which the heap has 32, and a queue may exceed its limit by one batch. The store's own limits are
- * in {@link io.chainlog.storage.StorageOptions#limitToHeap}.
- */
+import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.cluster.memory.MemoryBudget.Part;
+
+/** The limits of the replication queues, derived from their parts of the {@link MemoryBudget}. */
 public record MemoryLimits(long maxHeapBytes) {
   /** Longer queues of appends would add only latency. */
   private static final long MAX_APPEND_UNIT_BYTES = 8 << 20;
@@ -17,37 +16,37 @@ public record MemoryLimits(long maxHeapBytes) {
 
   /** The heads of a node hold up to six units of appends. */
   public long getAppendUnitBytes() {
-    return Math.min(MAX_APPEND_UNIT_BYTES, getShareBytes());
+    return Math.min(MAX_APPEND_UNIT_BYTES, getAppendReserveBytes());
   }
 
   /**
    * What each of the two append queues adds to its limit for logs that have almost nothing in it.
    */
   public long getAppendReserveBytes() {
-    return getShareBytes();
+    return Math.min(getBytes(Part.UNCOMMITTED_APPENDS) / 3, getBytes(Part.HELD_APPENDS) / 5);
   }
 
   /** The head's window does not bound a learner's unsynced bytes, so past this it drops records. */
   public long getLearnerUnsyncedBytes() {
-    return Math.min(MAX_LEARNER_UNSYNCED_BYTES, 2 * getShareBytes());
+    return Math.min(MAX_LEARNER_UNSYNCED_BYTES, getBytes(Part.FOLLOWER_BATCHES));
   }
 
   /** Each lane holds one fetched chunk, which is at least one batch. */
   public int getCopyLaneCount() {
-    return Math.clamp(2 * getShareBytes() / LARGE_BATCH_BYTES, 2, MAX_COPY_LANE_COUNT);
+    return Math.clamp(getBytes(Part.COPIES) / LARGE_BATCH_BYTES, 2, MAX_COPY_LANE_COUNT);
   }
 
   /** The batches that all subscriptions have requested from the disk and not sent yet. */
   public long getReadAheadBytes() {
-    return 2 * getShareBytes();
+    return getBytes(Part.READ_AHEAD);
   }
 
   /** The batches in responses that the core has sent and the client loops have not encoded yet. */
   public long getResponseBytes() {
-    return 2 * getShareBytes();
+    return getBytes(Part.RESPONSES);
   }
 
-  private long getShareBytes() {
-    return maxHeapBytes / 32;
+  private long getBytes(Part part) {
+    return new MemoryBudget(maxHeapBytes).getBytes(part);
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.storage;
 
+import io.chainlog.cluster.memory.MemoryBudget;
 import java.util.random.RandomGenerator;
 
 /**
@@ -36,11 +37,14 @@ public record StorageOptions(
 
   /** Returns these options with a cache and a hint table that leave most of a small heap free. */
   public StorageOptions limitToHeap(long maxHeapBytes) {
+    var budget = new MemoryBudget(maxHeapBytes);
+    // The cache grows eightfold for late readers. A hint takes up to 64 bytes in two tables.
+
     return new StorageOptions(
         dataFileBytes,
         checkpointDelayMs,
-        Math.min(cacheBytes, maxHeapBytes / 48),
-        (int) Math.min(hintTableEntries, maxHeapBytes / 512),
+        Math.min(cacheBytes, budget.getBytes(MemoryBudget.Part.BATCH_CACHE) / 8),
+        (int) Math.min(hintTableEntries, budget.getBytes(MemoryBudget.Part.DEDUPLICATION) / 2 / 64),
         reservedDiskBytes,
         scrubBytesPerSecond);
   }

@@ -11,7 +11,7 @@ final class AppendBudgetTest {
   private static final int APPEND_BYTES = 1024;
 
   @ParameterizedTest
-  @CsvSource({"64, 1, 8", "64, 2, 12", "2048, 1, 32", "2048, 2, 48"})
+  @CsvSource({"128, 1, 8", "128, 2, 12", "2048, 1, 32", "2048, 2, 48"})
   void limitsFollowASmallHeap(long heapMib, int logCount, long expectedMib) {
     var budget = new AppendBudget(new MemoryLimits(heapMib << 20));
     long byteCount = 0;
@@ -24,7 +24,7 @@ final class AppendBudgetTest {
 
   @Test
   void boundsTheSumOfOneLargeAppendInEachLog() {
-    var budget = new AppendBudget(new MemoryLimits(64 << 20));
+    var budget = new AppendBudget(new MemoryLimits(128 << 20));
     int admittedCount = 0;
     for (int logIndex = 0; logIndex < 100; logIndex++) {
       AppendBudget.Account account = budget.uncommitted.openAccount();

@@ -1,5 +1,6 @@
 package io.chainlog.storage.io;
 
+import io.chainlog.cluster.memory.MemoryBudget;
 import java.io.Closeable;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -15,8 +16,7 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
   private static final int READER_THREAD_COUNT = 8;
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
-  /** The result of a read is about 1 MiB at most, so pending results take 1/16 of the heap. */
-  private static final long HEAP_BYTES_PER_READ = 16 << 20;
+  private static final long MAX_READ_RESULT_BYTES = 1 << 20;
 
   private final Map<Lane, ThreadPoolExecutor> pools = new EnumMap<>(Lane.class);
   private final Executor coreThread;
@@ -33,7 +33,13 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
 
   ThreadedExecutor(Executor coreThread, long maxHeapBytes) {
     this.readPermits =
-        new Semaphore(Math.clamp(maxHeapBytes / HEAP_BYTES_PER_READ, 1, 1024), /* fair= */ true);
+        new Semaphore(
+            Math.clamp(
+                new MemoryBudget(maxHeapBytes).getBytes(MemoryBudget.Part.DISK_READS)
+                    / MAX_READ_RESULT_BYTES,
+                1,
+                1024),
+            /* fair= */ true);
     this.coreThread = coreThread;
   }
 
