@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.Tag;
 import io.chainlog.protocol.RecordBatch;
 import java.util.List;
 
@@ -19,6 +20,7 @@ public sealed interface PeerMessage {
   sealed interface CopyMessage extends PeerMessage {}
 
   /** Asks the predecessor, or a learner's source, to stream what the sender's log lacks. */
+  @Tag(1)
   record Follow(int logId, long epoch, EpochHistory history, long endOffset)
       implements PeerMessage {}
 
@@ -28,10 +30,12 @@ public sealed interface PeerMessage {
    * @param joinOffset a committed offset at which the stream starts, so that the follower must copy
    *     the range before it; or {@link #NO_OFFSET} if it starts at the end of the common prefix
    */
+  @Tag(2)
   record FollowReply(int logId, long epoch, EpochHistory headHistory, long joinOffset)
       implements PeerMessage {}
 
   /** The record that follows the position {@code (previousEpoch, batch.getFirstOffset())}. */
+  @Tag(3)
   record Replicate(int logId, long epoch, long previousEpoch, RecordBatch batch)
       implements PeerMessage {}
 
@@ -41,6 +45,7 @@ public sealed interface PeerMessage {
    * @param sentPosition the end of the last record sent, from which a follower detects a loss
    * @param durableOffset the sender and all its predecessors have synced the marker and all below
    */
+  @Tag(4)
   record Progress(
       int logId, long epoch, LogPosition sentPosition, long durableOffset, long commitOffset)
       implements PeerMessage {}
@@ -48,6 +53,7 @@ public sealed interface PeerMessage {
   /**
    * From the tail: every member has synced this epoch's marker and all entries below the offset.
    */
+  @Tag(5)
   record Commit(int logId, long epoch, long commitOffset) implements PeerMessage {}
 
   /**
@@ -56,18 +62,22 @@ public sealed interface PeerMessage {
    * @param leaseMs from the head, the duration of the lease that it asks for; otherwise 0
    * @param syncDelayMs the age of the oldest write that the sender's disk has not synced
    */
+  @Tag(6)
   record Heartbeat(
       int logId, long epoch, long sequence, int leaseMs, int syncDelayMs, boolean diskFull)
       implements PeerMessage {}
 
   /** The sender is still in this epoch. {@code commitOffset} is {@link #NO_OFFSET} until active. */
+  @Tag(7)
   record HeartbeatReply(int logId, long epoch, long sequence, long commitOffset)
       implements PeerMessage {}
 
   /** The sender will never again act as head in this epoch or a lower one. */
+  @Tag(8)
   record LeaseRelease(int logId, long epoch) implements PeerMessage {}
 
   /** Asks any holder for its batches in a range. The requester checks them against its history. */
+  @Tag(9)
   record Fetch(int logId, long epoch, long fetchId, long fromOffset, long toOffset, int maxBytes)
       implements CopyMessage {}
 
@@ -77,6 +87,7 @@ public sealed interface PeerMessage {
    * @param startOffset the offset below which the sender has trimmed
    * @param congested whether appends on the sender currently wait longer than usual for its disk
    */
+  @Tag(10)
   record FetchReply(
       int logId,
       long epoch,
@@ -87,11 +98,13 @@ public sealed interface PeerMessage {
       implements CopyMessage {}
 
   /** Asks for a page of the state that replaces trimmed entries. */
+  @Tag(11)
   record FetchTrimState(int logId, long epoch, long fetchId, int pageIndex)
       implements CopyMessage {}
 
   /** One of {@code pageCount} pages of the trim state at {@code startOffset}. */
   @SuppressWarnings("ArrayRecordComponent")
+  @Tag(12)
   record TrimStatePage(
       int logId, long epoch, long fetchId, long startOffset, int pageCount, byte[] page)
       implements CopyMessage {}

@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A message from a controller to a node. */
@@ -11,19 +12,24 @@ public sealed interface PollReply {
    * @param confirmedSequence the highest poll of this incarnation that arrived before the leader
    *     submitted an entry that has since committed, or 0
    */
+  @Tag(1)
   record Accepted(
       long clusterId, long incarnation, long confirmedSequence, @Nullable TableUpdate update)
       implements PollReply {}
 
   /** The controller does not lead. {@code leaderAddress} is empty if it knows no leader. */
+  @Tag(2)
   record NotLeader(String leaderAddress) implements PollReply {}
 
   /** Sent unasked: the controller, which last answered {@link NotLeader}, now leads. */
+  @Tag(3)
   record Elected() implements PollReply {}
 
   /** The leader decides and confirms nothing, because its table may be stale. */
+  @Tag(4)
   record Halted() implements PollReply {}
 
   /** The process must exit: it is of another cluster, was removed, or its node id is in use. */
+  @Tag(5)
   record Rejected(long incarnation, String reason) implements PollReply {}
 }

@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.Broadcast;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param copyLimitBytesPerSecond the cap on each replica's copy rate, or 0 for none
  * @param topicGeneration a topic name denotes the same logs for as long as this value is unchanged
  */
+@Broadcast
 public record TableUpdate(
     long baseVersion,
     long version,

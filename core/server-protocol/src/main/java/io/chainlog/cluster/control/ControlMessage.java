@@ -2,10 +2,12 @@ package io.chainlog.cluster.control;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.wire.Tag;
 
 /** A message on a connection to a controller's poll address. Connections have no handshake. */
 public sealed interface ControlMessage {
   /** From a node. */
+  @Tag(1)
   record PollRequest(Poll poll) implements ControlMessage {}
 
   /**
@@ -14,6 +16,7 @@ public sealed interface ControlMessage {
    * @param answeredSequence the last poll of this connection that the leader has handled, or 0; it
    *     tells an answer from an unasked message, so that round trips can be timed
    */
+  @Tag(2)
   record PollResponse(long answeredSequence, PollReply reply) implements ControlMessage {
     public PollResponse(PollReply reply) {
       this(0, reply);
@@ -21,8 +24,10 @@ public sealed interface ControlMessage {
   }
 
   /** An operator's request, answered by {@link AdminResponse} or {@link AdminRedirect}. */
+  @Tag(3)
   record AdminRequest(long correlationId, String json) implements ControlMessage {}
 
+  @Tag(4)
   record AdminResponse(long correlationId, String json) implements ControlMessage {}
 
   /**
@@ -30,5 +35,6 @@ public sealed interface ControlMessage {
    *
    * @param leaderAddress the leader's poll address, or empty if the controller knows no leader
    */
+  @Tag(5)
   record AdminRedirect(long correlationId, String leaderAddress) implements ControlMessage {}
 }

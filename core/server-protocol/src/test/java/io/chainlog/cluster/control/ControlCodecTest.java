@@ -3,20 +3,8 @@ package io.chainlog.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.cluster.ChainConfiguration;
-import io.chainlog.cluster.ChainMember;
-import io.chainlog.cluster.CopyProgress;
-import io.chainlog.cluster.LogPosition;
-import io.chainlog.cluster.NodeDelay;
-import io.chainlog.cluster.NodeDescriptor;
-import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.OffsetRange;
-import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
-import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.Suspicion;
-import io.chainlog.cluster.TableUpdate;
-import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.wire.RandomMessages;
 import io.chainlog.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -24,75 +12,15 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ControlCodecTest {
-  private static final NodeIdentity IDENTITY = new NodeIdentity("n1", Long.MIN_VALUE, -7);
-  private static final NodeDescriptor NODE =
-      new NodeDescriptor(IDENTITY, "a:1", "a:2", "", "host", "räck");
-  private static final ReplicaReport REPORT =
-      new ReplicaReport(
-          3,
-          4,
-          ReplicaReport.Status.ACTIVE,
-          new LogPosition(4, 90),
-          7,
-          80,
-          List.of(new OffsetRange(1, 5)),
-          true,
-          false,
-          1000,
-          8,
-          10,
-          1,
-          new CopyProgress(11, 12, 13, "disk"),
-          List.of(new Suspicion("n2", Suspicion.Reason.SILENT)));
-  private static final ChainConfiguration CHAIN =
-      new ChainConfiguration(
-          3,
-          4,
-          ChainConfiguration.Mode.RUNNING,
-          List.of(new ChainMember(IDENTITY, ChainMember.State.SERVING)),
-          List.of(IDENTITY),
-          List.of("n1"),
-          true,
-          6,
-          List.of(5L));
-  private static final TableUpdate UPDATE =
-      new TableUpdate(
-          0,
-          9,
-          List.of(NODE),
-          List.of(new TopicDescriptor("t", List.of(3), 3, 2, 14, 15)),
-          List.of(CHAIN),
-          List.of("c:1"),
-          16,
-          17);
   static final List<ControlMessage> MESSAGES =
-      List.of(
-          new ControlMessage.PollRequest(
-              new Poll(
-                  1,
-                  NODE,
-                  2,
-                  3,
-                  false,
-                  true,
-                  true,
-                  4,
-                  400,
-                  new NodeDelay(5, 6, 7),
-                  List.of(REPORT),
-                  UPDATE.topics())),
-          new ControlMessage.PollResponse(new PollReply.Accepted(1, 2, 3, UPDATE)),
-          new ControlMessage.PollResponse(4, new PollReply.Accepted(1, 2, 3, null)),
-          new ControlMessage.PollResponse(new PollReply.NotLeader("")),
-          new ControlMessage.PollResponse(new PollReply.Rejected(2, "removed")),
-          new ControlMessage.PollResponse(new PollReply.Elected()),
-          new ControlMessage.PollResponse(new PollReply.Halted()),
-          new ControlMessage.AdminRequest(7, "{}"),
-          new ControlMessage.AdminResponse(7, "{}"),
-          new ControlMessage.AdminRedirect(7, "c:1"));
+      LongStream.range(0, 25)
+          .mapToObj(seed -> RandomMessages.createMessages(ControlMessage.class, seed))
+          .flatMap(List::stream)
+          .toList();
 
   /** Returns the frame without its length field. */
   static byte[] encodeBody(ControlMessage message) {
@@ -108,23 +36,22 @@ class ControlCodecTest {
   @Test
   void decodesEveryEncodedMessage() {
     for (ControlMessage message : MESSAGES) {
-      assertThat(decodeBody(encodeBody(message))).isEqualTo(message);
+      assertThat(decodeBody(encodeBody(message))).usingRecursiveComparison().isEqualTo(message);
     }
   }
 
   @Test
   void rejectsUnknownVersion() {
     byte[] frame = encodeBody(MESSAGES.getFirst());
-    frame[0] = 9;
-    assertThatThrownBy(() -> decodeBody(frame)).hasMessageContaining("version=9");
+    frame[0] = 2;
+    assertThatThrownBy(() -> decodeBody(frame)).hasMessageContainingAll("version=2", "1.0.0");
   }
 
   @Test
-  void skipsFieldsThatALaterReleaseAppends() {
-    for (ControlMessage message : MESSAGES) {
-      byte[] body = encodeBody(message);
-      assertThat(decodeBody(Arrays.copyOf(body, body.length + 8))).isEqualTo(message);
-    }
+  void decodesAbsentTableUpdateAsNull() {
+    var response =
+        (ControlMessage.PollResponse) decodeBody(ByteBufUtil.decodeHexDump("03120412020a00"));
+    assertThat(((PollReply.Accepted) response.reply()).update()).isNull();
   }
 
   @Test

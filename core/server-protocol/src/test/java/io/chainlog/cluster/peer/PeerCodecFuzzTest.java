@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.wire.RandomMessages;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
@@ -15,8 +16,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Replays its seed inputs, and fuzzes with {@code JAZZER_FUZZ=1}. */
 class PeerCodecFuzzTest {
   static Stream<Arguments> createSeedInputs() {
-    return PeerMessageSamples.createMessages(1).stream()
-        .map(message -> Arguments.of((Object) PeerMessageSamples.encodeFrame(message)));
+    return RandomMessages.createMessages(PeerMessage.class, 1).stream()
+        .map(message -> Arguments.of((Object) PeerCodecTest.encodeFrame(message)));
   }
 
   @MethodSource("createSeedInputs")
@@ -29,10 +30,13 @@ class PeerCodecFuzzTest {
     ignoreMalformedData(() -> PeerHandshake.decodeHandshake(input.duplicate(), frame.length));
     ignoreMalformedData(() -> PeerHandshake.decodeReply(input.duplicate(), frame.length));
     ignoreMalformedData(
-        () -> {
-          PeerMessage message = PeerCodec.decodeMessage(input, frame.length);
-          assertThat(PeerMessageSamples.encodeFrame(message)).hasSameSizeAs(frame);
-        });
+        () ->
+            PeerCodec.decodeMessage(input, frame.length)
+                .ifPresent(
+                    message ->
+                        assertThat(PeerCodecTest.decodeFrame(PeerCodecTest.encodeFrame(message)))
+                            .usingRecursiveComparison()
+                            .isEqualTo(message)));
   }
 
   private static void ignoreMalformedData(Runnable decoder) {

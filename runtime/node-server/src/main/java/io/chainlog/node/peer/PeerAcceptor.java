@@ -163,10 +163,12 @@ public final class PeerAcceptor {
         .get(FrameDecoder.class)
         .replaceHandler(
             PeerCodec.MAX_FRAME_BYTES,
-            (input, frameBytes) -> {
-              PeerMessage message = PeerCodec.decodeMessage(input, frameBytes);
-              deliveryExecutor.execute(() -> messageHandler.accept(sender, message));
-            });
+            (input, frameBytes) ->
+                PeerCodec.decodeMessage(input, frameBytes)
+                    .ifPresent(
+                        message ->
+                            deliveryExecutor.execute(
+                                () -> messageHandler.accept(sender, message))));
     var _ = sendReply(channel, "");
   }
 

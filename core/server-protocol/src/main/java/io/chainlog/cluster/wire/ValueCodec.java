@@ -1,0 +1,43 @@
+package io.chainlog.cluster.wire;
+
+import io.chainlog.protocol.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of one Java type as the value of a field. */
+interface ValueCodec {
+  int getWireType();
+
+  /** Returns the value of an absent field, or null if the type has no default. */
+  @Nullable Object getDefaultValue();
+
+  /** Writes the value without its key and byte count. */
+  void writeValue(ByteBuf output, Object value);
+
+  /** Reads a varint, or all of {@code input} for a delimited type. */
+  Object readValue(ByteBuf input);
+
+  default void writeField(ByteBuf output, int tag, Object value) {
+    WireFormat.writeVarint(output, WireFormat.createKey(tag, getWireType()));
+    if (getWireType() == WireFormat.VARINT) {
+      writeValue(output, value);
+    } else {
+      int startIndex = WireFormat.beginDelimited(output);
+      writeValue(output, value);
+      WireFormat.finishDelimited(output, startIndex);
+    }
+  }
+
+  /** Consumes the value that follows {@code key}. */
+  default Object readField(ByteBuf input, long key) {
+    if (WireFormat.getWireType(key) != getWireType()) {
+      throw new MalformedDataException(
+          "field tag=%d has wireType=%d, expected %d"
+              .formatted(WireFormat.getTag(key), WireFormat.getWireType(key), getWireType()));
+    }
+    return readValue(
+        getWireType() == WireFormat.VARINT
+            ? input
+            : input.readSlice(WireFormat.readByteCount(input)));
+  }
+}
