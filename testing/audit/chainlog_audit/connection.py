@@ -21,7 +21,7 @@ RESPONSE_TIMEOUT_S = 8.0
 
 ResponseHandler = Callable[[Response], None]
 
-_PROTOCOL_VERSIONS = itertools.cycle([1, 2])
+_PROTOCOL_VERSION = 2
 
 
 class Connection:
@@ -89,15 +89,14 @@ class Connection:
     async def _exchange_frames(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        version = next(_PROTOCOL_VERSIONS)
-        hello = struct.pack(">i", version) + encode_string("")
+        hello = struct.pack(">i", _PROTOCOL_VERSION) + encode_string("")
         writer.write(encode_frame(RequestType.HELLO, 0, hello))
         while True:
             length = int.from_bytes(await reader.readexactly(4))
             correlation_id, response = decode_response(await reader.readexactly(length))
             if response.outcome == STOPPING:
-                if version < 2 or correlation_id != 0:
-                    raise ProtocolError(f"Stopping with {correlation_id=} in {version=}")
+                if correlation_id != 0:
+                    raise ProtocolError(f"Stopping with {correlation_id=}")
                 self._history.stop_notices.append(self.address)
             elif correlation_id == 0:
                 if not response.values or response.values[0] == 0:

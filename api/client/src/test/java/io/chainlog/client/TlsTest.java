@@ -1,5 +1,6 @@
 package io.chainlog.client;
 
+import io.chainlog.protocol.ProtocolOptions;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -64,7 +65,7 @@ class TlsTest {
     try (var server = startServer(authority, "127.0.0.1")) {
       assertThat(appendOnce(server, authority).offset()).isZero();
       assertThat(server.<Request>inspectCluster(fake -> fake.received.get(0).request()))
-          .isEqualTo(new Request.Hello(0, 2, "token"));
+          .isEqualTo(new Request.Hello(0, 2, "token", ProtocolOptions.ALL));
     }
   }
 

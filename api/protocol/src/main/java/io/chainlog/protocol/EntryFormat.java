@@ -8,11 +8,12 @@ import java.util.Arrays;
  * accessor takes the array and the index of the entry's first byte.
  *
  * <pre>
- *  0  i32 payload length
+ *  0  u8  flags: 1 if an extension follows the payload, else 0
+ *  1  u24 payload length
  *  4  u32 CRC32C of the payload, computed by the client
  *  8  i64 request id, non-negative
  * 16  u8  client id length, 1 to 255
- * 17  client id (UTF-8), then the payload
+ * 17  client id (UTF-8), the payload, then the extension if any; see {@link ExtensionFormat}
  * </pre>
  */
 public final class EntryFormat {
@@ -22,11 +23,37 @@ public final class EntryFormat {
   /** The highest payload limit that a node can be configured with. */
   public static final int MAX_PAYLOAD_BYTES = 8 << 20;
 
+  public static final int MAX_EXTENSION_BYTES =
+      ExtensionFormat.HEADER_BYTES + ExtensionFormat.MAX_FIELD_BYTES;
+
+  private static final byte EXTENSION_FLAG = 1;
+  private static final int PAYLOAD_LENGTH_MASK = 0xffffff;
+
   private EntryFormat() {}
 
   public static byte[] encodeEntry(byte[] clientId, long requestId, byte[] payload) {
-    var entry = new byte[HEADER_BYTES + clientId.length + payload.length];
+    return encodeEntry(clientId, requestId, payload, EntryExtension.EMPTY);
+  }
+
+  /**
+   * Encodes an entry, which has no extension if {@code extension} has no fields.
+   *
+   * @throws IllegalArgumentException if {@code payload} or {@code extension} exceeds its length
+   *     field
+   */
+  public static byte[] encodeEntry(
+      byte[] clientId, long requestId, byte[] payload, EntryExtension extension) {
+    if (payload.length > PAYLOAD_LENGTH_MASK) {
+      throw new IllegalArgumentException(
+          "payloadBytes=%d exceeds %d".formatted(payload.length, PAYLOAD_LENGTH_MASK));
+    }
+    int extensionIndex = HEADER_BYTES + clientId.length + payload.length;
+    var entry = new byte[extensionIndex + ExtensionFormat.computeLength(extension)];
     BigEndian.putInt(entry, 0, payload.length);
+    if (entry.length > extensionIndex) {
+      entry[0] = EXTENSION_FLAG;
+      ExtensionFormat.encodeExtension(extension, entry, extensionIndex);
+    }
     BigEndian.putInt(entry, 4, BigEndian.computeCrc32c(payload, 0, payload.length));
     BigEndian.putLong(entry, 8, requestId);
     entry[16] = (byte) clientId.length;
@@ -36,7 +63,7 @@ public final class EntryFormat {
   }
 
   public static int getPayloadLength(byte[] buffer, int index) {
-    return BigEndian.getInt(buffer, index);
+    return BigEndian.getInt(buffer, index) & PAYLOAD_LENGTH_MASK;
   }
 
   public static long getRequestId(byte[] buffer, int index) {
@@ -61,7 +88,45 @@ public final class EntryFormat {
   }
 
   public static int getEntryLength(byte[] buffer, int index) {
-    return HEADER_BYTES + getClientIdLength(buffer, index) + getPayloadLength(buffer, index);
+    int payloadLimit = getPayloadLimit(buffer, index);
+    return payloadLimit
+        - index
+        + (hasExtension(buffer, index) ? ExtensionFormat.getLength(buffer, payloadLimit) : 0);
+  }
+
+  /** Returns the index after the payload's last byte. */
+  public static int getPayloadLimit(byte[] buffer, int index) {
+    return getPayloadIndex(buffer, index) + getPayloadLength(buffer, index);
+  }
+
+  public static boolean hasExtension(byte[] buffer, int index) {
+    return buffer[index] == EXTENSION_FLAG;
+  }
+
+  public static EntryExtension decodeExtension(byte[] buffer, int index) {
+    return hasExtension(buffer, index)
+        ? ExtensionFormat.decodeExtension(buffer, getPayloadLimit(buffer, index))
+        : EntryExtension.EMPTY;
+  }
+
+  /** Returns {@link EntryExtension#producerId} without an allocation. */
+  public static long getProducerId(byte[] buffer, int index) {
+    return getLongField(buffer, index, ExtensionFormat.PRODUCER_ID);
+  }
+
+  /** Returns {@link EntryExtension#sessionNumber} without an allocation. */
+  public static long getSessionNumber(byte[] buffer, int index) {
+    return getLongField(buffer, index, ExtensionFormat.SESSION_NUMBER);
+  }
+
+  /** Replaces the producer id of an entry that was encoded with one. */
+  public static void setProducerId(byte[] buffer, int index, long producerId) {
+    setLongField(buffer, index, ExtensionFormat.PRODUCER_ID, producerId);
+  }
+
+  /** Replaces the session number of an entry that was encoded with one. */
+  public static void setSessionNumber(byte[] buffer, int index, long sessionNumber) {
+    setLongField(buffer, index, ExtensionFormat.SESSION_NUMBER, sessionNumber);
   }
 
   /** Returns whether a whole entry with fields in range lies in {@code [index, limit)}. */
@@ -69,14 +134,19 @@ public final class EntryFormat {
     return limit - index >= HEADER_BYTES
         && getClientIdLength(buffer, index) > 0
         && getRequestId(buffer, index) >= 0
-        && getPayloadLength(buffer, index) >= 0
-        && getPayloadLength(buffer, index) <= limit - getPayloadIndex(buffer, index);
+        && getPayloadLength(buffer, index) <= limit - getPayloadIndex(buffer, index)
+        && (hasExtension(buffer, index)
+            ? ExtensionFormat.isWellFormed(buffer, getPayloadLimit(buffer, index), limit)
+            : buffer[index] == 0);
   }
 
+  /** Verifies the payload and the extension. */
   public static boolean hasValidChecksum(byte[] buffer, int index) {
     return BigEndian.getInt(buffer, index + 4)
-        == BigEndian.computeCrc32c(
-            buffer, getPayloadIndex(buffer, index), getPayloadLength(buffer, index));
+            == BigEndian.computeCrc32c(
+                buffer, getPayloadIndex(buffer, index), getPayloadLength(buffer, index))
+        && (!hasExtension(buffer, index)
+            || ExtensionFormat.hasValidChecksum(buffer, getPayloadLimit(buffer, index)));
   }
 
   public static boolean hasSameClientId(byte[] left, int leftIndex, byte[] right, int rightIndex) {
@@ -89,14 +159,49 @@ public final class EntryFormat {
         getPayloadIndex(right, rightIndex));
   }
 
-  /** Returns whether two entries have the same client id, request id and payload. */
-  public static boolean isSameEntry(byte[] left, int leftIndex, byte[] right, int rightIndex) {
-    return Arrays.equals(
-        left,
-        leftIndex,
-        leftIndex + getEntryLength(left, leftIndex),
-        right,
-        rightIndex,
-        rightIndex + getEntryLength(right, rightIndex));
+  /**
+   * Returns whether {@code retry} is another attempt of the append that created {@code stored}.
+   * Client id, request id and payload must be equal. Key and headers count only if both entries
+   * have them, because an older client may have sent either one. A retry with a producer id matches
+   * only that producer's entry; a retry without one is the application's explicit repetition.
+   */
+  public static boolean isSameEntry(byte[] stored, int storedIndex, byte[] retry, int retryIndex) {
+    int storedLimit = getPayloadLimit(stored, storedIndex);
+    int retryLimit = getPayloadLimit(retry, retryIndex);
+    if (!Arrays.equals(stored, storedIndex + 1, storedLimit, retry, retryIndex + 1, retryLimit)) {
+      return false;
+    }
+    long producerId = getProducerId(retry, retryIndex);
+    if (producerId != 0 && producerId != getProducerId(stored, storedIndex)) {
+      return false;
+    }
+    if (!hasExtension(stored, storedIndex) || !hasExtension(retry, retryIndex)) {
+      return true;
+    }
+    return !ExtensionFormat.hasConflict(stored, storedLimit, retry, retryLimit, ExtensionFormat.KEY)
+        && !ExtensionFormat.hasConflict(
+            stored, storedLimit, retry, retryLimit, ExtensionFormat.HEADER);
+  }
+
+  /** Copies an entry without its extension, and returns the length of the copy. */
+  static int copyWithoutExtension(byte[] source, int sourceIndex, byte[] target, int targetIndex) {
+    int length = getPayloadLimit(source, sourceIndex) - sourceIndex;
+    System.arraycopy(source, sourceIndex, target, targetIndex, length);
+    target[targetIndex] = 0;
+    return length;
+  }
+
+  private static long getLongField(byte[] buffer, int index, int tag) {
+    return hasExtension(buffer, index)
+        ? ExtensionFormat.getLongField(buffer, getPayloadLimit(buffer, index), tag)
+        : 0;
+  }
+
+  private static void setLongField(byte[] buffer, int index, int tag, long value) {
+    if (value == 0 || getLongField(buffer, index, tag) == 0) {
+      throw new IllegalArgumentException(
+          "field with tag=%d must exist and value=%d must not be 0".formatted(tag, value));
+    }
+    ExtensionFormat.setLongField(buffer, getPayloadLimit(buffer, index), tag, value);
   }
 }

@@ -1,5 +1,7 @@
 package io.chainlog.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** Why a node refused a request. A refused attempt changed nothing. */
 public enum ErrorCode {
   MALFORMED_FRAME(1, false),
@@ -34,10 +36,25 @@ public enum ErrorCode {
 
   private final int wireValue;
   private final boolean retryable;
+  private final @Nullable ErrorCode fallback;
 
+  /** A code of release 1.0.0. */
   ErrorCode(int wireValue, boolean retryable) {
     this.wireValue = wireValue;
     this.retryable = retryable;
+    this.fallback = null;
+  }
+
+  /** A later code. A connection without extended responses receives {@code fallback} instead. */
+  ErrorCode(int wireValue, ErrorCode fallback) {
+    this.wireValue = wireValue;
+    this.retryable = fallback.retryable;
+    this.fallback = fallback;
+  }
+
+  /** Returns this code as a connection with {@code options} receives it. */
+  public ErrorCode convertCode(ProtocolOptions options) {
+    return fallback == null || options.hasExtendedResponses() ? this : fallback;
   }
 
   public int getWireValue() {

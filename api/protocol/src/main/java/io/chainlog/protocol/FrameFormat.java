@@ -15,7 +15,7 @@ import io.netty.buffer.ByteBuf;
  */
 public final class FrameFormat {
   public static final int PROTOCOL_VERSION = 2;
-  public static final int MIN_PROTOCOL_VERSION = 1;
+
   public static final int LENGTH_BYTES = 4;
   public static final int TYPE_INDEX = 4;
   public static final int CORRELATION_ID_INDEX = 5;

@@ -13,7 +13,13 @@ public sealed interface Request {
   }
 
   /** The first request on a connection, answered by {@link Response.Welcome}. */
-  record Hello(int correlationId, int protocolVersion, String credential) implements Request {}
+  record Hello(int correlationId, int protocolVersion, String credential, ProtocolOptions options)
+      implements Request {
+    /** Requests no options, like the client of release 1.0.0. */
+    public Hello(int correlationId, int protocolVersion, String credential) {
+      this(correlationId, protocolVersion, credential, ProtocolOptions.NONE);
+    }
+  }
 
   /** Answered by {@link Response.Pong} from the thread that runs the replicas. */
   record Ping(int correlationId) implements Request {}

@@ -20,7 +20,10 @@ public final class RequestCodec {
 
   /** The most by which the frame of an append exceeds its payload. */
   public static final int MAX_APPEND_OVERHEAD_BYTES =
-      APPEND_ENTRY_INDEX + EntryFormat.HEADER_BYTES + EntryFormat.MAX_CLIENT_ID_BYTES;
+      APPEND_ENTRY_INDEX
+          + EntryFormat.HEADER_BYTES
+          + EntryFormat.MAX_CLIENT_ID_BYTES
+          + EntryFormat.MAX_EXTENSION_BYTES;
 
   private static final int HELLO = 1;
   private static final int PING = 2;
@@ -47,7 +50,9 @@ public final class RequestCodec {
           .writeLong(append.previousRequestId())
           .writeBytes(append.entry());
     } else if (request instanceof Request.Hello hello) {
-      beginFrame(output, HELLO, correlationId).writeInt(hello.protocolVersion());
+      beginFrame(output, HELLO, correlationId)
+          .writeShort(hello.options().bits())
+          .writeShort(hello.protocolVersion());
       writeString(output, hello.credential());
     } else if (request instanceof Request.Ping) {
       beginFrame(output, PING, correlationId);
@@ -114,7 +119,10 @@ public final class RequestCodec {
     int type = frame.readUnsignedByte();
     int id = frame.readInt();
     return switch (type) {
-      case HELLO -> new Request.Hello(id, frame.readInt(), readString(frame));
+      case HELLO -> {
+        var options = new ProtocolOptions(frame.readUnsignedShort());
+        yield new Request.Hello(id, frame.readUnsignedShort(), readString(frame), options);
+      }
       case PING -> new Request.Ping(id);
       case GET_TOPIC -> new Request.GetTopic(id, readString(frame));
       case GET_ROUTE -> new Request.GetRoute(id, frame.readInt());

@@ -50,9 +50,7 @@ public sealed interface Response {
   record QueryResult(int correlationId, long value) implements Response {}
 
   /** The node is about to stop, so the second address of each log that it heads becomes head. */
-  record Stopping(int correlationId) implements Response {
-    public static final int MIN_PROTOCOL_VERSION = 2;
-  }
+  record Stopping(int correlationId) implements Response {}
 
   record Admin(int correlationId, String json) implements Response {}
 }

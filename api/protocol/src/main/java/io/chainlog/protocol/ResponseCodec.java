@@ -35,31 +35,25 @@ public final class ResponseCodec {
     FrameFormat.finishFrame(output, frameIndex);
   }
 
-  /**
-   * Appends the start of the frame of {@code entries}. The bytes of its batches, in order, complete
-   * the frame, so a node can send them without a copy into {@code output}.
-   */
-  public static void encodeEntriesHeader(Response.Entries entries, ByteBuf output) {
-    int frameIndex = output.writerIndex();
-    beginFrame(output, ENTRIES, entries.correlationId())
-        .writeLong(entries.latestOffset())
-        .writeInt(entries.batches().size());
-    int length = output.writerIndex() - frameIndex - FrameFormat.LENGTH_BYTES;
-    for (RecordBatch batch : entries.batches()) {
-      length += batch.getByteCount();
-    }
-    output.setInt(frameIndex, length);
+  /** Appends one whole frame for a connection that has requested every option. */
+  public static void encodeResponse(Response response, ByteBuf output) {
+    encodeResponse(response, ProtocolOptions.ALL, output);
   }
 
-  /** Appends one whole frame to {@code output}. */
-  public static void encodeResponse(Response response, ByteBuf output) {
+  /**
+   * Appends one whole frame for a connection with {@code options}. A field that release 1.0.0 lacks
+   * goes at the end of its frame, and only if {@link ProtocolOptions#hasExtendedResponses}.
+   */
+  public static void encodeResponse(Response response, ProtocolOptions options, ByteBuf output) {
     int frameIndex = output.writerIndex();
     int correlationId = response.correlationId();
     if (response instanceof Response.Acknowledged acknowledged) {
       encodeAcknowledgement(correlationId, acknowledged.requestId(), acknowledged.offset(), output);
     } else if (response instanceof Response.Entries entries) {
-      encodeEntriesHeader(entries, output);
-      entries.batches().forEach(batch -> output.writeBytes(batch.getBytes()));
+      beginFrame(output, ENTRIES, correlationId)
+          .writeLong(entries.latestOffset())
+          .writeInt(entries.batches().size());
+      entries.batches().forEach(batch -> output.writeBytes(batch.convertBatch(options).getBytes()));
     } else if (response instanceof Response.Welcome welcome) {
       beginFrame(output, WELCOME, correlationId).writeLong(welcome.clusterId());
       writeString(output, welcome.nodeId());
@@ -75,7 +69,8 @@ public final class ResponseCodec {
     } else if (response instanceof Response.Route route) {
       writeRoute(beginFrame(output, ROUTE, correlationId), route.route());
     } else if (response instanceof Response.Refused refused) {
-      beginFrame(output, REFUSED, correlationId).writeShort(refused.code().getWireValue());
+      beginFrame(output, REFUSED, correlationId)
+          .writeShort(refused.code().convertCode(options).getWireValue());
       writeString(output, refused.message());
       writeOptionalRoute(output, refused.route());
     } else if (response instanceof Response.OutcomeUnknown unknown) {

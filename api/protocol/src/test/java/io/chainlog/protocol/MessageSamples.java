@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One message of every type, with seeded random fields. */
 final class MessageSamples {
@@ -30,7 +31,11 @@ final class MessageSamples {
     int id = random.nextInt();
     int logId = random.nextInt();
     return List.of(
-        new Request.Hello(id, random.nextInt(), createText()),
+        new Request.Hello(
+            id,
+            random.nextInt(1 << 16),
+            createText(),
+            new ProtocolOptions(random.nextInt(1 << 16))),
         new Request.Ping(id),
         new Request.GetTopic(id, createText()),
         new Request.GetRoute(id, logId),
@@ -90,7 +95,25 @@ final class MessageSamples {
     var payload = new byte[random.nextInt(40)];
     random.nextBytes(payload);
     byte[] clientId = ("c" + createText()).getBytes(StandardCharsets.UTF_8);
-    return EntryFormat.encodeEntry(clientId, random.nextLong() >>> 1, payload);
+    return EntryFormat.encodeEntry(clientId, random.nextLong() >>> 1, payload, createExtension());
+  }
+
+  EntryExtension createExtension() {
+    if (random.nextBoolean()) {
+      return EntryExtension.EMPTY;
+    }
+    return new EntryExtension(
+        createOptionalBytes(),
+        Stream.generate(() -> new Header(createText(), createOptionalBytes()))
+            .limit(random.nextInt(3))
+            .toList(),
+        random.nextBoolean(),
+        random.nextInt(2) * random.nextLong(),
+        random.nextInt(2) * random.nextLong());
+  }
+
+  private byte @Nullable [] createOptionalBytes() {
+    return random.nextBoolean() ? createText().getBytes(StandardCharsets.UTF_8) : null;
   }
 
   private String createText() {

@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Response;
 
 /**
@@ -17,4 +18,9 @@ public interface ClientConnection {
 
   /** Returns the same object for the life of the connection. */
   DroppedAppends getDroppedAppends();
+
+  /** Returns the options of the connection's Hello, which determine the size of its batches. */
+  default ProtocolOptions getProtocolOptions() {
+    return ProtocolOptions.ALL;
+  }
 }

@@ -51,7 +51,7 @@ class AuthorizationTest {
   @Test
   void refusesClientWithoutCredential() throws IOException {
     try (WireClient client = cluster.openConnection("head")) {
-      assertRefused(client.exchangeRequest(new Request.Hello(0, 1, "")), ErrorCode.UNAUTHENTICATED);
+      assertRefused(client.exchangeRequest(new Request.Hello(0, 2, "")), ErrorCode.UNAUTHENTICATED);
     }
   }
 
@@ -129,7 +129,7 @@ class AuthorizationTest {
         .untilAsserted(
             () -> {
               try (WireClient client = cluster.openConnection("head")) {
-                assertAllowed(client, new Request.Hello(0, 1, token));
+                assertAllowed(client, new Request.Hello(0, 2, token));
               }
             });
 

@@ -97,7 +97,7 @@ class ClientPortTest {
             new byte[] {0, 0, 0, 5, 5, 0, 0, 0, 0},
             new byte[] {0, 0, 0, 5, 99, 0, 0, 0, 0},
             "GET / HTTP/1.1\r\n".getBytes(StandardCharsets.UTF_8),
-            encodeFrame(new Request.Hello(0, 1, "")))) {
+            encodeFrame(new Request.Hello(0, 2, "")))) {
       try (WireClient sender = cluster.connectClient("head", "")) {
         sender.sendBytes(frame);
         assertRefused(sender.receiveResponse(), ErrorCode.MALFORMED_FRAME);

@@ -80,19 +80,20 @@ class NodeServerTest {
   }
 
   @Test
-  void announcesStopToClientsOfVersion2AndServesUntilTheHandover() throws Exception {
-    try (WireClient oldClient = cluster.openConnection("head")) {
-      assertThat(oldClient.exchangeRequest(new Request.Hello(0, 1, "")))
+  void announcesStopAndServesUntilTheHandover() throws Exception {
+    try (WireClient secondClient = cluster.openConnection("head")) {
+      assertThat(secondClient.exchangeRequest(new Request.Hello(0, 2, "")))
           .isInstanceOf(Response.Welcome.class);
 
       Thread stopper = Thread.ofPlatform().start(cluster.servers.get("head")::close);
 
       assertThat(client.receiveResponse()).isEqualTo(new Response.Stopping(0));
+      assertThat(secondClient.receiveResponse()).isEqualTo(new Response.Stopping(0));
       await().until(() -> cluster.controller.getPolls().get("head").stopping());
-      assertThat(oldClient.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)))
+      assertThat(secondClient.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)))
           .isEqualTo(new Response.Acknowledged(1, 1, 0));
       cluster.controller.publishChain(List.of("middle", "tail"));
-      oldClient.assertEndOfStream();
+      secondClient.assertEndOfStream();
       stopper.join();
     }
   }

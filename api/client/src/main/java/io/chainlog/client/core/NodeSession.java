@@ -1,5 +1,6 @@
 package io.chainlog.client.core;
 
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
@@ -205,7 +206,7 @@ final class NodeSession extends Activity {
     var opened = new Link();
     opened.connection.sendRequest(
         new Request.Hello(
-            CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, pool.getCredential()));
+            CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, pool.getCredential(), ProtocolOptions.ALL));
     return opened;
   }
 

@@ -139,7 +139,10 @@ final class Subscription {
   }
 
   private void sendBatches(List<RecordBatch> batches) {
-    creditBytes -= RecordBatch.countBytes(batches);
+    // The reader returns credit for the bytes that it receives, which may lack the extensions.
+    for (RecordBatch batch : batches) {
+      creditBytes -= batch.getByteCount(connection.getProtocolOptions());
+    }
     nextOffset = batches.getLast().getEndOffset();
     lastSendNanos = replica.getNode().getNowNanos();
     connection.sendResponse(new Response.Entries(correlationId, batches, -1));

@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
@@ -32,8 +33,8 @@ final class ClientChannel implements ClientConnection {
   /** Set by the handshake, before the core learns of the connection. */
   @Nullable Credential credential;
 
-  /** 0 until the handshake has succeeded. */
-  int protocolVersion;
+  /** Set by the handshake. */
+  ProtocolOptions protocolOptions = ProtocolOptions.NONE;
 
   /** What the handshake told the client, which has resolved its log ids in that generation. */
   long topicGeneration;
@@ -86,6 +87,11 @@ final class ClientChannel implements ClientConnection {
   }
 
   @Override
+  public ProtocolOptions getProtocolOptions() {
+    return protocolOptions;
+  }
+
+  @Override
   public boolean isWritable() {
     return transitBytes.get() + getUnsentBytes() < UNSENT_LIMIT_BYTES
         && loop.getTransitBudget().hasCapacity();
@@ -124,7 +130,7 @@ final class ClientChannel implements ClientConnection {
   void encodeCoreResponse(Response response) {
     int batchBytes = countBatchBytes(response);
     if (channel.isActive()) {
-      ResponseCodec.encodeResponse(response, reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
+      ResponseCodec.encodeResponse(response, protocolOptions, reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
     }
     addTransitBytes(-batchBytes);
     if (batchBytes > MAX_BUFFER_GROWTH_BYTES) {
@@ -134,7 +140,7 @@ final class ClientChannel implements ClientConnection {
 
   /** Sends a response that the core did not produce. */
   void sendLocalResponse(Response response) {
-    ResponseCodec.encodeResponse(response, reserveBuffer(MIN_BUFFER_BYTES));
+    ResponseCodec.encodeResponse(response, protocolOptions, reserveBuffer(MIN_BUFFER_BYTES));
   }
 
   void refuseRequest(int correlationId, ErrorCode code, String message) {

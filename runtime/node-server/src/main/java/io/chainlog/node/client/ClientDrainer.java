@@ -44,7 +44,7 @@ public final class ClientDrainer {
   }
 
   private static void sendNotice(ClientChannel client) {
-    if (client.protocolVersion >= Response.Stopping.MIN_PROTOCOL_VERSION) {
+    if (client.credential != null) {
       client.sendLocalResponse(new Response.Stopping(0));
     }
   }

@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.ErrorCode;
@@ -231,15 +232,11 @@ final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Re
       client.refuseConnection(ErrorCode.TOO_MANY_CONNECTIONS, client.limitMessage);
       return;
     }
-    if (hello.protocolVersion() < FrameFormat.MIN_PROTOCOL_VERSION
-        || hello.protocolVersion() > FrameFormat.PROTOCOL_VERSION) {
+    if (hello.protocolVersion() != FrameFormat.PROTOCOL_VERSION || !hello.options().isSupported()) {
       client.refuseConnection(
           ErrorCode.UNSUPPORTED_VERSION,
-          "protocolVersion=%d, expected %d to %d"
-              .formatted(
-                  hello.protocolVersion(),
-                  FrameFormat.MIN_PROTOCOL_VERSION,
-                  FrameFormat.PROTOCOL_VERSION));
+          "protocolVersion=%d with options=%#x, expected %d with a subset of %#x"
+              .formatted(hello.protocolVersion(), hello.options().bits(), FrameFormat.PROTOCOL_VERSION, ProtocolOptions.ALL.bits()));
       return;
     }
     token = hello.credential();
@@ -252,7 +249,7 @@ final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Re
     }
     client.credential = credential;
     client.topicGeneration = runtime.topicGeneration().get();
-    client.protocolVersion = hello.protocolVersion();
+    client.protocolOptions = hello.options();
     validator = new EntryValidator(client, credential.permissions(), maxPayloadBytes);
     client.sendLocalResponse(
         new Response.Welcome(

@@ -1,0 +1,39 @@
+package io.chainlog.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named value that is stored with an entry. An entry's headers keep their order and may repeat.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Header(String name, byte @Nullable [] value) {
+  public Header {
+    Objects.requireNonNull(name, "name");
+  }
+
+  /** Returns a header whose value is the UTF-8 encoding of {@code value}. */
+  public static Header ofText(String name, String value) {
+    return new Header(name, value.getBytes(UTF_8));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Header header
+        && name.equals(header.name)
+        && Arrays.equals(value, header.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * name.hashCode() + Arrays.hashCode(value);
+  }
+
+  @Override
+  public String toString() {
+    return name + "=" + (value == null ? "null" : new String(value, UTF_8));
+  }
+}

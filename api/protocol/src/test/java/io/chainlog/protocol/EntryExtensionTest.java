@@ -1,0 +1,117 @@
+package io.chainlog.protocol;
+
+import static io.chainlog.protocol.EntryExtension.EMPTY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EntryExtensionTest {
+  private static final byte[] CLIENT_ID = "truck".getBytes(UTF_8);
+  private static final byte[] PAYLOAD = "scan".getBytes(UTF_8);
+  private static final EntryExtension KEYED = EMPTY.withKey("parcel-1".getBytes(UTF_8));
+
+  @Test
+  void decodesWhatItEncodes() {
+    for (int seed = 0; seed < 500; seed++) {
+      EntryExtension extension = new MessageSamples(seed).createExtension();
+      byte[] entry = encodeEntry(extension);
+
+      assertThat(isValidEntry(entry)).isTrue();
+      assertThat(EntryFormat.decodeExtension(entry, 0)).isEqualTo(extension);
+      assertThat(EntryFormat.getPayloadLength(entry, 0)).isEqualTo(PAYLOAD.length);
+      assertThat(EntryFormat.isWellFormed(entry, 0, entry.length - 1)).isFalse();
+    }
+  }
+
+  @Test
+  void detectsEveryFlippedBitOfTheExtension() {
+    byte[] entry =
+        encodeEntry(KEYED.withHeaders(List.of(Header.ofText("a", "b"))).withProducerId(7));
+    for (int bit = 8 * EntryFormat.getPayloadLimit(entry, 0); bit < 8 * entry.length; bit++) {
+      byte[] damaged = entry.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+
+      assertThat(isValidEntry(damaged)).as("bit=%d", bit).isFalse();
+    }
+  }
+
+  @Test
+  void comparesKeyAndHeadersOnlyIfBothEntriesHaveThem() {
+    EntryExtension oneHeader = EMPTY.withHeaders(List.of(Header.ofText("a", "1")));
+    EntryExtension twoHeaders =
+        EMPTY.withHeaders(List.of(Header.ofText("a", "1"), new Header("b", null)));
+
+    assertThat(isRetry(EMPTY, KEYED)).isTrue();
+    assertThat(isRetry(KEYED, oneHeader)).isTrue();
+    assertThat(isRetry(twoHeaders, twoHeaders.withSessionNumber(3))).isTrue();
+    assertThat(isRetry(KEYED, EMPTY.withKey(new byte[0]))).isFalse();
+    assertThat(isRetry(oneHeader, twoHeaders)).isFalse();
+  }
+
+  @Test
+  void matchesAnAutomaticRequestIdOnlyWithItsOwnProducer() {
+    assertThat(isRetry(EMPTY.withProducerId(1), EMPTY.withProducerId(1))).isTrue();
+    assertThat(isRetry(EMPTY.withProducerId(1), EMPTY)).isTrue();
+    assertThat(isRetry(EMPTY.withProducerId(1), EMPTY.withProducerId(2))).isFalse();
+    assertThat(isRetry(EMPTY, EMPTY.withProducerId(2))).isFalse();
+  }
+
+  @Test
+  void updatesTheChecksumWithAField() {
+    byte[] entry = encodeEntry(KEYED.withProducerId(1).withSessionNumber(1));
+
+    EntryFormat.setProducerId(entry, 0, 2);
+    EntryFormat.setSessionNumber(entry, 0, 3);
+
+    assertThat(entry).isEqualTo(encodeEntry(KEYED.withProducerId(2).withSessionNumber(3)));
+  }
+
+  @Test
+  void ignoresUnknownTags() {
+    byte[] entry = encodeEntry(KEYED.withSessionNumber(1));
+    entry[entry.length - 11] = 99;
+
+    assertThat(EntryFormat.isWellFormed(entry, 0, entry.length)).isTrue();
+    assertThat(EntryFormat.decodeExtension(entry, 0)).isEqualTo(KEYED);
+  }
+
+  @Test
+  void refusesAnOversizedKey() {
+    assertThatThrownBy(() -> encodeEntry(EMPTY.withKey(new byte[65_533])))
+        .hasMessageContaining("encodedBytes=65536");
+  }
+
+  @Test
+  void removesExtensionsForAConnectionWithoutOptions() {
+    RecordBatch stored = createBatch(encodeEntry(KEYED), encodeEntry(EMPTY));
+    RecordBatch expected = createBatch(encodeEntry(EMPTY), encodeEntry(EMPTY));
+
+    assertThat(stored.convertBatch(ProtocolOptions.NONE)).isEqualTo(expected);
+    assertThat(stored.getByteCount(ProtocolOptions.NONE)).isEqualTo(expected.getByteCount());
+    assertThat(stored.convertBatch(ProtocolOptions.ALL)).isSameAs(stored);
+  }
+
+  private static RecordBatch createBatch(byte[] first, byte[] second) {
+    var bytes = new byte[RecordBatch.HEADER_BYTES + first.length + second.length];
+    System.arraycopy(first, 0, bytes, RecordBatch.HEADER_BYTES, first.length);
+    System.arraycopy(second, 0, bytes, bytes.length - second.length, second.length);
+    return RecordBatch.sealBatch(bytes, 2, 1, 10, 5);
+  }
+
+  private static boolean isValidEntry(byte[] entry) {
+    return EntryFormat.isWellFormed(entry, 0, entry.length)
+        && EntryFormat.getEntryLength(entry, 0) == entry.length
+        && EntryFormat.hasValidChecksum(entry, 0);
+  }
+
+  private static boolean isRetry(EntryExtension stored, EntryExtension retry) {
+    return EntryFormat.isSameEntry(encodeEntry(stored), 0, encodeEntry(retry), 0);
+  }
+
+  private static byte[] encodeEntry(EntryExtension extension) {
+    return EntryFormat.encodeEntry(CLIENT_ID, 42, PAYLOAD, extension);
+  }
+}
