@@ -1,12 +1,12 @@
 package io.chainlog.client;
 
-import io.chainlog.protocol.ProtocolOptions;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.chainlog.client.testing.LoopbackServer;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Request;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;

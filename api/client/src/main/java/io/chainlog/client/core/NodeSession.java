@@ -1,9 +1,9 @@
 package io.chainlog.client.core;
 
-import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.netty.util.collection.IntObjectHashMap;
@@ -206,7 +206,10 @@ final class NodeSession extends Activity {
     var opened = new Link();
     opened.connection.sendRequest(
         new Request.Hello(
-            CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, pool.getCredential(), ProtocolOptions.ALL));
+            CONNECTION_CORRELATION_ID,
+            FrameFormat.PROTOCOL_VERSION,
+            pool.getCredential(),
+            ProtocolOptions.ALL));
     return opened;
   }
 

@@ -1,7 +1,7 @@
 package io.chainlog.node.client;
 
-import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
@@ -130,7 +130,8 @@ final class ClientChannel implements ClientConnection {
   void encodeCoreResponse(Response response) {
     int batchBytes = countBatchBytes(response);
     if (channel.isActive()) {
-      ResponseCodec.encodeResponse(response, protocolOptions, reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
+      ResponseCodec.encodeResponse(
+          response, protocolOptions, reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
     }
     addTransitBytes(-batchBytes);
     if (batchBytes > MAX_BUFFER_GROWTH_BYTES) {

@@ -1,11 +1,11 @@
 package io.chainlog.node.client;
 
-import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.RequestCodec;
 import io.chainlog.protocol.Response;
@@ -236,7 +236,11 @@ final class RequestDecoder extends ByteToMessageDecoder implements ByteBudget.Re
       client.refuseConnection(
           ErrorCode.UNSUPPORTED_VERSION,
           "protocolVersion=%d with options=%#x, expected %d with a subset of %#x"
-              .formatted(hello.protocolVersion(), hello.options().bits(), FrameFormat.PROTOCOL_VERSION, ProtocolOptions.ALL.bits()));
+              .formatted(
+                  hello.protocolVersion(),
+                  hello.options().bits(),
+                  FrameFormat.PROTOCOL_VERSION,
+                  ProtocolOptions.ALL.bits()));
       return;
     }
     token = hello.credential();

@@ -108,7 +108,10 @@ public final class DumpCommand implements Callable<Integer> {
               EntryFormat.getClientId(bytes, index),
               EntryFormat.getRequestId(bytes, index),
               batch.getTimestampMs(),
-              Arrays.copyOfRange(bytes, EntryFormat.getPayloadIndex(bytes, index), EntryFormat.getPayloadLimit(bytes, index)));
+              Arrays.copyOfRange(
+                  bytes,
+                  EntryFormat.getPayloadIndex(bytes, index),
+                  EntryFormat.getPayloadLimit(bytes, index)));
       entryPrinter.printEntry(
           entry,
           json ->
