@@ -2,29 +2,46 @@ package io.chainlog.client;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
-import java.util.concurrent.Semaphore;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
-/** Bounds the memory of one client's unfinished appends, from any thread. */
+/**
+ * Bounds the memory of one client's unfinished appends, from any thread.
+ *
+ * <p>A log may hold {@code bufferBytes}, and never more than remains free of twice that. Each
+ * unavailable log therefore takes at most half of the remaining space, and the others continue.
+ */
 final class AppendBuffer {
   /** Approximates the objects that track one append, so that empty payloads are bounded too. */
   private static final int OVERHEAD_BYTES = 192;
 
+  /** One log's share. It exists while it has bytes or waiting threads. */
+  private static final class Account {
+    long usedBytes;
+
+    /** In order of arrival, so that a large append does not starve behind small ones. */
+    final ArrayDeque<Thread> waiters = new ArrayDeque<>(0);
+  }
+
   private final ClientOptions options;
-  private final Semaphore freeBytes;
+  private final Map<LogName, Account> accounts = new HashMap<>();
+  private long usedBytes;
+  private int waiterCount;
 
   AppendBuffer(ClientOptions options) {
     this.options = options;
-    // Fairness keeps a large append from starving behind small ones.
-    freeBytes = new Semaphore(options.getBufferBytes(), true);
   }
 
   /**
-   * Returns the reserved byte count. An append larger than the buffer takes all of it.
+   * Returns the reserved byte count. An append larger than a log's share takes all of it.
    *
    * @throws ChainlogException if the payload is too large or there is no space
    */
-  int reserveBytes(int payloadBytes, boolean mayBlock) {
+  synchronized int reserveBytes(LogName log, int payloadBytes, boolean mayBlock) {
     if (payloadBytes > EntryFormat.MAX_PAYLOAD_BYTES) {
       throw new ChainlogException(
           ErrorCode.PAYLOAD_TOO_LARGE,
@@ -32,37 +49,86 @@ final class AppendBuffer {
               .formatted(payloadBytes, EntryFormat.MAX_PAYLOAD_BYTES));
     }
     int byteCount = Math.min(payloadBytes + OVERHEAD_BYTES, options.getBufferBytes());
-    boolean shouldBlock = mayBlock && options.isBlockWhenFull();
-    if (shouldBlock ? waitForBytes(byteCount) : freeBytes.tryAcquire(byteCount)) {
-      return byteCount;
-    }
-    throw new ChainlogException(
-        ErrorCode.OVERLOADED,
-        "the client's buffer is full, bufferBytes=" + options.getBufferBytes());
-  }
-
-  void releaseBytes(int byteCount) {
-    freeBytes.release(byteCount);
-  }
-
-  /** Returns early after the append timeout or an interrupt, whose status it keeps. */
-  void waitUntilEmpty() {
+    Account account = accounts.computeIfAbsent(log, key -> new Account());
     try {
-      if (waitForBytes(options.getBufferBytes())) {
-        releaseBytes(options.getBufferBytes());
+      boolean hasSpace = hasSpace(account, byteCount);
+      if (mayBlock && options.isBlockWhenFull() && !(hasSpace && account.waiters.isEmpty())) {
+        hasSpace = waitForSpace(account, byteCount);
       }
-    } catch (ChainlogException interrupted) {
-      // The caller closes the client, which ends the appends.
-    }
-  }
-
-  private boolean waitForBytes(int byteCount) {
-    try {
-      return freeBytes.tryAcquire(byteCount, options.getAppendTimeoutNanos(), TimeUnit.NANOSECONDS);
+      if (!hasSpace) {
+        throw new ChainlogException(
+            ErrorCode.OVERLOADED,
+            "the client's buffer is full for log %s, bufferBytes=%d"
+                .formatted(log, options.getBufferBytes()));
+      }
+      account.usedBytes += byteCount;
+      usedBytes += byteCount;
+      return byteCount;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ChainlogException(
           ErrorCode.UNAVAILABLE, "interrupted before the append entered the buffer", e);
+    } finally {
+      removeIfUnused(log, account);
+    }
+  }
+
+  synchronized void releaseBytes(LogName log, int byteCount) {
+    Account account = Objects.requireNonNull(accounts.get(log));
+    account.usedBytes -= byteCount;
+    usedBytes -= byteCount;
+    removeIfUnused(log, account);
+    if (waiterCount > 0) {
+      notifyAll();
+    }
+  }
+
+  /** Returns early after the append timeout or an interrupt, whose status it keeps. */
+  synchronized void waitUntilEmpty() {
+    try {
+      waitUntil(accounts::isEmpty);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean hasSpace(Account account, int byteCount) {
+    long limitBytes = options.getBufferBytes();
+    return account.usedBytes + byteCount <= Math.min(limitBytes, 2 * limitBytes - usedBytes);
+  }
+
+  private boolean waitForSpace(Account account, int byteCount) throws InterruptedException {
+    Thread thread = Thread.currentThread();
+    account.waiters.add(thread);
+    try {
+      return waitUntil(() -> thread.equals(account.waiters.peek()) && hasSpace(account, byteCount));
+    } finally {
+      account.waiters.remove(thread);
+      notifyAll();
+    }
+  }
+
+  /** Returns whether {@code condition} held within the append timeout. */
+  private boolean waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    waiterCount++;
+    try {
+      while (!condition.getAsBoolean()) {
+        long remainingNanos = options.getAppendTimeoutNanos() - (System.nanoTime() - startNanos);
+        if (remainingNanos <= 0) {
+          return false;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      }
+      return true;
+    } finally {
+      waiterCount--;
+    }
+  }
+
+  private void removeIfUnused(LogName log, Account account) {
+    if (account.usedBytes == 0 && account.waiters.isEmpty()) {
+      accounts.remove(log);
     }
   }
 }

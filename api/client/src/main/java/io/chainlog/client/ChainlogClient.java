@@ -1,23 +1,28 @@
 package io.chainlog.client;
 
+import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
+import io.chainlog.client.core.StreamFailure;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Appends under one client id, and reads. Thread-safe.
  *
- * <p>Appends to one log get offsets in the order of the calls, across retries and failovers. Each
- * ends with an {@link AppendResult}, never with an exception. The future of any other operation
- * fails with {@link ChainlogException}. Futures complete and callbacks run on the client's event
- * loop, so they must not block.
+ * <p>Appends to one log get offsets in the order of the calls, from any thread and across retries
+ * and failovers. Each ends with an {@link AppendResult}, never with an exception. One that fails
+ * also ends the later appends to its log that were submitted before the application could see the
+ * failure. The future of any other operation fails with {@link ChainlogException}. Futures complete
+ * and callbacks run on the client's event loop, so they must not block.
  */
 public final class ChainlogClient implements AutoCloseable {
   private final ClientHandle handle;
@@ -58,26 +63,35 @@ public final class ChainlogClient implements AutoCloseable {
   }
 
   /**
+   * Returns an incomplete future like those of this client: a wait for it on one of the runtime's
+   * event loops throws {@link IllegalStateException} instead of causing a deadlock.
+   */
+  public <T> CompletableFuture<T> createFuture() {
+    return new EventLoopFuture<>(handle.runtime());
+  }
+
+  /**
    * Appends with one of the {@link AutomaticRequestIds}, which increase. An application that
    * repeats an append after its own restart must choose the request id instead.
    */
   public CompletableFuture<AppendResult> append(Destination destination, byte[] payload) {
-    var result = new CompletableFuture<AppendResult>();
-    append(destination, payload, result::complete);
+    CompletableFuture<AppendResult> result = createFuture();
+    submitAppend(destination, Request.NO_REQUEST_ID, payload, result::complete, result);
     return result;
   }
 
   /** Appends unless the log holds {@code requestId}, in which case its offset is the result. */
   public CompletableFuture<AppendResult> append(
       Destination destination, long requestId, byte[] payload) {
-    var result = new CompletableFuture<AppendResult>();
-    append(destination, requestId, payload, result::complete);
+    Arguments.checkNonNegative("requestId", requestId);
+    CompletableFuture<AppendResult> result = createFuture();
+    submitAppend(destination, requestId, payload, result::complete, result);
     return result;
   }
 
   /** The callback form of {@link #append(Destination, byte[])}. */
   public void append(Destination destination, byte[] payload, Consumer<AppendResult> callback) {
-    submitAppend(destination, Request.NO_REQUEST_ID, payload, callback);
+    submitAppend(destination, Request.NO_REQUEST_ID, payload, callback, null);
   }
 
   /**
@@ -87,20 +101,20 @@ public final class ChainlogClient implements AutoCloseable {
   public void append(
       Destination destination, long requestId, byte[] payload, Consumer<AppendResult> callback) {
     Arguments.checkNonNegative("requestId", requestId);
-    submitAppend(destination, requestId, payload, callback);
+    submitAppend(destination, requestId, payload, callback, null);
   }
 
   /** The blocking form of {@link #append(Destination, byte[])}. */
   public AppendResult appendAndWait(Destination destination, byte[] payload)
       throws InterruptedException {
-    checkMayBlock();
+    EventLoopFuture.checkMayBlock(handle.runtime());
     return ChainlogException.awaitResult(append(destination, payload));
   }
 
   /** The blocking form of {@link #append(Destination, long, byte[])}. */
   public AppendResult appendAndWait(Destination destination, long requestId, byte[] payload)
       throws InterruptedException {
-    checkMayBlock();
+    EventLoopFuture.checkMayBlock(handle.runtime());
     return ChainlogException.awaitResult(append(destination, requestId, payload));
   }
 
@@ -186,8 +200,11 @@ public final class ChainlogClient implements AutoCloseable {
 
   /** Follows a log. Once it has found its first offset, it retries without a timeout. */
   public Subscription subscribe(LogName log, StartPosition start, SubscriptionListener listener) {
+    Objects.requireNonNull(log.topic(), "topic");
+    Objects.requireNonNull(start, "start");
+    Objects.requireNonNull(listener, "listener");
     LogSubscription subscription = handle.core().createSubscription(log, listener);
-    if (!handle.runOnLoop(() -> subscription.startDelivery(start))) {
+    if (!handle.submitCall(() -> subscription.startDelivery(start))) {
       listener.handleError(ClientCore.createClosedFailure());
     }
     return new Subscription() {
@@ -210,7 +227,7 @@ public final class ChainlogClient implements AutoCloseable {
 
   /** Closes this client's connections as a network failure would. Operations continue. */
   public void dropConnections() {
-    handle.runOnLoop(handle.core()::dropConnections);
+    handle.submitCall(handle.core()::dropConnections);
   }
 
   /**
@@ -236,13 +253,23 @@ public final class ChainlogClient implements AutoCloseable {
   }
 
   private void submitAppend(
-      Destination destination, long requestId, byte[] payload, Consumer<AppendResult> callback) {
+      Destination destination,
+      long requestId,
+      byte[] payload,
+      Consumer<AppendResult> callback,
+      @Nullable Future<?> future) {
+    Objects.requireNonNull(destination.topic(), "topic");
+    Objects.requireNonNull(callback, "callback");
     boolean isOnLoop = handle.loop().inEventLoop();
+    ClientCore core = handle.core();
+    // Before the wait for space, which a failure of earlier appends ends.
+    StreamFailure lastSeenFailure = core.getLastSeenFailure(isOnLoop);
+    LogName log = core.findLog(destination);
     AppendBuffer buffer = handle.buffer();
     int reservedBytes;
     try {
       boolean mayBlock = !isOnLoop && !handle.runtime().isEventLoopThread();
-      reservedBytes = buffer.reserveBytes(payload.length, mayBlock);
+      reservedBytes = buffer.reserveBytes(log, payload.length, mayBlock);
     } catch (ChainlogException e) {
       callback.accept(AppendResult.createRefusal(requestId, e));
       return;
@@ -250,21 +277,13 @@ public final class ChainlogClient implements AutoCloseable {
     byte[] entry = EntryFormat.encodeEntry(clientIdBytes, requestId, payload);
     Consumer<AppendResult> completion =
         result -> {
-          buffer.releaseBytes(reservedBytes);
+          buffer.releaseBytes(log, reservedBytes);
           callback.accept(result);
         };
-    ClientCore core = handle.core();
-    if (isOnLoop) {
-      core.appendEntry(clientId, destination, entry, completion);
-    } else if (!handle.runOnLoop(
-        () -> core.appendEntry(clientId, destination, entry, completion))) {
+    var submission =
+        new AppendSubmission(clientId, destination, entry, completion, future, lastSeenFailure);
+    if (!handle.submitCall(() -> core.submitAppend(submission))) {
       completion.accept(AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
-    }
-  }
-
-  private void checkMayBlock() {
-    if (handle.runtime().isEventLoopThread()) {
-      throw new IllegalStateException("a blocking call on an event loop would deadlock it");
     }
   }
 

@@ -4,34 +4,64 @@ import io.chainlog.client.core.ClientCore;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** Passes calls from any thread to a {@link ClientCore} on its event loop. */
-record ClientHandle(ClientRuntime runtime, EventLoop loop, ClientCore core, AppendBuffer buffer) {
-  /** Returns false if the runtime has stopped, in which case {@code task} never runs. */
-  boolean runOnLoop(Runnable task) {
-    if (loop.inEventLoop()) {
-      task.run();
+record ClientHandle(
+    ClientRuntime runtime,
+    EventLoop loop,
+    ClientCore core,
+    AppendBuffer buffer,
+    AtomicInteger queuedCallCount) {
+  ClientHandle(ClientRuntime runtime, EventLoop loop, ClientCore core, AppendBuffer buffer) {
+    this(runtime, loop, core, buffer, new AtomicInteger());
+  }
+
+  /**
+   * Runs {@code call} on the event loop, after every call that was submitted before. The loop's
+   * task queue is the one submission queue, and a caller on the loop bypasses it only if it holds
+   * no call.
+   *
+   * @return false if the runtime has stopped, in which case {@code call} never runs
+   */
+  boolean submitCall(Runnable call) {
+    if (loop.inEventLoop() && queuedCallCount.get() == 0) {
+      call.run();
       return true;
     }
+    queuedCallCount.incrementAndGet();
     try {
-      loop.execute(task);
+      loop.execute(
+          () -> {
+            queuedCallCount.decrementAndGet();
+            call.run();
+          });
       return true;
     } catch (RejectedExecutionException e) {
       return false;
     }
   }
 
+  /** Like {@link #submitCall}, but on the event loop {@code task} always runs at once. */
+  void runOnLoop(Runnable task) {
+    if (loop.inEventLoop()) {
+      task.run();
+    } else {
+      submitCall(task);
+    }
+  }
+
   <T> CompletableFuture<T> callCore(Function<ClientCore, CompletableFuture<T>> operation) {
-    var start = new CompletableFuture<ClientCore>();
+    var start = new EventLoopFuture<ClientCore>(runtime);
     CompletableFuture<T> result = start.thenCompose(operation);
-    if (!runOnLoop(() -> start.complete(core))) {
+    if (!submitCall(() -> start.complete(core))) {
       start.completeExceptionally(ClientCore.createClosedFailure());
     }
     return result;
   }
 
   void close() {
-    runOnLoop(core::close);
+    submitCall(core::close);
   }
 }

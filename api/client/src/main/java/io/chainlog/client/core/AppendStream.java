@@ -9,7 +9,6 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * After a retryable failure the stream waits for the answers to its other attempts, and then
  * resends from its oldest append with new links. It gives up attempts in flight only when the head
  * or the connection changes, never because they are late.
+ *
+ * <p>Appends fail only as a suffix of the stream, so none can pass one that failed. After a final
+ * refusal the stream drains first, so that the later appends end as refused and not as unknown.
  */
 final class AppendStream extends Activity {
   private static final int MAX_WINDOW = 16_384;
@@ -52,6 +54,7 @@ final class AppendStream extends Activity {
   private @Nullable ChainlogException lastFailure;
 
   private boolean isDraining;
+  private boolean hasFinalRefusal;
   private int inFlightCount;
   private int window = MAX_WINDOW;
   private int retryCount;
@@ -72,9 +75,8 @@ final class AppendStream extends Activity {
     return log;
   }
 
-  void submitAppend(
-      byte[] entry, Consumer<AppendResult> callback, long submitNanos, long nowNanos) {
-    var append = new PendingAppend(this, entry, callback, submitNanos);
+  void submitAppend(AppendSubmission submission, long submitNanos, long nowNanos) {
+    var append = new PendingAppend(this, submission, submitNanos);
     requestIds.registerAppend(append);
     append.previous = newest;
     if (newest == null) {
@@ -93,14 +95,14 @@ final class AppendStream extends Activity {
   @Override
   long advanceState(long nowNanos) {
     if (producer.getPool().isClosed()) {
-      failAppends(append -> true, ClientCore.createClosedFailure());
+      failSuffix(oldest, ClientCore.createClosedFailure());
     } else if (log.getFatalFailure() != null) {
-      failAppends(append -> true, log.getFatalFailure());
+      failSuffix(oldest, log.getFatalFailure());
     }
     long timeoutNanos = context.options.getAppendTimeoutNanos();
-    while (oldest != null && nowNanos - oldest.submitNanos >= timeoutNanos) {
+    if (oldest != null && nowNanos - oldest.submitNanos >= timeoutNanos) {
       String awaited = log + " at " + (session == null ? "no head" : session);
-      failAppend(oldest, CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
+      failSuffix(oldest, CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
     }
     if (oldest != null) {
       followRoute(nowNanos);
@@ -157,7 +159,9 @@ final class AppendStream extends Activity {
     if (failure.getErrorCode().isRetryable()) {
       startRetry(failure, nowNanos);
     } else {
-      failAppend(append, failure);
+      append.finalRefusal = failure;
+      hasFinalRefusal = true;
+      isDraining = true;
     }
     context.activities.runActivity(this, nowNanos);
   }
@@ -184,11 +188,12 @@ final class AppendStream extends Activity {
     context.activities.runActivityLater(this);
   }
 
+  /** Fails the first append that matches {@code filter}, and all later ones. */
   void failLater(Predicate<PendingAppend> filter, ChainlogException cause) {
     context.scheduler.schedule(
         0,
         () -> {
-          failAppends(filter, cause);
+          failSuffix(findFirstAppend(filter), cause);
           context.activities.runActivity(this);
         });
   }
@@ -228,6 +233,12 @@ final class AppendStream extends Activity {
       lastFailure = null;
     }
     if (isDraining && inFlightCount == 0) {
+      PendingAppend refused =
+          hasFinalRefusal ? findFirstAppend(append -> append.finalRefusal != null) : null;
+      if (refused != null) {
+        failSuffix(refused, Objects.requireNonNull(refused.finalRefusal));
+      }
+      hasFinalRefusal = false;
       isDraining = false;
       sendCursor = oldest;
       linkTarget = null;
@@ -247,7 +258,7 @@ final class AppendStream extends Activity {
     if (!head.ensureReady(this, nowNanos)) {
       ChainlogException fatalFailure = head.getFatalFailure();
       if (fatalFailure != null) {
-        failAppends(append -> true, fatalFailure);
+        failSuffix(oldest, fatalFailure);
       }
       return;
     }
@@ -255,7 +266,7 @@ final class AppendStream extends Activity {
       PendingAppend append = sendCursor;
       int payloadBytes = EntryFormat.getPayloadLength(append.entry, 0);
       if (payloadBytes > head.getMaxPayloadBytes()) {
-        failAppend(
+        failSuffix(
             append,
             head.createFailure(
                 ErrorCode.PAYLOAD_TOO_LARGE,
@@ -292,23 +303,43 @@ final class AppendStream extends Activity {
     }
   }
 
-  private void failAppends(Predicate<PendingAppend> filter, ChainlogException cause) {
+  private @Nullable PendingAppend findFirstAppend(Predicate<PendingAppend> filter) {
     PendingAppend append = oldest;
-    while (append != null) {
-      PendingAppend next = append.next;
-      if (filter.test(append)) {
-        failAppend(append, cause);
-      }
-      append = next;
+    while (append != null && !filter.test(append)) {
+      append = append.next;
+    }
+    return append;
+  }
+
+  /** Ends {@code first}, if any, and every later append. Their callbacks run in that order. */
+  private void failSuffix(@Nullable PendingAppend first, ChainlogException cause) {
+    if (first == null) {
+      return;
+    }
+    ChainlogException successorFailure =
+        StreamFailure.createSuccessorFailure(first.getRequestId(), cause);
+    PendingAppend successor = first.next;
+    AppendResult result = endAppend(first, cause);
+    producer
+        .getFailures()
+        .reportFailure(
+            producer.getClientId(),
+            log.getName(),
+            successorFailure,
+            first.future,
+            () -> context.runCallback(first.callback, result));
+    while (successor != null) {
+      PendingAppend next = successor.next;
+      context.runCallbackLater(successor.callback, endAppend(successor, successorFailure));
+      successor = next;
     }
   }
 
-  /** A successor in flight that names {@code append} is refused, and is then relinked. */
-  private void failAppend(PendingAppend append, ChainlogException cause) {
+  private AppendResult endAppend(PendingAppend append, ChainlogException cause) {
     cancelAttempt(append);
     removeAppend(append);
     Status status = append.hasUnresolvedAttempt ? Status.UNKNOWN : Status.REFUSED;
-    context.runCallbackLater(append.callback, createResult(append, status, -1, cause));
+    return createResult(append, status, -1, Objects.requireNonNullElse(append.finalRefusal, cause));
   }
 
   private void removeAppend(PendingAppend append) {

@@ -35,6 +35,7 @@ public final class ClientCore {
 
   private final SessionPool pool;
   private final RouteCache routes;
+  private final FailureReporter failures;
   private final Producer ownProducer;
 
   /** The producers of other client ids, each kept only while it has state that matters. */
@@ -46,7 +47,8 @@ public final class ClientCore {
   ClientCore(SessionPool pool, RouteCache routes, String clientId) {
     this.pool = pool;
     this.routes = routes;
-    ownProducer = new Producer(pool, routes, clientId, null);
+    failures = new FailureReporter(pool.getContext());
+    ownProducer = new Producer(pool, routes, failures, clientId, null);
   }
 
   public static ChainlogException createClosedFailure() {
@@ -56,20 +58,41 @@ public final class ClientCore {
   /** Appends under the client's own id. A {@code requestId} of -1 selects an automatic one. */
   public void append(
       Destination destination, long requestId, byte[] payload, Consumer<AppendResult> callback) {
-    byte[] clientId = ownProducer.getClientId().getBytes(StandardCharsets.UTF_8);
-    ownProducer.submitAppend(
-        destination, EntryFormat.encodeEntry(clientId, requestId, payload), callback);
+    String clientId = ownProducer.getClientId();
+    byte[] entry =
+        EntryFormat.encodeEntry(clientId.getBytes(StandardCharsets.UTF_8), requestId, payload);
+    submitAppend(
+        new AppendSubmission(
+            clientId, destination, entry, callback, null, getLastSeenFailure(true)));
   }
 
-  /** Takes ownership of {@code entry}, an {@link EntryFormat} entry of {@code clientId}. */
-  public void appendEntry(
-      String clientId, Destination destination, byte[] entry, Consumer<AppendResult> callback) {
+  /** Returns the last failure that the calling thread could have seen. Safe on any thread. */
+  public StreamFailure getLastSeenFailure(boolean isOnClientThread) {
+    return failures.getLastSeenFailure(isOnClientThread);
+  }
+
+  /**
+   * Returns the destination's log, with index -1 for a key of an unresolved topic. Safe on any
+   * thread.
+   */
+  public LogName findLog(Destination destination) {
+    if (destination instanceof LogName log) {
+      return log;
+    }
+    int logCount = routes.findLogCount(destination.topic());
+    return new LogName(
+        destination.topic(), logCount == 0 ? -1 : destination.selectLogIndex(logCount));
+  }
+
+  public void submitAppend(AppendSubmission submission) {
+    String clientId = submission.clientId();
     Producer producer =
         clientId.equals(ownProducer.getClientId())
             ? ownProducer
             : gatewayProducers.computeIfAbsent(
-                clientId, id -> new Producer(pool, routes, id, () -> gatewayProducers.remove(id)));
-    producer.submitAppend(destination, entry, callback);
+                clientId,
+                id -> new Producer(pool, routes, failures, id, () -> gatewayProducers.remove(id)));
+    producer.submitAppend(submission);
   }
 
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {

@@ -54,11 +54,11 @@ final class CoreContext {
     return limitNanos / 2 + random.nextLong(limitNanos / 2 + 1);
   }
 
-  /** An application's exception must not stop the other clients of this thread. */
+  /** Whatever an application throws must not stop the other clients of this thread. */
   <T> void runCallback(Consumer<T> callback, T value) {
     try {
       callback.accept(value);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOGGER.error("callback failed for value={}", value, e);
     }
   }

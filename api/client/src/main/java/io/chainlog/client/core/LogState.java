@@ -74,6 +74,10 @@ final class LogState {
     return route.logId();
   }
 
+  LogName getName() {
+    return name;
+  }
+
   int getLogIndex() {
     return name.index();
   }

@@ -4,6 +4,7 @@ import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Response;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class PendingAppend implements ResponseHandler {
   final AppendStream stream;
   final byte[] entry;
   final Consumer<AppendResult> callback;
+  final @Nullable Future<?> future;
   final long submitNanos;
 
   @Nullable PendingAppend previous;
@@ -25,11 +27,14 @@ final class PendingAppend implements ResponseHandler {
   /** An attempt ended without an answer that says whether it was admitted. */
   boolean hasUnresolvedAttempt;
 
-  PendingAppend(
-      AppendStream stream, byte[] entry, Consumer<AppendResult> callback, long submitNanos) {
+  /** The refusal that no retry can change. It is reported once the stream has drained. */
+  @Nullable ChainlogException finalRefusal;
+
+  PendingAppend(AppendStream stream, AppendSubmission submission, long submitNanos) {
     this.stream = stream;
-    this.entry = entry;
-    this.callback = callback;
+    this.entry = submission.entry();
+    this.callback = submission.callback();
+    this.future = submission.future();
     this.submitNanos = submitNanos;
   }
 

@@ -3,6 +3,7 @@ package io.chainlog.client.core;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
+import io.chainlog.client.LogName;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
 import io.netty.util.collection.IntObjectHashMap;
@@ -11,20 +12,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one client id's appends to their streams, in order even before a topic is resolved. */
 final class Producer {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record UnroutedAppend(
-      Destination destination, byte[] entry, Consumer<AppendResult> callback, long submitNanos) {}
+  private record UnroutedAppend(AppendSubmission submission, long submitNanos) {}
 
   private final CoreContext context;
   private final SessionPool pool;
   private final RouteCache routes;
+  private final FailureReporter failures;
   private final String clientId;
   private final @Nullable Runnable whenDisposable;
   private final IntObjectHashMap<AppendStream> streamsByLogId = new IntObjectHashMap<>(2);
@@ -37,10 +36,15 @@ final class Producer {
 
   /** Runs {@code whenDisposable}, if there is one, when a new instance can replace this one. */
   Producer(
-      SessionPool pool, RouteCache routes, String clientId, @Nullable Runnable whenDisposable) {
+      SessionPool pool,
+      RouteCache routes,
+      FailureReporter failures,
+      String clientId,
+      @Nullable Runnable whenDisposable) {
     this.context = pool.getContext();
     this.pool = pool;
     this.routes = routes;
+    this.failures = failures;
     this.clientId = clientId;
     this.whenDisposable = whenDisposable;
   }
@@ -53,12 +57,17 @@ final class Producer {
     return clientId;
   }
 
-  void submitAppend(Destination destination, byte[] entry, Consumer<AppendResult> callback) {
-    long requestId = EntryFormat.getRequestId(entry, 0);
+  FailureReporter getFailures() {
+    return failures;
+  }
+
+  void submitAppend(AppendSubmission submission) {
+    Destination destination = submission.destination();
+    long requestId = EntryFormat.getRequestId(submission.entry(), 0);
     if (context.isClosed) {
       // The thread may be about to end, and would then drop a deferred callback.
       context.runCallback(
-          callback, AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
+          submission.callback(), createRefusal(submission, ClientCore.createClosedFailure()));
       return;
     }
     unfinishedCount++;
@@ -67,7 +76,7 @@ final class Producer {
       disposeWhenIdle(whenDisposable);
     }
     long nowNanos = context.getNowNanos();
-    var append = new UnroutedAppend(destination, entry, callback, nowNanos);
+    var append = new UnroutedAppend(submission, nowNanos);
     List<LogState> logs = routes.findTopic(destination.topic());
     if (logs != null && !topicQueues.containsKey(destination.topic())) {
       routeAppend(append, logs, nowNanos);
@@ -103,7 +112,8 @@ final class Producer {
   }
 
   private void routeAppend(UnroutedAppend append, List<LogState> logs, long nowNanos) {
-    Destination destination = append.destination();
+    AppendSubmission submission = append.submission();
+    Destination destination = submission.destination();
     int logIndex = destination.selectLogIndex(logs.size());
     if (logIndex < 0 || logIndex >= logs.size()) {
       refuseAppend(
@@ -111,6 +121,12 @@ final class Producer {
       return;
     }
     LogState log = logs.get(logIndex);
+    ChainlogException unseenFailure =
+        submission.lastSeenFailure().findUnseenFailure(clientId, log.getName());
+    if (unseenFailure != null) {
+      refuseAppend(append, unseenFailure);
+      return;
+    }
     AppendStream stream = streamsByLogId.get(log.getLogId());
     // After an adoption, a log id may belong to another topic.
     if (stream == null || !stream.getLog().equals(log)) {
@@ -118,13 +134,17 @@ final class Producer {
       streamsByLogId.put(log.getLogId(), stream);
       pool.addAppendedLog(log);
     }
-    stream.submitAppend(append.entry(), append.callback(), append.submitNanos(), nowNanos);
+    stream.submitAppend(submission, append.submitNanos(), nowNanos);
   }
 
   private void refuseAppend(UnroutedAppend append, ChainlogException cause) {
-    long requestId = EntryFormat.getRequestId(append.entry(), 0);
-    context.runCallbackLater(append.callback(), AppendResult.createRefusal(requestId, cause));
+    context.runCallbackLater(
+        append.submission().callback(), createRefusal(append.submission(), cause));
     handleAppendEnd();
+  }
+
+  private static AppendResult createRefusal(AppendSubmission submission, ChainlogException cause) {
+    return AppendResult.createRefusal(EntryFormat.getRequestId(submission.entry(), 0), cause);
   }
 
   /** The appends that wait for the routes of one topic. */
@@ -145,15 +165,14 @@ final class Producer {
       while (!appends.isEmpty()) {
         long remainingNanos = timeoutNanos - (nowNanos - appends.element().submitNanos());
         if (pool.isClosed()) {
-          refuseAppend(appends.remove(), ClientCore.createClosedFailure());
+          refuseAppends(ClientCore.createClosedFailure());
         } else if (logs != null) {
           routeAppend(appends.remove(), logs, nowNanos);
         } else if (lastFailure != null && !lastFailure.getErrorCode().isRetryable()) {
-          refuseAppend(appends.remove(), lastFailure);
+          refuseAppends(lastFailure);
         } else if (remainingNanos <= 0) {
           String awaited = "topic=" + topic + " at " + context.options.getBootstrapAddresses();
-          refuseAppend(
-              appends.remove(), CoreContext.createTimeout(timeoutNanos, awaited, lastFailure));
+          refuseAppends(CoreContext.createTimeout(timeoutNanos, awaited, lastFailure));
         } else {
           resolveTopic();
           return remainingNanos;
@@ -161,6 +180,21 @@ final class Producer {
       }
       topicQueues.remove(topic, this);
       return IDLE;
+    }
+
+    /** Without the log count, any later append may belong to the log of the first. */
+    private void refuseAppends(ChainlogException cause) {
+      AppendSubmission first = appends.remove().submission();
+      failures.reportFailure(
+          clientId,
+          new LogName(topic, StreamFailure.ALL_LOGS),
+          cause,
+          first.future(),
+          () -> context.runCallback(first.callback(), createRefusal(first, cause)));
+      handleAppendEnd();
+      while (!appends.isEmpty()) {
+        refuseAppend(appends.remove(), cause);
+      }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's copy of the routes that the runtime's {@link RouteResolver} knows. */
@@ -19,6 +20,7 @@ final class RouteCache {
   private final CoreContext context;
   private final RouteResolver resolver;
   private final Map<String, List<LogState>> topics = new HashMap<>();
+  private final Map<String, Integer> logCounts = new ConcurrentHashMap<>();
   private final Map<Integer, LogState> logsById = new HashMap<>();
   private final Map<String, List<CompletableFuture<List<LogState>>>> waiters =
       new LinkedHashMap<>();
@@ -37,6 +39,11 @@ final class RouteCache {
   @Nullable List<LogState> findTopic(String topic) {
     List<LogState> logs = topics.get(topic);
     return logs != null && logs.get(0).isResolved() ? logs : null;
+  }
+
+  /** Returns the topic's log count, or 0 if it was never resolved. Safe on any thread. */
+  int findLogCount(String topic) {
+    return logCounts.getOrDefault(topic, 0);
   }
 
   /** Callers that wait for the same topic resume in the order of their calls. */
@@ -116,6 +123,7 @@ final class RouteCache {
         .equals(routes.stream().map(LogRoute::logId).toList())) {
       invalidateTopic(topic);
     }
+    logCounts.put(topic, routes.size());
     List<LogState> logs = topics.computeIfAbsent(topic, key -> createLogs(topic, routes));
     for (LogState log : logs) {
       log.recordResolution(routes.get(log.getLogIndex()), generation);

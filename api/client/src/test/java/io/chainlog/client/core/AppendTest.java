@@ -89,14 +89,58 @@ class AppendTest {
   }
 
   @Test
-  void relinksSuccessorsAfterADefiniteRefusal() {
+  void refusesTheSuccessorsOfARefusedAppendAndStaysUsable() {
     refuseOnce(2, ErrorCode.CHECKSUM_MISMATCH);
     var results = appendRequests(1, 2, 3, 4);
     network.awaitAll(results);
 
     assertThat(results.get(1).join().status()).isEqualTo(Status.REFUSED);
     assertThat(results.get(1).join().errorCode()).isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
-    assertThat(network.getLog().getRequestIds()).containsExactly(1L, 3L, 4L);
+    for (var successor : results.subList(2, 4)) {
+      assertThat(successor.join().status()).isEqualTo(Status.REFUSED);
+      assertThat(successor.join().errorCode()).isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+      assertThat(successor.join().message()).contains("requestId=2", "CHECKSUM_MISMATCH");
+    }
+    assertThat(network.getLog().getRequestIds()).containsExactly(1L);
+
+    network.awaitAll(appendRequests(2, 3, 4));
+    assertThat(network.getLog().getRequestIds()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Request.Append.class, Request.GetTopic.class})
+  void endsLaterAppendsWhenAnEarlierOneTimesOut(Class<?> refusedType) {
+    cluster.script =
+        request ->
+            refusedType.isInstance(request) ? refuseRequest(request, ErrorCode.UNAVAILABLE) : null;
+    var first = appendText(client, 1, "p1");
+    network.scheduler.advanceMillis(20_000);
+    var second = appendText(client, 2, "p2");
+    network.awaitResult(first);
+    cluster.script = request -> null;
+
+    assertThat(network.awaitResult(second).status()).isEqualTo(Status.REFUSED);
+    network.awaitAll(appendRequests(1, 2));
+    assertThat(network.getLog().getRequestIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void keepsOrderWhenEachCallbackRepeatsItsFailedAppend() {
+    refuseOnce(2, ErrorCode.PERMISSION_DENIED);
+    for (long requestId : new long[] {1, 2, 3, 4}) {
+      client.append(
+          LOG,
+          requestId,
+          new byte[1],
+          result -> {
+            if (!result.isAcknowledged()) {
+              client.append(LOG, requestId, new byte[1], repeated -> {});
+            }
+          });
+    }
+    network.scheduler.advanceMillis(1000);
+
+    assertThat(network.getLog().getRequestIds()).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
@@ -246,7 +290,9 @@ class AppendTest {
     var result = new CompletableFuture<AppendResult>();
     byte[] entry =
         EntryFormat.encodeEntry(clientId.getBytes(UTF_8), Request.NO_REQUEST_ID, new byte[1]);
-    client.appendEntry(clientId, SimulatedNetwork.LOG, entry, result::complete);
+    client.submitAppend(
+        new AppendSubmission(
+            clientId, LOG, entry, result::complete, result, client.getLastSeenFailure(true)));
     assertThat(network.awaitResult(result).isAcknowledged()).isTrue();
     return result.join().requestId();
   }

@@ -132,9 +132,7 @@ public final class FakeCluster {
     if (response == null) {
       response = answerRequest(peer, request);
     }
-    if (request instanceof Request.Append append
-        && response instanceof Response.Refused refused
-        && refused.code().isRetryable()) {
+    if (request instanceof Request.Append append && response instanceof Response.Refused) {
       brokenStreams.add(createStreamKey(peer, append));
     }
     if (response != null) {

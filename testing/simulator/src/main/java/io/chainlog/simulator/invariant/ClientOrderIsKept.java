@@ -1,19 +1,23 @@
 package io.chainlog.simulator.invariant;
 
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** P7: an append commits after every earlier one of its client that the client has not given up. */
+/**
+ * P7: an append commits after every earlier one of its client, except those whose failure the
+ * application had seen when it submitted the append.
+ */
 final class ClientOrderIsKept extends Invariant {
   private record Submission(int logId, RequestKey key) {}
 
   private record Stream(int logId, String clientId) {}
 
-  private final Map<Stream, Submission> lastSubmissions = new HashMap<>();
+  /** Each stream's submissions in order, without those that a reported failure has ended. */
+  private final Map<Stream, List<Submission>> liveSubmissions = new HashMap<>();
+
   private final Map<Submission, Submission> predecessors = new HashMap<>();
-  private final Set<Submission> abandoned = new HashSet<>();
 
   ClientOrderIsKept() {
     super("P7");
@@ -21,26 +25,31 @@ final class ClientOrderIsKept extends Invariant {
 
   void recordSubmission(int logId, RequestKey key) {
     var submission = new Submission(logId, key);
-    Submission previous = lastSubmissions.put(new Stream(logId, key.clientId()), submission);
-    if (previous != null) {
-      predecessors.put(submission, previous);
+    List<Submission> submissions = getLiveSubmissions(submission);
+    if (!submissions.isEmpty()) {
+      predecessors.put(submission, submissions.getLast());
+    }
+    submissions.add(submission);
+  }
+
+  /** Ends the append and all later ones. They keep their predecessors, so none may pass another. */
+  void recordAbandonment(int logId, RequestKey key) {
+    var submission = new Submission(logId, key);
+    List<Submission> submissions = getLiveSubmissions(submission);
+    int index = submissions.lastIndexOf(submission);
+    if (index >= 0) {
+      submissions.subList(index, submissions.size()).clear();
     }
   }
 
-  void recordAbandonment(int logId, RequestKey key) {
-    abandoned.add(new Submission(logId, key));
+  /** An application that repeats an append after its result gives up its original position. */
+  void recordResubmission(int logId, RequestKey key) {
+    predecessors.remove(new Submission(logId, key));
   }
 
   @Override
   void checkFirstCommit(ReferenceLog log, CommittedEntry entry) {
-    var submission = new Submission(entry.logId(), entry.key());
-    if (abandoned.contains(submission)) {
-      return;
-    }
-    Submission previous = predecessors.get(submission);
-    while (previous != null && (abandoned.contains(previous) || isExpired(log, previous.key()))) {
-      previous = predecessors.get(previous);
-    }
+    Submission previous = predecessors.get(new Submission(entry.logId(), entry.key()));
     requireThat(
         previous == null || log.findEntry(previous.key()) != null,
         "%s committed before the earlier %s",
@@ -48,9 +57,8 @@ final class ClientOrderIsKept extends Invariant {
         previous);
   }
 
-  /** An expired request is refused for good, possibly before its client hears of that. */
-  private static boolean isExpired(ReferenceLog log, RequestKey key) {
-    return log.findEntry(key) == null
-        && key.requestId() <= log.findHighestRequestId(key.clientId(), log.getTrimOffset());
+  private List<Submission> getLiveSubmissions(Submission submission) {
+    return liveSubmissions.computeIfAbsent(
+        new Stream(submission.logId(), submission.key().clientId()), _ -> new ArrayList<>());
   }
 }

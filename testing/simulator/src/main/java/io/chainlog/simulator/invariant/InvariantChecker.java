@@ -114,6 +114,11 @@ public final class InvariantChecker {
     clientOrder.recordAbandonment(logId, key);
   }
 
+  /** Records that an application submits an append again after its result. */
+  public void recordResubmission(int logId, RequestKey key) {
+    clientOrder.recordResubmission(logId, key);
+  }
+
   /** Records that a majority of the controllers has just committed a command. */
   public void recordControllerMajority() {
     quorum.recordControllerMajority();

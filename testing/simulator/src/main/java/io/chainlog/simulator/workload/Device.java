@@ -68,7 +68,9 @@ public final class Device {
   /** Appends a request again whose result, of any age, was acknowledged or unknown. */
   void resubmitAppend() {
     if (!retryableKeys.isEmpty()) {
-      sendAppend(cluster.getLoop().drawElement(retryableKeys), _ -> {});
+      RequestKey key = cluster.getLoop().drawElement(retryableKeys);
+      cluster.getChecker().recordResubmission(log.getLogId(), key);
+      sendAppend(key, _ -> {});
     }
   }
 

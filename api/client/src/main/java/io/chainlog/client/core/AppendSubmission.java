@@ -1,0 +1,24 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.Destination;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of {@code append}.
+ *
+ * @param entry an {@link io.chainlog.protocol.EntryFormat} entry of {@code clientId}; the core
+ *     takes ownership
+ * @param future the future that {@code callback} completes, if the application uses that form
+ * @param lastSeenFailure the value of {@link ClientCore#getLastSeenFailure} when the call began
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record AppendSubmission(
+    String clientId,
+    Destination destination,
+    byte[] entry,
+    Consumer<AppendResult> callback,
+    @Nullable Future<?> future,
+    StreamFailure lastSeenFailure) {}

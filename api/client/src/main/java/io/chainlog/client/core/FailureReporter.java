@@ -1,0 +1,42 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the failures of one client's streams, and keeps its list of {@link StreamFailure}s. */
+final class FailureReporter {
+  private final CoreContext context;
+  private StreamFailure lastFailure = StreamFailure.createSentinel();
+  private volatile StreamFailure lastDeliveredFailure = lastFailure;
+
+  FailureReporter(CoreContext context) {
+    this.context = context;
+  }
+
+  /** Safe on any thread. */
+  StreamFailure getLastSeenFailure(boolean isOnClientThread) {
+    return lastDeliveredFailure.skipSeenFailures(isOnClientThread);
+  }
+
+  /**
+   * Ends the appends to {@code log} that have not reached their stream with {@code
+   * successorFailure}, and later runs {@code callback}, which reports the first failed append.
+   */
+  void reportFailure(
+      String clientId,
+      LogName log,
+      ChainlogException successorFailure,
+      @Nullable Future<?> future,
+      Runnable callback) {
+    StreamFailure failure = lastFailure.addFailure(clientId, log, successorFailure);
+    lastFailure = failure;
+    context.scheduler.schedule(
+        0,
+        () -> {
+          failure.deliverFailure(future, callback);
+          lastDeliveredFailure = getLastSeenFailure(false);
+        });
+  }
+}

@@ -1,0 +1,146 @@
+package io.chainlog.client;
+
+import static io.chainlog.client.testing.SimulatedNetwork.LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.client.testing.FakeCluster;
+import io.chainlog.client.testing.LoopbackServer;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The order of appends that several threads submit (P7), and the buffer in which they wait. */
+@Timeout(60)
+class SubmissionOrderTest {
+  private final LoopbackServer server = new LoopbackServer();
+  private final ChainlogClient client =
+      ChainlogClient.connect(server.createOptions().setBufferBytes(3000).build(), "truck");
+
+  @AfterEach
+  void stopServer() {
+    client.closeImmediately();
+    server.close();
+  }
+
+  private List<Long> getRequestIds() {
+    return server.inspectCluster(fake -> fake.getLog(LOG.topic(), 0).getRequestIds());
+  }
+
+  private void refuseFirstRequestId(ErrorCode code) {
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Append append
+                            && EntryFormat.getRequestId(append.entry(), 0) == 1
+                        ? FakeCluster.refuseRequest(request, code)
+                        : null);
+  }
+
+  private CompletableFuture<AppendResult> appendOnAnotherThread(long requestId) {
+    return CompletableFuture.supplyAsync(
+            () -> List.of(client.append(LOG, requestId, new byte[1])),
+            task -> new Thread(task).start())
+        .join()
+        .get(0);
+  }
+
+  @Test
+  void ordersACallOnTheEventLoopAfterAQueuedOne() throws Exception {
+    var results =
+        client
+            .getEventLoop()
+            .submit(() -> List.of(appendOnAnotherThread(1), client.append(LOG, 2, new byte[1])))
+            .get();
+
+    assertThat(results).extracting(result -> result.join().offset()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void refusesAnAppendOfAnotherThreadUntilTheFailedCallbackHasReturned() {
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+    var failure = new CompletableFuture<AppendResult>();
+    var concurrent = failure.thenCompose(result -> appendOnAnotherThread(2));
+
+    client.append(LOG, 1, new byte[1], failure::complete);
+
+    assertThat(concurrent.join().errorCode()).isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+    assertThat(client.append(LOG, 3, new byte[1]).join().offset()).isZero();
+  }
+
+  @Test
+  void acceptsAnAppendOfAnotherThreadOnceTheFailedFutureIsDone() {
+    refuseFirstRequestId(ErrorCode.UNAVAILABLE);
+    var later = client.append(LOG, 1, new byte[1]).thenCompose(result -> appendOnAnotherThread(2));
+
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+
+    assertThat(later.join().offset()).isZero();
+  }
+
+  @Test
+  void refusesAnAppendThatWaitedForTheSpaceOfAFailedOne() {
+    refuseFirstRequestId(ErrorCode.UNAVAILABLE);
+    client.append(LOG, 1, new byte[2000], result -> {});
+    var blocked = new CompletableFuture<AppendResult>();
+    var thread = new Thread(() -> client.append(LOG, 2, new byte[2000], blocked::complete));
+    thread.start();
+    while (thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+
+    assertThat(blocked.join().errorCode()).isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+    assertThat(getRequestIds()).isEmpty();
+  }
+
+  @Test
+  void appendsToOtherLogsWhileOneLogHasFilledItsBuffer() {
+    refuseFirstRequestId(ErrorCode.UNAVAILABLE);
+    var waiting = client.append(LOG, 1, new byte[3000]);
+
+    var results =
+        LongStream.range(2, 50)
+            .mapToObj(id -> client.append(new LogName(LOG.topic(), 1), id, new byte[500]))
+            .toList();
+
+    assertThat(results).allMatch(result -> result.join().isAcknowledged());
+    assertThat(waiting).isNotDone();
+  }
+
+  @Test
+  void appendsFromAnInterruptedThreadAndAfterACallbackThrewAnError() {
+    Thread.currentThread().interrupt();
+    client.append(
+        LOG,
+        1,
+        new byte[1],
+        result -> {
+          Thread.currentThread().interrupt();
+          throw new StackOverflowError();
+        });
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(client.append(LOG, 2, new byte[1]).join().attemptCount()).isEqualTo(1);
+    assertThat(getRequestIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void rejectsAWaitForADependentFutureOnTheEventLoop() {
+    var call =
+        client
+            .getEventLoop()
+            .submit(() -> client.getLatestOffset(LOG).thenApply(offset -> offset + 1).join());
+
+    assertThatThrownBy(call::get).hasCauseInstanceOf(IllegalStateException.class);
+    assertThat(client.getLatestOffset(LOG).join()).isZero();
+  }
+}
