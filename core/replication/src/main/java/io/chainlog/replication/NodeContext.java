@@ -6,6 +6,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.copy.BulkPacer;
+import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.NodeHealth;
 import io.chainlog.storage.NodeStore;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ public final class NodeContext {
   private final ByteBudget readAheadBudget;
   private final NodeHealth health;
   private final BulkPacer bulkPacer;
+  private final DataDestroyer destroyer;
 
   NodeContext(
       NodeIdentity identity,
@@ -45,6 +47,7 @@ public final class NodeContext {
     this.appendBudget = new AppendBudget(memoryLimits);
     this.readAheadBudget = new ByteBudget(memoryLimits.getReadAheadBytes());
     this.health = new NodeHealth(scheduler, environment::getRunQueueDelayNanos);
+    this.destroyer = new DataDestroyer(identity, store, table::findChain);
     this.bulkPacer = new BulkPacer(scheduler);
   }
 
@@ -54,6 +57,10 @@ public final class NodeContext {
 
   public NodeStore getStore() {
     return store;
+  }
+
+  public DataDestroyer getDestroyer() {
+    return destroyer;
   }
 
   public Scheduler getScheduler() {

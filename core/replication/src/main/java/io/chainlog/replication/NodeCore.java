@@ -316,10 +316,11 @@ public final class NodeCore {
     boolean listed = chain.findMemberIndex(identity) >= 0 || chain.learners().contains(identity);
     Replica replica = replicas.get(chain.logId());
     if (!listed && chain.deletions().contains(identity.storageId())) {
-      if (replica != null) {
-        replica.stopReplica();
+      if (replica != null
+          && context
+              .getDestroyer()
+              .executeDeletionOrder(store.openLog(chain.logId()), replica::stopReplica)) {
         replicas.remove(chain.logId());
-        store.deleteLog(chain.logId());
       }
       return;
     }

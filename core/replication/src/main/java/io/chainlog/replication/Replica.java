@@ -212,10 +212,7 @@ final class Replica {
       appends.handleTick();
       retention.handleTick();
     }
-    long trimOffset = Math.min(configuration.trimOffset(), log.getCommitOffset());
-    if (trimOffset > log.getStartOffset()) {
-      log.trimTo(trimOffset);
-    }
+    node.getDestroyer().trimLog(log);
     context.requestFlush();
   }
 

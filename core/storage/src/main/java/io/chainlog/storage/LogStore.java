@@ -4,6 +4,7 @@ import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.destruction.Destructive;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -52,6 +53,7 @@ public interface LogStore {
    * Removes all markers and entries after {@code position}, which is not below the commit offset.
    * The durable position falls to it at once, and syncs in flight do not raise it again.
    */
+  @Destructive
   void truncateAfter(LogPosition position);
 
   /**
@@ -91,6 +93,12 @@ public interface LogStore {
    */
   void readFollowingBatches(
       long fromOffset, long toOffset, int maxBytes, Consumer<List<RecordBatch>> callback);
+
+  /**
+   * Returns the end of the gap-free prefix that is committed, not known to be damaged, and would
+   * survive a power loss. It is at least the start offset.
+   */
+  long getContiguousOffset();
 
   /** Returns the sorted, disjoint ranges that were skipped or found damaged. */
   List<OffsetRange> getMissingRanges();
@@ -140,6 +148,7 @@ public interface LogStore {
    * keeps each client's highest trimmed request id. It stops at a missing range. Repeated calls
    * with the same offset are cheap and continue the work.
    */
+  @Destructive
   void trimTo(long trimOffset);
 
   /** Returns each client's highest trimmed request id at the start offset, as one or more pages. */
@@ -149,5 +158,13 @@ public interface LogStore {
    * Trims to {@code startOffset}, across missing ranges, with the pages that another replica has
    * exported at that offset. It is ignored unless it lies between the start and commit offsets.
    */
+  @Destructive
   void importTrimState(long startOffset, List<byte[]> pages);
+
+  /**
+   * Frees the committed batches between two batch boundaries, which become a missing range. The
+   * log's position is kept. It is durable with the next checkpoint.
+   */
+  @Destructive
+  void discardRange(OffsetRange range);
 }

@@ -1,5 +1,7 @@
 package io.chainlog.storage;
 
+import io.chainlog.storage.destruction.DestructionRecorder;
+import io.chainlog.storage.destruction.Destructive;
 import java.util.List;
 
 /**
@@ -36,7 +38,10 @@ public interface NodeStore {
   LogStore openLog(int logId);
 
   /** Deletes a replica. Callbacks of its unfinished operations never run. */
+  @Destructive
   void deleteLog(int logId);
+
+  DestructionRecorder getDestructionRecorder();
 
   /** Starts to write and sync the queued changes, unless {@link #isWriterBusy}. */
   void flushWrites();

@@ -278,10 +278,10 @@ final class StoreTest {
     var writer =
         new MirroredFileWriter(
             fixture.disk, StoreFile.createIdentity(storageId, StoreFile.Kind.CHECKPOINT, 99));
-    writer.beginItem(Integer.BYTES).putInt(2);
+    writer.beginItem(Integer.BYTES).putInt(3);
     writer.finishFile();
 
-    assertThatThrownBy(fixture::restartProcess).hasMessageContaining("formatVersion=2");
+    assertThatThrownBy(fixture::restartProcess).hasMessageContaining("formatVersion=3");
   }
 
   private long findSizeBoundary(long byteCount) {

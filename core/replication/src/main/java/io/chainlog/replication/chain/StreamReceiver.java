@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.storage.LogStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,20 +106,19 @@ final class StreamReceiver {
   }
 
   private void alignLog(EpochHistory history, long joinOffset) {
-    LogPosition commonPosition =
-        log.getEpochHistory().findCommonPosition(log.getEndOffset(), history);
-    if (commonPosition.offset() < log.getCommitOffset()) {
+    DataDestroyer.Alignment alignment =
+        node.getDestroyer().truncateConflictingSuffix(log, epoch, source, history);
+    if (alignment == DataDestroyer.Alignment.DIVERGED) {
       LOGGER.error(
           "logId={} epoch={}: the head's history differs from {} on, below commitOffset={}; the replica stops",
           log.getLogId(),
           epoch,
-          commonPosition,
+          log.getEpochHistory().findCommonPosition(log.getEndOffset(), history),
           log.getCommitOffset());
       diverged = true;
-      return;
     }
-    if (commonPosition.isBefore(log.getEndPosition())) {
-      log.truncateAfter(commonPosition);
+    if (alignment != DataDestroyer.Alignment.ALIGNED) {
+      return;
     }
     if (joinOffset > log.getEndOffset()) {
       log.skipTo(history.truncateAfter(history.getEpochAt(joinOffset - 1)), joinOffset);

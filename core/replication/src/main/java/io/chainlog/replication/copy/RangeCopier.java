@@ -124,9 +124,11 @@ public final class RangeCopier {
     lane.trimStatePages.add(page.page());
     if (lane.trimStatePages.size() < page.pageCount()) {
       fetchTrimStatePage(lane, sender);
-    } else {
-      log.importTrimState(page.startOffset(), List.copyOf(lane.trimStatePages));
+    } else if (node.getDestroyer()
+        .importSourceTrim(log, sender, page.startOffset(), List.copyOf(lane.trimStatePages))) {
       postponeLane(lane);
+    } else {
+      changeSource(lane);
     }
   }
 

@@ -28,8 +28,14 @@ record Checkpoint(
     List<HintRun> hintRuns,
     List<StoreFile> clientFiles,
     List<LogSnapshot> logs) {
-  /** The version of the whole directory. */
-  private static final int FORMAT_VERSION = 1;
+  /**
+   * The version of the whole directory. A store writes a checkpoint before any record, so an
+   * earlier release refuses the directory before it can mistake a newer record for damage.
+   */
+  static final int FORMAT_VERSION = 2;
+
+  /** The version that release 1.0.0 wrote. */
+  static final int OLDEST_FORMAT_VERSION = 1;
 
   private static final int MAX_ITEM_BYTES = 64;
 
@@ -99,12 +105,13 @@ record Checkpoint(
     MirroredFileReader reader = MirroredFileReader.openFile(directory, file);
     ByteBuffer header = reader.readItem();
     int version = header.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new IOException(
-          "file=%s has formatVersion=%d, but this release reads only formatVersion=%d"
-              .formatted(file.name(), version, FORMAT_VERSION));
+          "file=%s has formatVersion=%d, but this release reads only versions %d to %d"
+              .formatted(file.name(), version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
     var state = new StoreState(file.storageId());
+    state.recoveredFormatVersion = version;
     state.clusterId = header.getLong();
     state.streamNumber = header.getLong();
     state.nextFileNumber = header.getLong();

@@ -10,6 +10,7 @@ import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.index.DataFile;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class SharedFileLog implements LogStore {
 
   /** The checkpoint that makes the last fill of an uncovered range durable. */
   private long fillCheckpointSequence;
+
+  /** The lowest filled offset that each pending checkpoint makes durable, by sequence number. */
+  private final TreeMap<Long, Long> pendingFillOffsets = new TreeMap<>();
 
   private long retainedOffset = Long.MAX_VALUE;
   private boolean deleted;
@@ -171,6 +175,29 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public long getContiguousOffset() {
+    long offset = Math.min(state.commitOffset, durablePosition.offset());
+    List<OffsetRange> missingRanges = getMissingRanges();
+    if (!missingRanges.isEmpty()) {
+      offset = Math.min(offset, missingRanges.getFirst().fromOffset());
+    }
+    pendingFillOffsets.keySet().removeIf(store.checkpointer::isDurable);
+    for (long fillOffset : pendingFillOffsets.values()) {
+      offset = Math.min(offset, fillOffset);
+    }
+    return Math.max(offset, state.startOffset);
+  }
+
+  @Override
+  public void discardRange(OffsetRange range) {
+    checkChange(range.toOffset() <= state.commitOffset, "discard", range);
+    if (range.countEntries() > 0) {
+      state.segments.removeRange(range.fromOffset(), range.toOffset());
+      store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
+    }
+  }
+
+  @Override
   public List<OffsetRange> getMissingRanges() {
     return state.listMissingRanges();
   }
@@ -247,6 +274,10 @@ final class SharedFileLog implements LogStore {
 
   /** Points the log at a copy of a batch that is missing or that moves out of another file. */
   void addCopiedBatch(RecordBatch batch, DataFile dataFile, int position) {
+    if (!state.segments.overlapsRange(batch.getFirstOffset(), batch.getEndOffset())) {
+      pendingFillOffsets.merge(
+          store.checkpointer.getNextSequence(), batch.getFirstOffset(), Math::min);
+    }
     state.segments.removeBatch(batch);
     state.segments.addBatch(batch, dataFile, position);
     state.lastTimestampMs = Math.max(state.lastTimestampMs, batch.getTimestampMs());

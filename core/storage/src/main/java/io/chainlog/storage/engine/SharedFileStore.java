@@ -5,6 +5,7 @@ import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.destruction.DestructionRecorder;
 import io.chainlog.storage.engine.Checkpointer.Priority;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.io.StorageDirectory;
@@ -46,6 +47,7 @@ public final class SharedFileStore implements NodeStore {
   final Compactor compactor;
   final HintMerger hintMerger;
   private final Scrubber scrubber;
+  private final DestructionRecorder destructionRecorder = new DestructionRecorder();
   private final ReplaceableTimer tickTimer;
   private final TreeMap<Integer, SharedFileLog> logs = new TreeMap<>();
   private @Nullable Listener listener;
@@ -150,6 +152,11 @@ public final class SharedFileStore implements NodeStore {
       state.deleteLog(logId);
       checkpointer.requestCheckpoint(Priority.SOON);
     }
+  }
+
+  @Override
+  public DestructionRecorder getDestructionRecorder() {
+    return destructionRecorder;
   }
 
   @Override

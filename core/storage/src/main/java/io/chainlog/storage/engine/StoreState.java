@@ -27,6 +27,9 @@ final class StoreState {
   /** Files that the last checkpoint may refer to, which are deleted after the next one. */
   final List<StoreFile> retiredFiles = new ArrayList<>();
 
+  /** The format version of the checkpoint that recovery read. */
+  int recoveredFormatVersion = Checkpoint.FORMAT_VERSION;
+
   long clusterId;
 
   /** The stream file to which records are appended. */

@@ -1,0 +1,187 @@
+package io.chainlog.replication.destruction;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.NodeStore;
+import io.chainlog.storage.destruction.DestructionReason;
+import io.chainlog.storage.destruction.DestructionRecorder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only class of a node that truncates, trims or deletes a replica. It has one method for each
+ * {@link DestructionReason}. A method checks its reason against the configuration and the log as
+ * they are during the call, so evidence that a caller obtained earlier destroys nothing once it is
+ * stale.
+ */
+public final class DataDestroyer {
+  /** The result of {@link #truncateConflictingSuffix}. */
+  public enum Alignment {
+    /** The log is now a prefix of the source's. */
+    ALIGNED,
+    /** The histories differ below the commit offset. Nothing was removed. */
+    DIVERGED,
+    /** The current configuration does not let the source define this log. Nothing was removed. */
+    STALE_SOURCE
+  }
+
+  /** What this process has established about one log. */
+  private static final class LogEvidence {
+    /** The last epoch in which the log was compared with the head's or the reference's. */
+    long alignedEpoch;
+
+    /** The end of the offsets that were recorded as trimmed. */
+    long recordedTrimOffset;
+  }
+
+  private final NodeIdentity identity;
+  private final NodeStore store;
+  private final IntFunction<@Nullable ChainConfiguration> configurations;
+  private final DestructionRecorder recorder;
+  private final Map<Integer, LogEvidence> evidenceByLogId = new HashMap<>();
+
+  /**
+   * Creates the destroyer. {@code configurations} returns the current configuration of a log id.
+   */
+  public DataDestroyer(
+      NodeIdentity identity,
+      NodeStore store,
+      IntFunction<@Nullable ChainConfiguration> configurations) {
+    this.identity = identity;
+    this.store = store;
+    this.configurations = configurations;
+    this.recorder = store.getDestructionRecorder();
+  }
+
+  /**
+   * Truncates the uncommitted suffix that differs from {@code sourceHistory}, which {@code source}
+   * sent in {@code epoch}. That epoch must be current, with this process following the source.
+   */
+  public Alignment truncateConflictingSuffix(
+      LogStore log, long epoch, NodeIdentity source, EpochHistory sourceHistory) {
+    ChainConfiguration chain = configurations.apply(log.getLogId());
+    if (chain == null || chain.epoch() != epoch || !isFollowerOf(chain, source)) {
+      return Alignment.STALE_SOURCE;
+    }
+    LogPosition common =
+        log.getEpochHistory().findCommonPosition(log.getEndOffset(), sourceHistory);
+    if (common.offset() < log.getCommitOffset()) {
+      return Alignment.DIVERGED;
+    }
+    if (common.isBefore(log.getEndPosition())) {
+      recordEntries(
+          DestructionReason.CONFLICTING_HISTORY, chain, common.offset(), log.getEndOffset());
+      log.truncateAfter(common);
+    }
+    getEvidence(log).alignedEpoch = epoch;
+    return Alignment.ALIGNED;
+  }
+
+  /** Trims to the current trim offset, once the log is known to have the current history. */
+  public void trimLog(LogStore log) {
+    ChainConfiguration chain = configurations.apply(log.getLogId());
+    if (chain == null) {
+      return;
+    }
+    long trimOffset = Math.min(chain.trimOffset(), log.getCommitOffset());
+    if (trimOffset > log.getStartOffset() && hasCurrentHistory(chain, log)) {
+      recordTrim(DestructionReason.TRIM, chain, log, trimOffset);
+      log.trimTo(trimOffset);
+    }
+  }
+
+  /**
+   * Trims to the start offset of a copy's source, and imports its trimmed request ids. The trim
+   * offset must cover {@code startOffset}, unless the source itself defines the current history,
+   * which can be trimmed further than a restored controller knows.
+   *
+   * @return false if nothing was imported
+   */
+  public boolean importSourceTrim(
+      LogStore log, NodeIdentity source, long startOffset, List<byte[]> pages) {
+    ChainConfiguration chain = configurations.apply(log.getLogId());
+    if (chain == null
+        || !hasCurrentHistory(chain, log)
+        || startOffset > log.getCommitOffset()
+        || (startOffset > chain.trimOffset() && !definesHistory(chain, source))) {
+      return false;
+    }
+    recordTrim(DestructionReason.SOURCE_TRIM, chain, log, startOffset);
+    log.importTrimState(startOffset, pages);
+    return true;
+  }
+
+  /**
+   * Deletes the replica if the current configuration orders it and does not list this process.
+   *
+   * @param beforeDeletion stops the users of {@code log}; runs only if the log is then deleted
+   * @return whether the log was deleted
+   */
+  public boolean executeDeletionOrder(LogStore log, Runnable beforeDeletion) {
+    ChainConfiguration chain = configurations.apply(log.getLogId());
+    if (chain == null || isListed(chain) || !chain.deletions().contains(identity.storageId())) {
+      return false;
+    }
+    beforeDeletion.run();
+    deleteLog(DestructionReason.DELETION_ORDER, chain.epoch(), log);
+    return true;
+  }
+
+  private void deleteLog(DestructionReason reason, long epoch, LogStore log) {
+    var range = new OffsetRange(log.getStartOffset(), log.getEndOffset());
+    recorder.recordEntries(reason, log.getLogId(), range, epoch);
+    evidenceByLogId.remove(log.getLogId());
+    store.deleteLog(log.getLogId());
+  }
+
+  private boolean isListed(ChainConfiguration chain) {
+    return chain.findMemberIndex(identity) >= 0 || chain.learners().contains(identity);
+  }
+
+  private boolean isFollowerOf(ChainConfiguration chain, NodeIdentity source) {
+    int sourceIndex = chain.findMemberIndex(source);
+    return sourceIndex >= 0
+        && (chain.findMemberIndex(identity) > sourceIndex || chain.learners().contains(identity));
+  }
+
+  /** An offset of the configuration says nothing about a log with an abandoned history. */
+  private boolean hasCurrentHistory(ChainConfiguration chain, LogStore log) {
+    return chain.findMemberIndex(identity) == 0
+        || log.getEndPosition().epoch() == chain.epoch()
+        || getEvidence(log).alignedEpoch == chain.epoch();
+  }
+
+  private static boolean definesHistory(ChainConfiguration chain, NodeIdentity source) {
+    int index = chain.findMemberIndex(source);
+    return index == 0
+        || (index > 0 && chain.members().get(index).state() == ChainMember.State.SERVING);
+  }
+
+  private void recordTrim(
+      DestructionReason reason, ChainConfiguration chain, LogStore log, long trimOffset) {
+    LogEvidence evidence = getEvidence(log);
+    long fromOffset = Math.max(evidence.recordedTrimOffset, log.getStartOffset());
+    if (trimOffset > fromOffset) {
+      recordEntries(reason, chain, fromOffset, trimOffset);
+      evidence.recordedTrimOffset = trimOffset;
+    }
+  }
+
+  private void recordEntries(
+      DestructionReason reason, ChainConfiguration chain, long fromOffset, long toOffset) {
+    recorder.recordEntries(
+        reason, chain.logId(), new OffsetRange(fromOffset, toOffset), chain.epoch());
+  }
+
+  private LogEvidence getEvidence(LogStore log) {
+    return evidenceByLogId.computeIfAbsent(log.getLogId(), _ -> new LogEvidence());
+  }
+}

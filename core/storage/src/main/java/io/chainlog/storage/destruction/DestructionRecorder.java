@@ -1,0 +1,32 @@
+package io.chainlog.storage.destruction;
+
+import io.chainlog.cluster.OffsetRange;
+import java.util.EnumMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs and counts what a node has destroyed since its start. It belongs to the core thread. */
+public final class DestructionRecorder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DestructionRecorder.class);
+
+  private final Map<DestructionReason, Long> entryCounts = new EnumMap<>(DestructionReason.class);
+
+  /** Records the removal of the offsets in {@code range}, unless it is empty. */
+  public void recordEntries(DestructionReason reason, int logId, OffsetRange range, long epoch) {
+    if (range.countEntries() > 0) {
+      entryCounts.merge(reason, range.countEntries(), Long::sum);
+      LOGGER.info(
+          "logId={} epoch={}: removing fromOffset={} toOffset={} reason={}",
+          logId,
+          epoch,
+          range.fromOffset(),
+          range.toOffset(),
+          reason.getLabel());
+    }
+  }
+
+  public long getEntryCount(DestructionReason reason) {
+    return entryCounts.getOrDefault(reason, 0L);
+  }
+}
