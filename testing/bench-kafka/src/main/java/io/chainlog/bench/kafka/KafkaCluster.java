@@ -122,6 +122,7 @@ final class KafkaCluster implements TargetCluster {
           new ClusterState.Change(
               System.currentTimeMillis(),
               partition.partition(),
+              members.size(),
               last.members().stream().filter(id -> !members.contains(id)).toList(),
               "partition %d has the in-sync replicas %s"
                   .formatted(partition.partition(), members)));

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,8 +18,20 @@ import java.util.stream.Stream;
  * @param snapshots the names of the disk snapshots that the process maintains
  */
 public record FaultSwitches(
-    int syncDelayMs, boolean diskFull, Set<Fault.Traffic> isolatedFrom, Set<String> snapshots) {
-  public static final FaultSwitches NONE = new FaultSwitches(0, false, Set.of(), Set.of());
+    int syncDelayMs,
+    boolean diskFull,
+    Set<Fault.Traffic> isolatedFrom,
+    Set<String> snapshots,
+    List<LinkLimit> linkLimits) {
+  /** A delay and a rate in each direction. {@code mbitPerS} is 0 for no limit. */
+  public record LinkLimit(Fault.Traffic from, int delayMs, double mbitPerS) {
+    boolean appliesTo(Fault.Traffic traffic) {
+      return from == traffic || from == Fault.Traffic.ALL;
+    }
+  }
+
+  public static final FaultSwitches NONE =
+      new FaultSwitches(0, false, Set.of(), Set.of(), List.of());
 
   private static final String FILE_NAME = "fault-switches.json";
 
@@ -29,7 +42,8 @@ public record FaultSwitches(
         diskFull || other.diskFull,
         Stream.concat(isolatedFrom.stream(), other.isolatedFrom.stream())
             .collect(Collectors.toSet()),
-        Stream.concat(snapshots.stream(), other.snapshots.stream()).collect(Collectors.toSet()));
+        Stream.concat(snapshots.stream(), other.snapshots.stream()).collect(Collectors.toSet()),
+        Stream.concat(linkLimits.stream(), other.linkLimits.stream()).toList());
   }
 
   /** Does not sync, which on a busy disk would delay the fault. */
@@ -41,6 +55,10 @@ public record FaultSwitches(
 
   boolean isIsolatedFrom(Fault.Traffic traffic) {
     return isolatedFrom.contains(traffic) || isolatedFrom.contains(Fault.Traffic.ALL);
+  }
+
+  boolean limitsTraffic(Fault.Traffic traffic) {
+    return !linkLimits.isEmpty() && linkLimits.stream().anyMatch(limit -> limit.appliesTo(traffic));
   }
 
   static Path getFile(Path processDirectory) {

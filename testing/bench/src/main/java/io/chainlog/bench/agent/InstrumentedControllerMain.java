@@ -16,9 +16,11 @@ public final class InstrumentedControllerMain implements ControllerInstrumentati
   private static final long POLL_INTERVAL_MS = 5;
 
   private final SwitchWatcher watcher;
+  private final NetworkFaults networkFaults;
 
   private InstrumentedControllerMain(SwitchWatcher watcher) {
     this.watcher = watcher;
+    this.networkFaults = new NetworkFaults(watcher);
   }
 
   /** The argument is the controller's configuration file. */
@@ -34,7 +36,7 @@ public final class InstrumentedControllerMain implements ControllerInstrumentati
 
   @Override
   public void initializeChannel(Channel channel) {
-    channel.pipeline().addFirst(new IsolationHandler(watcher, Fault.Traffic.NODES));
+    networkFaults.addHandlers(channel, Fault.Traffic.NODES);
   }
 
   @Override

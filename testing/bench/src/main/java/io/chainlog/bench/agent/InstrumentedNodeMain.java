@@ -15,10 +15,12 @@ import java.util.Objects;
  */
 public final class InstrumentedNodeMain implements NodeInstrumentation {
   private final SwitchWatcher watcher;
+  private final NetworkFaults networkFaults;
   private final Path dataDirectory;
 
   private InstrumentedNodeMain(SwitchWatcher watcher, Path dataDirectory) {
     this.watcher = watcher;
+    this.networkFaults = new NetworkFaults(watcher);
     this.dataDirectory = dataDirectory;
   }
 
@@ -49,6 +51,6 @@ public final class InstrumentedNodeMain implements NodeInstrumentation {
           case NODE -> Fault.Traffic.NODES;
           case CONTROLLER -> Fault.Traffic.CONTROLLERS;
         };
-    channel.pipeline().addFirst(new IsolationHandler(watcher, traffic));
+    networkFaults.addHandlers(channel, traffic);
   }
 }

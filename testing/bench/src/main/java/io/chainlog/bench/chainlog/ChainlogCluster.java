@@ -52,7 +52,9 @@ final class ChainlogCluster implements TargetCluster {
                 .<TargetProcess>map(
                     process ->
                         new ChainlogProcess(
-                            process, localCluster.getControllers().contains(process)))
+                            process,
+                            localCluster.getControllers().contains(process),
+                            endpoint.settings().get(ChainlogDriver.CA_FILE)))
                 .toList();
     this.setupClient =
         ChainlogClient.connect(
@@ -198,6 +200,7 @@ final class ChainlogCluster implements TargetCluster {
     return new ClusterState.Change(
         change.timeMs(),
         change.log(),
+        change.members().size(),
         change.kind() == Reconfiguration.Kind.FAILURE ? change.removed() : List.of(),
         "log %d epoch %d is %s: %s"
             .formatted(change.log(), change.epoch(), change.members(), change.reason()));

@@ -2,15 +2,22 @@ package io.chainlog.bench.chainlog;
 
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.launcher.LocalProcess;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** A process of the launcher as a target of faults. */
-record ChainlogProcess(LocalProcess process, boolean isController) implements TargetProcess {
+record ChainlogProcess(LocalProcess process, boolean isController, @Nullable String caFile)
+    implements TargetProcess {
   private static final int READY_TIMEOUT_MS = 1000;
 
   @Override
@@ -28,9 +35,21 @@ record ChainlogProcess(LocalProcess process, boolean isController) implements Ta
     try {
       var connection =
           (HttpURLConnection)
-              URI.create("http://" + process.getHttpAddress() + "/ready")
+              URI.create(
+                      (caFile == null ? "http://" : "https://")
+                          + process.getHttpAddress()
+                          + "/ready")
                   .toURL()
                   .openConnection(Proxy.NO_PROXY);
+      if (caFile != null) {
+        var context =
+            (JdkSslContext)
+                SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(new File(caFile))
+                    .build();
+        ((HttpsURLConnection) connection).setSSLSocketFactory(context.context().getSocketFactory());
+      }
       connection.setConnectTimeout(READY_TIMEOUT_MS);
       connection.setReadTimeout(READY_TIMEOUT_MS);
       try {

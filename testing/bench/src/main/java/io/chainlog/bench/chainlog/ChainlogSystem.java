@@ -13,8 +13,11 @@ import io.chainlog.bench.workload.Fault.Action;
 import io.chainlog.bench.workload.Workload;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
+import io.chainlog.transport.security.SecurityFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChainlogSystem implements TargetSystem {
   /** The faults that need a wrapped disk or wrapped sockets. */
   private static final Set<Action> INSTRUMENTED_ACTIONS =
-      EnumSet.of(Action.ROLLBACK, Action.SLOW_DISK, Action.FULL_DISK, Action.ISOLATE);
+      EnumSet.of(
+          Action.ROLLBACK, Action.SLOW_DISK, Action.FULL_DISK, Action.ISOLATE, Action.SLOW_NETWORK);
 
   private final @Nullable Endpoint remoteEndpoint;
   private final Consumer<LocalClusterOptions.Builder> localOptions;
@@ -84,7 +88,8 @@ public final class ChainlogSystem implements TargetSystem {
             .setNodeCount(size.nodes())
             .setControllerCount(size.controllers())
             .setLogCount(size.logs())
-            .setChainLength(size.chainLength());
+            .setChainLength(size.chainLength())
+            .setSecure(size.tls());
     if (needsInstrumentation(workload, false)) {
       options.setNodeMainClass(InstrumentedNodeMain.class.getName());
     }
@@ -96,8 +101,24 @@ public final class ChainlogSystem implements TargetSystem {
     cluster.closeClient();
     return new ChainlogCluster(
         new Endpoint(
-            String.join(",", cluster.getBootstrap()), LocalCluster.DEFAULT_TOPIC, Map.of()),
+            String.join(",", cluster.getBootstrap()),
+            LocalCluster.DEFAULT_TOPIC,
+            size.tls() ? writeTlsSettings(cluster, directory) : Map.of()),
         cluster);
+  }
+
+  private static Map<String, String> writeTlsSettings(LocalCluster cluster, Path directory)
+      throws IOException {
+    Path credentialFile = directory.resolve("bench.credential");
+    Files.createFile(
+        credentialFile,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(credentialFile, cluster.createClientOptions().build().getCredential());
+    return Map.of(
+        ChainlogDriver.CA_FILE,
+        cluster.getAuthorityDirectory().resolve(SecurityFiles.CA_CERTIFICATE).toString(),
+        ChainlogDriver.CREDENTIAL_FILE,
+        credentialFile.toString());
   }
 
   private static boolean needsInstrumentation(Workload workload, boolean controllers) {
@@ -113,10 +134,12 @@ public final class ChainlogSystem implements TargetSystem {
             "faults has the action %s, which needs a local cluster; with --bootstrap only reconnect_clients is possible"
                 .formatted(fault.action().getKey()));
       }
-      if ((fault.action() == Action.SLOW_DISK || fault.action() == Action.FULL_DISK)
+      if ((fault.action() == Action.SLOW_DISK
+              || fault.action() == Action.FULL_DISK
+              || fault.action() == Action.SLOW_NETWORK)
           && fault.maySelect(true)) {
         throw new IllegalArgumentException(
-            "faults has %s with the target %s; expected nodes, because the Raft library does a controller's disk I/O"
+            "faults has %s with the target %s; expected nodes, because the Raft library does a controller's I/O"
                 .formatted(fault.action().getKey(), fault.formatTargets()));
       }
     }

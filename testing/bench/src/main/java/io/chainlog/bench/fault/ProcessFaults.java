@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -27,8 +28,10 @@ final class ProcessFaults {
       case KILL, WIPE, ROLLBACK -> process.killProcess();
       case STOP -> process.stopProcess();
       case PAUSE -> process.pauseProcess();
+      case STUTTER -> pausePeriodically(fault, process, startNanos);
       case CORRUPT -> DataCorruption.corruptData(process.getDataDirectory(), random);
-      case SLOW_DISK, FULL_DISK, ISOLATE -> setSwitches(process, createSwitches(fault), true);
+      case SLOW_DISK, FULL_DISK, SLOW_NETWORK, ISOLATE ->
+          setSwitches(process, createSwitches(fault), true);
       case RECONNECT_CLIENTS -> throw new IllegalArgumentException("it has no target: " + fault);
     }
     if (fault.action() == Fault.Action.WIPE) {
@@ -45,7 +48,9 @@ final class ProcessFaults {
         startNanos + Workload.convertToNanos(fault.durationS()) - System.nanoTime());
     switch (fault.action()) {
       case PAUSE -> process.resumeProcess();
-      case SLOW_DISK, FULL_DISK, ISOLATE -> setSwitches(process, createSwitches(fault), false);
+      case STUTTER -> {}
+      case SLOW_DISK, FULL_DISK, SLOW_NETWORK, ISOLATE ->
+          setSwitches(process, createSwitches(fault), false);
       default -> process.startProcess();
     }
   }
@@ -67,6 +72,19 @@ final class ProcessFaults {
     new DiskSnapshot(process.getDataDirectory(), name).deleteFiles();
   }
 
+  private static void pausePeriodically(Fault fault, TargetProcess process, long startNanos)
+      throws InterruptedException {
+    double durationMs = Objects.requireNonNull(fault.durationS()) * 1000;
+    for (long elapsedMs = 0; elapsedMs < Math.round(durationMs); elapsedMs += fault.periodMs()) {
+      TimeUnit.NANOSECONDS.sleep(startNanos + elapsedMs * 1_000_000 - System.nanoTime());
+      // Both signals take equally long to send, so the pause counts from before the first.
+      long resumeNanos = System.nanoTime() + fault.pauseMs() * 1_000_000L;
+      process.pauseProcess();
+      TimeUnit.NANOSECONDS.sleep(resumeNanos - System.nanoTime());
+      process.resumeProcess();
+    }
+  }
+
   /** Returns whether the switches changed. */
   private synchronized boolean setSwitches(
       TargetProcess process, FaultSwitches switches, boolean on) throws IOException {
@@ -80,13 +98,16 @@ final class ProcessFaults {
 
   private static FaultSwitches createSwitches(Fault fault) {
     return new FaultSwitches(
-        fault.delayMs(),
+        fault.action() == Fault.Action.SLOW_DISK ? fault.delayMs() : 0,
         fault.action() == Fault.Action.FULL_DISK,
         fault.action() == Fault.Action.ISOLATE ? Set.of(fault.from()) : Set.of(),
-        Set.of());
+        Set.of(),
+        fault.action() == Fault.Action.SLOW_NETWORK
+            ? List.of(new FaultSwitches.LinkLimit(fault.from(), fault.delayMs(), fault.mbitPerS()))
+            : List.of());
   }
 
   private static FaultSwitches createSnapshotSwitches(String name) {
-    return new FaultSwitches(0, false, Set.of(), Set.of(name));
+    return new FaultSwitches(0, false, Set.of(), Set.of(name), List.of());
   }
 }

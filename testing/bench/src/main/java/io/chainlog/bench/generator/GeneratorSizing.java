@@ -39,6 +39,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
   private static final int BASE_HEAP_BYTES = 256 << 20;
   private static final int HISTORY_BYTES_PER_APPEND = 48;
   private static final int BYTES_PER_CONNECTION = 10_000;
+  private static final int BYTES_PER_TLS_CONNECTION = 40_000;
 
   /** About two seconds of garbage, so that the collector runs rarely and never stalls a thread. */
   private static final int HEAP_BYTES_PER_APPEND_PER_S = 7000;
@@ -47,9 +48,9 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
     Workload workload = plan.getWorkload();
     Shard shard = plan.getShard();
     int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-    // One more than the heads, for the member that a client asks during a failover.
+    // A head and its successor for each log, and a node for route queries.
     long connectionsPerClient =
-        Math.min(workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
+        Math.min(2 * workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
     long connectionCount = Math.max(1, plan.listShardClients().length) * connectionsPerClient;
     int processCount = (int) Math.ceilDiv(connectionCount, findDescriptorLimit() * 4 / 5);
 
@@ -67,7 +68,8 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
     double sharedHeapBytes =
         ratePerS * HEAP_BYTES_PER_APPEND_PER_S
             + workload.estimateEntryCount() / shard.count() * HISTORY_BYTES_PER_APPEND
-            + (double) connectionCount * BYTES_PER_CONNECTION;
+            + (double) connectionCount
+                * (workload.cluster().tls() ? BYTES_PER_TLS_CONNECTION : BYTES_PER_CONNECTION);
     long heapMib = (long) (BASE_HEAP_BYTES + sharedHeapBytes / processCount) >> 20;
     return new GeneratorSizing(
         processCount,

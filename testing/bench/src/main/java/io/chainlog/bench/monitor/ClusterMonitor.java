@@ -106,6 +106,7 @@ public final class ClusterMonitor implements AutoCloseable {
                 new ClusterEvent(
                     Math.round(item.timeNanos() / 1e6) / 1e3,
                     item.change().log(),
+                    item.change().memberCount(),
                     (int)
                         item.change().failedMembers().stream()
                             .filter(id -> !hasFault(faults, id, item.timeNanos()))

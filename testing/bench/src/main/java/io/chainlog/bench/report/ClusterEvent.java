@@ -5,4 +5,5 @@ package io.chainlog.bench.report;
  *
  * @param unnecessaryRemovals members that it removed for a fault although the run injected none
  */
-public record ClusterEvent(double timeS, int log, int unnecessaryRemovals, String description) {}
+public record ClusterEvent(
+    double timeS, int log, int memberCount, int unnecessaryRemovals, String description) {}

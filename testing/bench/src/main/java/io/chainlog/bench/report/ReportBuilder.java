@@ -110,6 +110,21 @@ public final class ReportBuilder {
     boolean local = rssMib > 0;
     double controllerCores = computeRate(phase, ResourceSample::controllerCpuS);
     double serverCores = controllerCores + computeRate(phase, ResourceSample::nodeCpuS);
+    Percentiles busiestLogAppendMs = total.getLogAppends(index, 0).getPercentiles();
+    Map<Integer, Latencies> logAppends = total.logAppends.getOrDefault(index, Map.of());
+    double[] logP99sMs =
+        logAppends.values().stream()
+            .mapToDouble(appends -> appends.getPercentiles().p99())
+            .sorted()
+            .toArray();
+    double shortChainAppendCount =
+        logAppends.entrySet().stream()
+            .mapToDouble(
+                log ->
+                    log.getValue().getCount()
+                        * ShortChainTime.computeFraction(
+                            first.events(), log.getKey(), workload.cluster().chainLength(), phase))
+            .sum();
     return new Report.Phase(
         phase.name(),
         roundFigure(interval.appends.getCount() / durationS),
@@ -118,11 +133,11 @@ public final class ReportBuilder {
         interval.appends.getPercentiles(),
         interval.deliveries.getPercentiles(),
         interval.reads.getPercentiles(),
-        total.logAppends.getOrDefault(index, Map.of()).values().stream()
-            .mapToDouble(appends -> appends.getPercentiles().p99())
-            .max()
-            .orElse(0),
+        logP99sMs[logP99sMs.length - 1],
+        logP99sMs[logP99sMs.length / 2],
+        busiestLogAppendMs,
         events.stream().mapToInt(ClusterEvent::unnecessaryRemovals).sum(),
+        1 - shortChainAppendCount / Math.max(1, interval.appends.getCount()),
         local && acknowledgedPerS > 0 ? roundFigure(serverCores * 1e6 / acknowledgedPerS) : null,
         local ? rssMib : null,
         local ? roundFigure(controllerCores) : null,

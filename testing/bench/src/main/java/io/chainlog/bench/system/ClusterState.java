@@ -36,7 +36,8 @@ public record ClusterState(
    * @param timeMs the controller's wall clock
    * @param failedMembers those that were removed for a fault
    */
-  public record Change(long timeMs, int log, List<String> failedMembers, String description) {}
+  public record Change(
+      long timeMs, int log, int memberCount, List<String> failedMembers, String description) {}
 
   public boolean isWhole() {
     return chains.stream().allMatch(Chain::whole);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One scheduled fault.
  *
  * @param durationS null only for a process that is never restarted and for instantaneous actions
+ * @param mbitPerS the rate of a slow network, or 0 for no limit
  * @param whenWhole whether it waits for earlier faults to end, whole chains and ready controllers
  */
 public record Fault(
@@ -18,6 +19,9 @@ public record Fault(
     double ageS,
     int delayMs,
     Traffic from,
+    double mbitPerS,
+    int pauseMs,
+    int periodMs,
     boolean whenWhole) {
 
   public enum Action {
@@ -30,7 +34,9 @@ public record Fault(
     SLOW_DISK,
     FULL_DISK,
     ISOLATE,
-    RECONNECT_CLIENTS;
+    RECONNECT_CLIENTS,
+    STUTTER,
+    SLOW_NETWORK;
 
     public boolean endsProcess() {
       return this == KILL || this == STOP || this == WIPE || this == ROLLBACK;
@@ -41,7 +47,7 @@ public record Fault(
     }
   }
 
-  /** The traffic that {@link Action#ISOLATE} drops. */
+  /** The traffic that {@link Action#ISOLATE} drops or {@link Action#SLOW_NETWORK} delays. */
   public enum Traffic {
     ALL,
     CONTROLLERS,

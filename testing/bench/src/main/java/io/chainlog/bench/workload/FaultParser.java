@@ -4,8 +4,8 @@ import io.chainlog.bench.workload.Fault.Action;
 import io.chainlog.bench.workload.Fault.Traffic;
 import io.chainlog.bench.workload.Workload.ClusterSize;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys {@code faults} and {@code random_faults}. */
 final class FaultParser {
   private static final double DEFAULT_DURATION_S = 0.2;
+  private static final int MAX_DELAY_MS = 3_600_000;
 
   private final ClusterSize cluster;
   private final double runDurationS;
@@ -34,6 +35,18 @@ final class FaultParser {
   private Fault readFault(JsonFields fields) {
     double atS = fields.getRequiredNumber("at_s", 0, runDurationS);
     Action action = fields.parseEnum("action", fields.getString("action", ""), Action.class);
+    boolean slowNetwork = action == Action.SLOW_NETWORK;
+    int delayMs =
+        slowNetwork || action == Action.SLOW_DISK
+            ? fields.getInt("delay_ms", 0, slowNetwork ? 0 : 1, MAX_DELAY_MS)
+            : 0;
+    Double mbitPerS = slowNetwork ? fields.findNumber("mbit_per_s", 0.001, 1_000_000) : null;
+    if (slowNetwork) {
+      fields.require(
+          "delay_ms", delayMs > 0 || mbitPerS != null, "at least 1 unless mbit_per_s is given");
+    }
+    int periodMs = action == Action.STUTTER ? fields.getInt("period_ms", 0, 2, MAX_DELAY_MS) : 0;
+    int pauseMs = action == Action.STUTTER ? fields.getInt("pause_ms", 0, 1, periodMs - 1) : 0;
     return new Fault(
         atS,
         action,
@@ -42,8 +55,11 @@ final class FaultParser {
         action == Action.ROLLBACK
             ? fields.getRequiredNumber("age_s", 0, WorkloadParser.MAX_SECONDS)
             : 0,
-        action == Action.SLOW_DISK ? fields.getInt("delay_ms", 0, 1, 3_600_000) : 0,
-        action == Action.ISOLATE ? fields.getEnum("from", Traffic.ALL) : Traffic.ALL,
+        delayMs,
+        slowNetwork || action == Action.ISOLATE ? fields.getEnum("from", Traffic.ALL) : Traffic.ALL,
+        Objects.requireNonNullElse(mbitPerS, 0.0),
+        pauseMs,
+        periodMs,
         fields.getBoolean("when_whole", false));
   }
 
@@ -74,9 +90,11 @@ final class FaultParser {
   }
 
   private List<Fault> readRandomFaults(JsonFields fields, long seed) {
-    List<String> allActions = Arrays.stream(Action.values()).map(Action::getKey).toList();
+    // A longer default list would change the schedule that an existing file's seed draws.
+    List<String> defaultActions =
+        EnumSet.range(Action.KILL, Action.RECONNECT_CLIENTS).stream().map(Action::getKey).toList();
     List<Action> actions =
-        fields.getStrings("actions", allActions).stream()
+        fields.getStrings("actions", defaultActions).stream()
             .map(text -> fields.parseEnum("actions", text, Action.class))
             .toList();
     return new RandomFaults(cluster, actions, seed)

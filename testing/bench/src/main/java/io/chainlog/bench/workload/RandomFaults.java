@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 final class RandomFaults {
   private static final double MAX_DURATION_S = 3;
   private static final double MAX_AGE_S = 3;
+  private static final int STUTTER_PAUSE_MS = 30;
+  private static final int STUTTER_PERIOD_MS = 200;
 
   private final ClusterSize cluster;
   private final List<Action> actions;
@@ -50,8 +52,15 @@ final class RandomFaults {
             .toList(),
         instantaneous ? null : roundToMillis(random.nextDouble(0.05, MAX_DURATION_S)),
         action == Action.ROLLBACK ? roundToMillis(random.nextDouble(0.5, MAX_AGE_S)) : 0,
-        action == Action.SLOW_DISK ? drawItem(List.of(20, 200, 1000)) : 0,
-        action == Action.ISOLATE ? drawItem(List.of(Traffic.values())) : Traffic.ALL,
+        action == Action.SLOW_NETWORK || action == Action.SLOW_DISK
+            ? drawItem(List.of(20, 200, 1000))
+            : 0,
+        action == Action.SLOW_NETWORK || action == Action.ISOLATE
+            ? drawItem(List.of(Traffic.values()))
+            : Traffic.ALL,
+        0,
+        STUTTER_PAUSE_MS,
+        STUTTER_PERIOD_MS,
         action == Action.WIPE || action == Action.ROLLBACK || action == Action.CORRUPT);
   }
 
@@ -64,8 +73,8 @@ final class RandomFaults {
     String process = random.nextInt(4) == 0 ? controller : node;
     return switch (action) {
       case RECONNECT_CLIENTS -> List.of();
-      case CORRUPT, SLOW_DISK, FULL_DISK -> List.of(node);
-      case WIPE, ROLLBACK, STOP, ISOLATE -> List.of(process);
+      case CORRUPT, SLOW_DISK, FULL_DISK, SLOW_NETWORK -> List.of(node);
+      case WIPE, ROLLBACK, STOP, ISOLATE, STUTTER -> List.of(process);
       case KILL, PAUSE -> random.nextInt(3) == 0 ? drawGroup(node, controller) : List.of(process);
     };
   }

@@ -25,7 +25,7 @@ public record Workload(
     List<String> neverRestartedIds,
     double drainTimeoutS) {
 
-  public record ClusterSize(int nodes, int controllers, int logs, int chainLength) {}
+  public record ClusterSize(int nodes, int controllers, int logs, int chainLength, boolean tls) {}
 
   /** Payload bytes stored before the first phase, in entries of {@code entryBytes}. */
   public record Preload(long hottestBytes, long eachBytes, int entryBytes) {

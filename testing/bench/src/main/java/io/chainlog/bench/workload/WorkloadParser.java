@@ -128,7 +128,8 @@ public final class WorkloadParser {
         nodes,
         fields.getInt("controllers", 3, 1, 9),
         fields.getInt("logs", 64, 1, MAX_LOGS),
-        fields.getInt("chain_length", 3, 1, nodes));
+        fields.getInt("chain_length", 3, 1, nodes),
+        fields.getBoolean("tls", false));
   }
 
   private static Preload readPreload(JsonFields fields) {

@@ -28,7 +28,7 @@ class FaultyDirectoryTest {
         directory.createFile(name);
         writeText(directory, name, 0, "old bytes");
       }
-      switches.set(new FaultSwitches(0, false, Set.of(), Set.of("0")));
+      switches.set(new FaultSwitches(0, false, Set.of(), Set.of("0"), List.of()));
       directory.updateSnapshots();
 
       writeText(directory, "overwritten", 0, "new");
@@ -56,7 +56,7 @@ class FaultyDirectoryTest {
       var directory = new FaultyDirectory(disk, data, switches::get);
       directory.createFile("file");
       writeText(directory, "file", 0, "allocated");
-      switches.set(new FaultSwitches(0, true, Set.of(), Set.of()));
+      switches.set(new FaultSwitches(0, true, Set.of(), Set.of(), List.of()));
 
       writeText(directory, "file", 0, "overwrite");
       assertThat(directory.getFreeBytes()).isZero();

@@ -20,7 +20,7 @@ class WorkloadParserTest {
   void usesDocumentedDefaultsForOmittedKeys() {
     Workload workload = WorkloadParser.parseWorkload("{}");
 
-    assertThat(workload.cluster()).isEqualTo(new Workload.ClusterSize(6, 3, 64, 3));
+    assertThat(workload.cluster()).isEqualTo(new Workload.ClusterSize(6, 3, 64, 3, false));
     assertThat(workload.clients())
         .isEqualTo(new Workload.Clients(1000, 1, 0, Workload.RequestIdOrder.SEQUENTIAL, 0, 0));
     assertThat(workload.readers()).isEqualTo(new Workload.Readers(3, 0, 0, 100, 100));
@@ -80,6 +80,8 @@ class WorkloadParserTest {
           {"faults": [{"at_s": 1, "action": "kill", "age_s": 1}]}| unknown key faults[0].age_s
           {"faults": [{"at_s": 1, "action": "kill", "target": "head:64"}]} | faults[0].target is "head:64"
           {"random_faults": {"actions": ["melt"]}}               | random_faults.actions is ["melt"]
+          {"faults": [{"at_s": 1, "action": "slow_network"}]}    | faults[0].delay_ms is omitted
+          {"faults": [{"at_s": 1, "action": "stutter", "pause_ms": 9, "period_ms": 9}]} | faults[0].pause_ms is 9
           {"seed": 1, "seed": 2}                                 | seed
           {"seed":                                               | invalid JSON at line 1
           []                                                     | workload is []
@@ -116,7 +118,9 @@ class WorkloadParserTest {
 
     assertThat(WorkloadParser.parseWorkload(json.formatted(1)).faults()).isEqualTo(faults);
     assertThat(WorkloadParser.parseWorkload(json.formatted(2)).faults()).isNotEqualTo(faults);
-    assertThat(faults).extracting(Fault::action).contains(Action.values());
+    assertThat(faults)
+        .extracting(Fault::action)
+        .hasSameElementsAs(EnumSet.complementOf(EnumSet.of(Action.STUTTER, Action.SLOW_NETWORK)));
     assertThat(faults)
         .filteredOn(fault -> EnumSet.of(Action.WIPE, Action.ROLLBACK).contains(fault.action()))
         .allMatch(
