@@ -42,7 +42,7 @@ public final class ChainlogClient implements AutoCloseable {
   /** Creates a client with a {@link ClientRuntime} of its own, which closes with it. */
   public static ChainlogClient connect(ClientOptions options, String clientId) {
     Arguments.encodeClientId(clientId);
-    return ClientRuntime.start(options).createClient(clientId, options.getCredential(), 0, true);
+    return ClientRuntime.start(options).createClient(clientId, null, 0, true);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a {@link ClientRuntime} and its clients. See {@link Builder}. */
@@ -17,7 +18,7 @@ public final class ClientOptions {
 
   private final List<String> bootstrapAddresses;
   private final int threadCount;
-  private final String credential;
+  private final Supplier<String> credential;
   private final @Nullable List<X509Certificate> trustedAuthorities;
   private final long clusterId;
   private final long appendTimeoutNanos;
@@ -26,6 +27,7 @@ public final class ClientOptions {
   private final int bufferBytes;
   private final boolean blockWhenFull;
   private final int subscriptionCreditBytes;
+  private final long totalSubscriptionBytes;
 
   private ClientOptions(Builder builder) {
     bootstrapAddresses = builder.bootstrapAddresses;
@@ -39,6 +41,7 @@ public final class ClientOptions {
     bufferBytes = builder.bufferBytes;
     blockWhenFull = builder.blockWhenFull;
     subscriptionCreditBytes = builder.subscriptionCreditBytes;
+    totalSubscriptionBytes = builder.totalSubscriptionBytes;
   }
 
   /** Starts with the addresses of any nodes, as {@code HOST:PORT[,HOST:PORT...]}. */
@@ -48,9 +51,10 @@ public final class ClientOptions {
 
   /** Returns a builder that starts with these settings. */
   public Builder toBuilder() {
-    return new Builder(String.join(",", bootstrapAddresses))
+    var builder = new Builder(String.join(",", bootstrapAddresses));
+    builder.credential = credential;
+    return builder
         .setThreadCount(threadCount)
-        .setCredential(credential)
         .setTrustedAuthorities(trustedAuthorities)
         .setClusterId(clusterId)
         .setAppendTimeout(Duration.ofNanos(appendTimeoutNanos))
@@ -58,7 +62,8 @@ public final class ClientOptions {
         .setSilenceTimeout(Duration.ofNanos(silenceTimeoutNanos))
         .setBufferBytes(bufferBytes)
         .setBlockWhenFull(blockWhenFull)
-        .setSubscriptionCreditBytes(subscriptionCreditBytes);
+        .setSubscriptionCreditBytes(subscriptionCreditBytes)
+        .setTotalSubscriptionBytes(totalSubscriptionBytes);
   }
 
   public List<String> getBootstrapAddresses() {
@@ -70,7 +75,7 @@ public final class ClientOptions {
   }
 
   public String getCredential() {
-    return credential;
+    return credential.get();
   }
 
   public @Nullable List<X509Certificate> getTrustedAuthorities() {
@@ -105,11 +110,16 @@ public final class ClientOptions {
     return subscriptionCreditBytes;
   }
 
+  /** Returns the configured limit, raised to what one subscription's credit needs. */
+  public long getTotalSubscriptionBytes() {
+    return Math.max(totalSubscriptionBytes, 2L * subscriptionCreditBytes);
+  }
+
   /** Each setter throws {@link IllegalArgumentException} for a value out of range. */
   public static final class Builder {
     private final List<String> bootstrapAddresses;
     private int threadCount = 1;
-    private String credential = "";
+    private Supplier<String> credential = () -> "";
     private @Nullable List<X509Certificate> trustedAuthorities;
     private long clusterId;
     private Duration appendTimeout = Duration.ofMinutes(2);
@@ -118,6 +128,7 @@ public final class ClientOptions {
     private int bufferBytes = 32 << 20;
     private boolean blockWhenFull = true;
     private int subscriptionCreditBytes = 4 << 20;
+    private long totalSubscriptionBytes = 64 << 20;
 
     private Builder(String bootstrap) {
       bootstrapAddresses = Arrays.stream(bootstrap.split(",", -1)).map(String::strip).toList();
@@ -132,7 +143,17 @@ public final class ClientOptions {
 
     /** Sets the credential for route queries and for clients without their own. Default none. */
     public Builder setCredential(String credential) {
-      this.credential = credential.strip();
+      String stripped = CredentialFile.stripCredential(credential);
+      this.credential = () -> stripped;
+      return this;
+    }
+
+    /**
+     * Like {@link #setCredential}, but each new connection reads {@code file}, which may be
+     * renewed.
+     */
+    public Builder setCredentialFile(Path file) {
+      credential = new CredentialFile(file);
       return this;
     }
 
@@ -156,7 +177,7 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Accepts only nodes of this cluster. Default 0: the cluster of the first node reached. */
+    /** Accepts only nodes of this cluster. Default 0: the cluster of the bootstrap addresses. */
     public Builder setClusterId(long clusterId) {
       this.clusterId = clusterId;
       return this;
@@ -203,6 +224,13 @@ public final class ClientOptions {
     /** Sets how far a node may send ahead of each subscription's listener. Default 4 MiB. */
     public Builder setSubscriptionCreditBytes(int creditBytes) {
       subscriptionCreditBytes = (int) Arguments.checkRange("creditBytes", creditBytes, 1, 1 << 30);
+      return this;
+    }
+
+    /** Sets the limit of the undelivered entries of all subscriptions together. Default 64 MiB. */
+    public Builder setTotalSubscriptionBytes(long byteCount) {
+      totalSubscriptionBytes =
+          Arguments.checkRange("totalSubscriptionBytes", byteCount, 1024, Long.MAX_VALUE);
       return this;
     }
 

@@ -54,18 +54,19 @@ public final class ClientRuntime implements AutoCloseable {
 
   /** Creates a client. Only one live client may append with {@code clientId}. */
   public ChainlogClient createClient(String clientId) {
-    return createClient(clientId, options.getCredential());
+    return createClient(clientId, allocateLoopIndex());
   }
 
   /** Creates a client whose connections present {@code credential}. */
   public ChainlogClient createClient(String clientId, String credential) {
-    int loopIndex = Math.floorMod(createdClientCount.getAndIncrement(), groups.size());
-    return createClient(clientId, credential, loopIndex, false);
+    checkCredential(credential);
+    return createClient(
+        clientId, CredentialFile.stripCredential(credential), allocateLoopIndex(), false);
   }
 
   /** Creates a client on the event loop {@link #getEventLoop getEventLoop(loopIndex)}. */
   public ChainlogClient createClient(String clientId, int loopIndex) {
-    return createClient(clientId, options.getCredential(), loopIndex, false);
+    return createClient(clientId, null, loopIndex, false);
   }
 
   /**
@@ -78,17 +79,20 @@ public final class ClientRuntime implements AutoCloseable {
     SslContext sslContext = NettyTransport.createSslContext(options.getTrustedAuthorities());
     var group = new ClientGroup(createEnvironment(loop, sslContext), options);
     isolatedGroups.put(group, loop);
-    return createClient(group, clientId, options.getCredential(), loopIndex, false);
+    return createClient(group, clientId, null, loopIndex, false);
   }
 
   ChainlogClient createClient(
-      String clientId, String credential, int loopIndex, boolean ownsRuntime) {
+      String clientId, @Nullable String credential, int loopIndex, boolean ownsRuntime) {
     return createClient(groups.get(loopIndex), clientId, credential, loopIndex, ownsRuntime);
   }
 
   private ChainlogClient createClient(
-      ClientGroup group, String clientId, String credential, int loopIndex, boolean ownsRuntime) {
-    checkCredential(credential);
+      ClientGroup group,
+      String clientId,
+      @Nullable String credential,
+      int loopIndex,
+      boolean ownsRuntime) {
     var handle =
         new ClientHandle(
             this,
@@ -145,6 +149,10 @@ public final class ClientRuntime implements AutoCloseable {
       EventLoop loop, @Nullable SslContext sslContext) {
     return new CoreEnvironment(
         new EventLoopScheduler(loop), new NettyConnector(sslContext, loop), new SplittableRandom());
+  }
+
+  private int allocateLoopIndex() {
+    return Math.floorMod(createdClientCount.getAndIncrement(), groups.size());
   }
 
   private void closeClient(ClientHandle handle) {

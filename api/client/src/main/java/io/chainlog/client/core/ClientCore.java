@@ -170,7 +170,12 @@ public final class ClientCore {
 
   private CompletableFuture<String> queryAdmin(String json, boolean prefersConnected) {
     var target = new Query.Target(routes.targetAnyNode().addresses(), null, prefersConnected);
-    return Query.startQuery(pool, target, id -> new Request.Admin(id, json), Response.Admin.class)
+    return routes
+        .checkBootstrap()
+        .thenCompose(
+            checked ->
+                Query.startQuery(
+                    pool, target, id -> new Request.Admin(id, json), Response.Admin.class))
         .whenComplete((answer, failure) -> hasAdminRequestFailed = failure != null)
         .thenApply(Response.Admin::json);
   }

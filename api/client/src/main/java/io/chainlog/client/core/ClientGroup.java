@@ -2,6 +2,7 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.ClientOptions;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of one thread, which share its timer and its copy of the routes. */
 public final class ClientGroup {
@@ -36,8 +37,11 @@ public final class ClientGroup {
         resolver);
   }
 
-  /** Safe on any thread. The client itself is used only on the group's thread. */
-  public ClientCore createClient(String clientId, String credential) {
+  /**
+   * Safe on any thread. The client itself is used only on the group's thread. A null {@code
+   * credential} selects that of the options.
+   */
+  public ClientCore createClient(String clientId, @Nullable String credential) {
     return new ClientCore(
         new SessionPool(context, credential, IDLE_TIMEOUT_NANOS), routes, clientId);
   }

@@ -20,6 +20,7 @@ final class CoreContext {
   final Connector connector;
   final RandomGenerator random;
   final ActivityScheduler activities;
+  final SubscriptionBudget subscriptionBudget;
 
   /** Shared by all threads of a runtime; 0 until the first handshake. */
   final AtomicLong clusterId;
@@ -42,6 +43,7 @@ final class CoreContext {
     connector = environment.connector();
     random = environment.random();
     activities = new ActivityScheduler(scheduler);
+    subscriptionBudget = new SubscriptionBudget(options);
   }
 
   long getNowNanos() {

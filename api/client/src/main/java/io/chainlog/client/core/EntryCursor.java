@@ -17,6 +17,7 @@ final class EntryCursor {
   /** The index of {@code nextOffset} in the first batch, or 0 if that batch is not started. */
   private int entryIndex;
 
+  private long receivedBytes;
   private long consumedBytes;
 
   EntryCursor(long firstOffset) {
@@ -32,8 +33,20 @@ final class EntryCursor {
     return consumedBytes;
   }
 
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  /** Returns the first offset that has not arrived. */
+  long getReceivedOffset() {
+    return batches.isEmpty() ? nextOffset : batches.getLast().getEndOffset();
+  }
+
   void addBatches(List<RecordBatch> received) {
-    batches.addAll(received);
+    for (RecordBatch batch : received) {
+      batches.add(batch);
+      receivedBytes += batch.getByteCount();
+    }
   }
 
   /**

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Heartbeats stop on every member while a chain is broken, so their absence alone does not show
  * which member failed. It makes the subscription poll the route, and the subscription moves when
- * the route no longer lists its member, when the connection ends, or after a longer silence.
+ * the route no longer lists its member, when the connection ends, or after a longer silence. A
+ * heartbeat counts as silence if the member withholds entries for which it has credit.
+ *
+ * <p>A paused subscription that exceeds the {@link SubscriptionBudget} is suspended: it leaves its
+ * member, discards its undelivered entries, and fetches them again when it resumes.
  */
 public final class LogSubscription extends Activity implements Subscription {
   /** The node's heartbeat interval, which does not count as waiting. */
@@ -46,7 +50,12 @@ public final class LogSubscription extends Activity implements Subscription {
   private EntryCursor cursor = new EntryCursor(0);
   private @Nullable Attempt attempt;
   private boolean isPaused;
+  private boolean isSuspended;
   private boolean isClosed;
+
+  /** This subscription's part of the budget's buffered bytes. */
+  private long bufferedBytes;
+
   private int failureCount;
   private int timeoutCount;
   private long retryNanos;
@@ -85,11 +94,18 @@ public final class LogSubscription extends Activity implements Subscription {
     if (isPaused) {
       isPaused = false;
       context.scheduler.schedule(0, this::deliverEntries);
+      if (isSuspended) {
+        lastResponseNanos = context.getNowNanos();
+        context.activities.runActivityLater(this);
+      }
     }
   }
 
   @Override
   public void close() {
+    if (!isClosed && log != null) {
+      context.subscriptionBudget.addSubscriptions(-1);
+    }
     isClosed = true;
     endAttempt();
   }
@@ -103,6 +119,12 @@ public final class LogSubscription extends Activity implements Subscription {
     }
     if (isClosed || log == null || members == null) {
       return IDLE;
+    }
+    if (isSuspended && isPaused) {
+      return Long.MAX_VALUE;
+    } else if (isSuspended) {
+      isSuspended = false;
+      startAttempt(members.getAddress(), log, nowNanos);
     }
     List<String> addresses = log.getAddresses();
     if (attempt != null && !addresses.isEmpty()) {
@@ -143,6 +165,10 @@ public final class LogSubscription extends Activity implements Subscription {
   }
 
   private void startAtOffset(LogState resolvedLog, long offset) {
+    if (isClosed) {
+      return;
+    }
+    context.subscriptionBudget.addSubscriptions(1);
     log = resolvedLog;
     cursor = new EntryCursor(offset);
     members = new MemberSelector(resolvedLog);
@@ -157,12 +183,23 @@ public final class LogSubscription extends Activity implements Subscription {
       while (!isPaused && !isClosed && (entry = cursor.readEntry()) != null) {
         listener.handleEntry(entry);
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
+      // The cursor has passed the entry, so delivery must not continue after any kind of failure.
       failSubscription(e);
     }
-    if (attempt != null) {
+    updateBufferedBytes();
+    if (isPaused && bufferedBytes > 0 && context.subscriptionBudget.isExceeded()) {
+      isSuspended = true;
+      endAttempt();
+    } else if (attempt != null) {
       attempt.grantCredit();
     }
+  }
+
+  private void updateBufferedBytes() {
+    long previousBytes = bufferedBytes;
+    bufferedBytes = cursor.getReceivedBytes() - cursor.getConsumedBytes();
+    context.subscriptionBudget.addBufferedBytes(bufferedBytes - previousBytes);
   }
 
   private void startAttempt(String address, LogState subscribedLog, long nowNanos) {
@@ -177,6 +214,7 @@ public final class LogSubscription extends Activity implements Subscription {
       attempt = null;
     }
     cursor = new EntryCursor(cursor.getNextOffset());
+    updateBufferedBytes();
   }
 
   private void scheduleRetry() {
@@ -212,7 +250,7 @@ public final class LogSubscription extends Activity implements Subscription {
     private int correlationId;
 
     private long silenceStartNanos;
-    private long creditedBytes;
+    private long grantedBytes;
 
     Attempt(NodeSession session, LogState subscribedLog, long nowNanos) {
       this.session = session;
@@ -234,7 +272,8 @@ public final class LogSubscription extends Activity implements Subscription {
       }
       if (session.isReady()) {
         correlationId = session.addHandler(this, nowNanos);
-        int creditBytes = context.options.getSubscriptionCreditBytes();
+        int creditBytes = context.subscriptionBudget.computeCreditBytes();
+        grantedBytes = creditBytes;
         session.sendRequest(
             new Request.Subscribe(correlationId, logId, cursor.getNextOffset(), creditBytes));
       } else if (session.getFatalFailure() != null) {
@@ -245,9 +284,10 @@ public final class LogSubscription extends Activity implements Subscription {
     }
 
     void grantCredit() {
-      long freedBytes = cursor.getConsumedBytes() - creditedBytes;
-      if (correlationId != 0 && freedBytes > context.options.getSubscriptionCreditBytes() / 4) {
-        creditedBytes += freedBytes;
+      int creditBytes = context.subscriptionBudget.computeCreditBytes();
+      long freedBytes = cursor.getConsumedBytes() + creditBytes - grantedBytes;
+      if (correlationId != 0 && freedBytes > creditBytes / 4) {
+        grantedBytes += freedBytes;
         session.sendRequest(new Request.GrantCredit(correlationId, logId, (int) freedBytes));
       }
     }
@@ -264,9 +304,13 @@ public final class LogSubscription extends Activity implements Subscription {
     public void handleResponse(Response response) {
       if (response instanceof Response.Entries entries) {
         lastResponseNanos = context.getNowNanos();
-        silenceStartNanos = lastResponseNanos;
         failureCount = 0;
-        timeoutCount = 0;
+        if (!entries.batches().isEmpty()
+            || entries.latestOffset() <= cursor.getReceivedOffset()
+            || cursor.getReceivedBytes() >= grantedBytes) {
+          silenceStartNanos = lastResponseNanos;
+          timeoutCount = 0;
+        }
         cursor.addBatches(entries.batches());
         deliverEntries();
         if (entries.latestOffset() >= 0 && !isClosed) {

@@ -29,6 +29,11 @@ final class MemberSelector {
     readerIndex = log.allocateReaderIndex();
   }
 
+  /** Returns the member that was selected last. */
+  String getAddress() {
+    return address;
+  }
+
   /** Returns the first member, or the next one after a failure. The route must not be empty. */
   String selectMember(long nowNanos) {
     List<String> addresses = log.getAddresses();

@@ -40,6 +40,8 @@ final class NodeSession extends Activity {
 
   private @Nullable ChainlogException lastFailure;
   private String nodeId = "";
+  private long clusterId;
+  private long handshakeNanos;
   private int maxPayloadBytes;
   private int lastCorrelationId;
 
@@ -67,6 +69,23 @@ final class NodeSession extends Activity {
 
   int getMaxPayloadBytes() {
     return maxPayloadBytes;
+  }
+
+  /** Returns the cluster id of the last handshake, or 0. */
+  long getClusterId() {
+    return clusterId;
+  }
+
+  /** Returns the duration of the last handshake. */
+  long getHandshakeNanos() {
+    return handshakeNanos;
+  }
+
+  void closeIfUnused() {
+    if (link != null && link.isWelcomed && handlers.isEmpty()) {
+      link.connection.close();
+      link = null;
+    }
   }
 
   boolean isReady() {
@@ -272,6 +291,8 @@ final class NodeSession extends Activity {
 
   private void handleWelcome(Link welcomedLink, Response.Welcome welcome) {
     nodeId = welcome.nodeId();
+    clusterId = welcome.clusterId();
+    handshakeNanos = context.getNowNanos() - welcomedLink.openNanos;
     context.clusterId.compareAndSet(0, welcome.clusterId());
     if (welcome.clusterId() == 0) {
       closeConnection(createFailure(ErrorCode.UNAVAILABLE, "it has not joined a cluster yet"));
@@ -332,6 +353,7 @@ final class NodeSession extends Activity {
   /** One connection. Its events are ignored once it is no longer the session's current one. */
   private final class Link implements ConnectionListener {
     final Connection connection = context.connector.openConnection(address, this);
+    final long openNanos = context.getNowNanos();
     boolean isConnected;
     boolean isLate;
     long secondAttemptNanos;
@@ -366,6 +388,11 @@ final class NodeSession extends Activity {
         handleWelcome(this, welcome);
       } else if (response instanceof Response.Stopping) {
         pool.connectToSuccessors(address);
+      } else if (isWelcomed
+          && response instanceof Response.Refused refused
+          && refused.code() == ErrorCode.UNAUTHENTICATED) {
+        // The credential may have been renewed since this handshake, so the next one decides.
+        closeConnection(createFailure(ErrorCode.UNAVAILABLE, refused.message()));
       } else {
         closeConnection(createFailure(response));
       }

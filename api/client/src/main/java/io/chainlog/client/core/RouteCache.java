@@ -86,6 +86,16 @@ final class RouteCache {
     return resolver.targetAnyNode();
   }
 
+  /** Completes on this thread with the outcome of the {@link BootstrapCheck}. */
+  CompletableFuture<Boolean> checkBootstrap() {
+    if (context.isClosed) {
+      return CompletableFuture.failedFuture(ClientCore.createClosedFailure());
+    }
+    return CompletableFuture.completedFuture(resolver)
+        .thenComposeAsync(RouteResolver::checkBootstrap, resolver::runOnThread)
+        .whenCompleteAsync((checked, failure) -> {}, this::runOnThread);
+  }
+
   void requestTopic(String topic) {
     resolver.runOnThread(() -> resolver.resolveTopic(topic));
   }

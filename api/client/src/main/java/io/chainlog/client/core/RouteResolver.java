@@ -9,8 +9,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queries routes for a whole runtime over connections of its own, and publishes them to every
@@ -37,6 +40,8 @@ final class RouteResolver {
 
   /** The topic generation of {@code requestedTopics} and {@code pollers}. */
   private long generation;
+
+  private @Nullable BootstrapCheck bootstrapCheck;
 
   RouteResolver(CoreContext context) {
     this.context = context;
@@ -66,6 +71,13 @@ final class RouteResolver {
     return new Query.Target(() -> knownAddresses, null);
   }
 
+  CompletableFuture<Boolean> checkBootstrap() {
+    if (bootstrapCheck == null || bootstrapCheck.isUndecided()) {
+      bootstrapCheck = new BootstrapCheck(pool);
+    }
+    return bootstrapCheck.startCheck();
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
   void resolveTopic(String topic) {
     if (generation != context.topicGeneration.get()) {
@@ -79,15 +91,22 @@ final class RouteResolver {
       return;
     }
     long queryGeneration = generation;
-    Query.startQuery(
-            pool, targetAnyNode(), id -> new Request.GetTopic(id, topic), Response.Topic.class)
+    checkBootstrap()
+        .thenCompose(
+            checked ->
+                Query.startQuery(
+                    pool,
+                    targetAnyNode(),
+                    id -> new Request.GetTopic(id, topic),
+                    Response.Topic.class))
         .whenComplete(
             (answer, failure) -> {
               if (queryGeneration != context.topicGeneration.get() && !pool.isClosed()) {
                 runOnThread(() -> resolveTopic(topic));
               } else if (failure != null) {
                 requestedTopics.remove(topic);
-                caches.forEach(cache -> cache.runOnThread(() -> cache.failTopic(topic, failure)));
+                Throwable cause = Objects.requireNonNull(failure.getCause());
+                caches.forEach(cache -> cache.runOnThread(() -> cache.failTopic(topic, cause)));
               } else {
                 publishTopic(topic, answer.logs(), queryGeneration);
               }

@@ -10,11 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One client's sessions, one for each address, shared by all its logs. */
 final class SessionPool {
   private final CoreContext context;
-  private final String credential;
+  private final @Nullable String credential;
   private final long idleTimeoutNanos;
   private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
 
@@ -23,7 +24,7 @@ final class SessionPool {
 
   private boolean isClosed;
 
-  SessionPool(CoreContext context, String credential, long idleTimeoutNanos) {
+  SessionPool(CoreContext context, @Nullable String credential, long idleTimeoutNanos) {
     this.context = context;
     this.credential = credential;
     this.idleTimeoutNanos = idleTimeoutNanos;
@@ -34,7 +35,7 @@ final class SessionPool {
   }
 
   String getCredential() {
-    return credential;
+    return credential == null ? context.options.getCredential() : credential;
   }
 
   long getIdleTimeoutNanos() {

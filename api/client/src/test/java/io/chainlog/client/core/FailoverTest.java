@@ -19,11 +19,15 @@ import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -266,5 +270,51 @@ class FailoverTest {
         .filteredOn(item -> item.request() instanceof Request.Admin)
         .extracting(FakeCluster.Received::address)
         .containsExactlyInAnyOrder(HEAD, TAIL);
+  }
+
+  @Test
+  void refusesBootstrapAddressesOfTwoClusters() {
+    cluster.clusterIds.put("other:1", 8L);
+    cluster.received.clear();
+    ClientCore mixed = network.createClient(ClientOptions.builder(HEAD + ",other:1," + TAIL));
+
+    assertThat(network.awaitResult(appendText(mixed, 1, "p")).message())
+        .contains("two clusters", "other:1", "clusterId=8");
+    assertThatThrownBy(() -> network.awaitResult(mixed.sendAdminRequest("{}")))
+        .hasMessageContaining("two clusters");
+    assertThat(
+            cluster.countRequests(Request.Append.class)
+                + cluster.countRequests(Request.Admin.class))
+        .isZero();
+  }
+
+  @Test
+  void startsAlthoughABootstrapAddressIsSilent() {
+    network.silentAddresses.add("silent:1");
+    var result =
+        appendText(network.createClient(ClientOptions.builder("silent:1," + TAIL)), 1, "p");
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(150);
+    assertThat(result.join().isAcknowledged()).isTrue();
+  }
+
+  @Test
+  void reconnectsWithARenewedCredentialWhenTheOldOneExpires(@TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("credential"), "\uFEFFold\r\n");
+    ClientCore truck =
+        network.createGroup(createOptions().setCredentialFile(file), 1).createClient("van", null);
+    network.awaitResult(appendText(truck, 1, "p"));
+    cluster.received.clear();
+    Files.writeString(file, "\uFEFFrenewed\r\n\r\n");
+    cluster.script =
+        request ->
+            cluster.countRequests(Request.Hello.class) == 0
+                    || (request instanceof Request.Hello hello
+                        && !hello.credential().equals("renewed"))
+                ? new Response.Refused(0, ErrorCode.UNAUTHENTICATED, "expired", null)
+                : null;
+
+    assertThat(network.awaitResult(appendText(truck, 2, "p")).offset()).isEqualTo(2);
   }
 }

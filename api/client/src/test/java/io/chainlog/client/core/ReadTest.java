@@ -24,6 +24,7 @@ import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ class ReadTest {
   private final SimulatedNetwork network = new SimulatedNetwork();
   private final FakeCluster cluster = network.cluster;
   private final ClientCore writer = network.createClient(createOptions());
-  private final ClientCore reader =
+  private ClientCore reader =
       network.createClient(createOptions().setSubscriptionCreditBytes(1000));
   private final List<Long> offsets = new ArrayList<>();
   private final CompletableFuture<ChainlogException> error = new CompletableFuture<>();
@@ -261,5 +262,60 @@ class ReadTest {
 
     assertThat(network.awaitResult(error)).hasCause(failure);
     assertDelivered(0, 1);
+  }
+
+  @Test
+  void stopsAtTheEntryWhoseListenerThrewAnError() {
+    appendEntries(5);
+    var failure = new NoClassDefFoundError("driver");
+    afterEntry =
+        () -> {
+          throw failure;
+        };
+    subscribeAt(StartPosition.atOffset(0));
+
+    assertThat(network.awaitResult(error)).hasCause(failure);
+    assertDelivered(0, 1);
+  }
+
+  @Test
+  void leavesAMemberThatSendsOnlyHeartbeatsWhileTheLogIsAhead() {
+    appendEntries(5);
+    cluster.script =
+        request -> {
+          if (request instanceof Request.Subscribe) {
+            cluster.unreadableAddresses.add(listSubscribedAddresses().get(0));
+          }
+          return null;
+        };
+    subscribeAt(StartPosition.atOffset(0));
+
+    assertThat(network.scheduler.runUntil(() -> offsets.size() == 5)).isLessThan(3500);
+    assertThat(listSubscribedAddresses()).hasSize(2);
+  }
+
+  @Test
+  void boundsTheUndeliveredBytesOfAllPausedSubscriptions() {
+    network.awaitAll(
+        IntStream.range(0, 300).mapToObj(id -> appendText(writer, id, "p".repeat(1000))).toList());
+    reader =
+        network.createClient(
+            createOptions().setSubscriptionCreditBytes(20_000).setTotalSubscriptionBytes(50_000));
+    var subscriptions =
+        IntStream.range(0, 64).mapToObj(index -> subscribeAt(StartPosition.atOffset(0))).toList();
+    subscriptions.forEach(Subscription::pauseDelivery);
+    network.scheduler.advanceMillis(10_000);
+
+    // A batch has 3,100 bytes, so at most 16 subscriptions may keep one.
+    assertThat(cluster.countRequests(Request.Unsubscribe.class)).isBetween(48L, 63L);
+    assertThat(listSubscribedAddresses()).hasSize(64);
+    subscriptions.forEach(Subscription::resumeDelivery);
+    network.scheduler.advanceMillis(1000);
+    assertThat(
+            offsets.stream()
+                .collect(Collectors.groupingBy(offset -> offset, Collectors.counting()))
+                .values())
+        .hasSize(300)
+        .containsOnly(64L);
   }
 }

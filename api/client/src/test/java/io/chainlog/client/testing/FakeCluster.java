@@ -40,6 +40,9 @@ public final class FakeCluster {
   public final List<Received> received = new ArrayList<>();
   public final Map<String, Long> clusterIds = new LinkedHashMap<>();
 
+  /** These members send heartbeats to their subscribers, and no entries. */
+  public final Set<String> unreadableAddresses = new HashSet<>();
+
   /** May return a response that replaces the node's own handling. */
   public Function<Request, Response> script = request -> null;
 
@@ -253,6 +256,7 @@ public final class FakeCluster {
     for (Reader reader : readers) {
       FakeLog log = logs.get(reader.request.logId());
       while (members.contains(reader.peer.address())
+          && !unreadableAddresses.contains(reader.peer.address())
           && reader.creditBytes > 0
           && reader.nextOffset < log.commitOffset) {
         RecordBatch batch = log.readBatch(reader.nextOffset);

@@ -1,0 +1,34 @@
+package io.chainlog.client.core;
+
+import io.chainlog.client.ClientOptions;
+
+/** Bounds the undelivered entries of all subscriptions of one thread. */
+final class SubscriptionBudget {
+  private final int maxCreditBytes;
+  private final long limitBytes;
+  private int subscriptionCount;
+  private long bufferedBytes;
+
+  SubscriptionBudget(ClientOptions options) {
+    maxCreditBytes = options.getSubscriptionCreditBytes();
+    limitBytes = options.getTotalSubscriptionBytes() / options.getThreadCount();
+  }
+
+  void addSubscriptions(int countChange) {
+    subscriptionCount += countChange;
+  }
+
+  void addBufferedBytes(long byteCountChange) {
+    bufferedBytes += byteCountChange;
+  }
+
+  /** Divides half of the limit. The rest is for last batches, which may exceed their credit. */
+  int computeCreditBytes() {
+    return (int)
+        Math.max(1, Math.min(maxCreditBytes, limitBytes / 2 / Math.max(1, subscriptionCount)));
+  }
+
+  boolean isExceeded() {
+    return bufferedBytes > limitBytes;
+  }
+}
