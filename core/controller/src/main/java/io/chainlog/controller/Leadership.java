@@ -276,7 +276,9 @@ final class Leadership {
     }
     while (!submitter.hasPendingDecision() && !adminRequests.isEmpty()) {
       QueuedRequest queued = adminRequests.removeFirst();
-      var planner = new AdminPlanner(state, decisionMaker.getObserver(), nowMs);
+      var planner =
+          new AdminPlanner(
+              state, decisionMaker.getObserver(), environment::generateRandomLong, nowMs);
       submitOutcome(planner.planRequest(queued.request()), queued.callback(), nowMs);
     }
   }

@@ -17,7 +17,7 @@ class ChainTableTest {
   }
 
   private static TopicDescriptor createTopic(String name, Integer... logIds) {
-    return new TopicDescriptor(name, List.of(logIds), 3, 2, 0, 0);
+    return new TopicDescriptor(name, 1, List.of(logIds), 3, 2, 0, 0);
   }
 
   @Test

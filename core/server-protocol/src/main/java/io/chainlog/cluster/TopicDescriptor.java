@@ -1,22 +1,35 @@
 package io.chainlog.cluster;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
  * A named, fixed-size set of logs.
  *
+ * @param topicId random and positive, so it distinguishes topics that have had the same name
  * @param logIds the cluster-wide id of each log, by log index
  * @param retentionBytes the size to which each log is trimmed, or 0 for no limit
  * @param retentionMs the age after which entries are trimmed, or 0 for no limit
  */
 public record TopicDescriptor(
     String name,
+    @JsonProperty(defaultValue = "0") long topicId,
     List<Integer> logIds,
     int chainLength,
     int minChainLength,
     long retentionBytes,
     long retentionMs) {
+  /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
+  public static long createTopicId(long randomBits) {
+    return randomBits >>> 11 | 1;
+  }
+
+  public TopicDescriptor withTopicId(long value) {
+    return new TopicDescriptor(
+        name, value, logIds, chainLength, minChainLength, retentionBytes, retentionMs);
+  }
+
   public TopicDescriptor withRetention(long bytes, long ageMs) {
-    return new TopicDescriptor(name, logIds, chainLength, minChainLength, bytes, ageMs);
+    return new TopicDescriptor(name, topicId, logIds, chainLength, minChainLength, bytes, ageMs);
   }
 }

@@ -29,8 +29,8 @@ final class TestController extends ScriptedController {
     super(
         security,
         List.of(
-            new TopicDescriptor("parcels", List.of(LOG_ID), 3, 1, 0, 0),
-            new TopicDescriptor("billing", List.of(OTHER_LOG_ID), 3, 1, 0, 0)));
+            new TopicDescriptor("parcels", 1, List.of(LOG_ID), 3, 1, 0, 0),
+            new TopicDescriptor("billing", 2, List.of(OTHER_LOG_ID), 3, 1, 0, 0)));
   }
 
   void publishChain(List<String> nodeIds) {

@@ -15,16 +15,20 @@ import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /** Turns an operator's request into changes, without applying them. */
 public final class AdminPlanner {
   private final ClusterState state;
   private final ClusterObserver observer;
+  private final LongSupplier random;
   private final long nowMs;
 
-  public AdminPlanner(ClusterState state, ClusterObserver observer, long nowMs) {
+  public AdminPlanner(
+      ClusterState state, ClusterObserver observer, LongSupplier random, long nowMs) {
     this.state = state;
     this.observer = observer;
+    this.random = random;
     this.nowMs = nowMs;
   }
 
@@ -41,7 +45,8 @@ public final class AdminPlanner {
     return switch (request) {
       case AdminRequest.ListTopics _ ->
           AdminOutcome.createAnswer(new AdminResponse.Topics(state.getTopics()));
-      case AdminRequest.CreateTopic create -> TopicOperations.createTopic(create, state, placement);
+      case AdminRequest.CreateTopic create ->
+          TopicOperations.createTopic(create, state, placement, random);
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());

@@ -137,7 +137,14 @@ final class Adoption {
           "%d logs whose topics no running process knows become topic %s."
               .formatted(logIds.size(), name));
       addTopic(
-          new TopicDescriptor(name, logIds, ADOPTED_CHAIN_LENGTH, ADOPTED_MIN_CHAIN_LENGTH, 0, 0));
+          new TopicDescriptor(
+              name,
+              state.deriveTopicId(nextLogId),
+              logIds,
+              ADOPTED_CHAIN_LENGTH,
+              ADOPTED_MIN_CHAIN_LENGTH,
+              0,
+              0));
     }
   }
 

@@ -11,6 +11,7 @@ import io.chainlog.controller.state.LogRecord;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -24,13 +25,19 @@ final class TopicOperations {
   private TopicOperations() {}
 
   static AdminOutcome createTopic(
-      AdminRequest.CreateTopic request, ClusterState state, Placement placement) {
+      AdminRequest.CreateTopic request,
+      ClusterState state,
+      Placement placement,
+      LongSupplier random) {
     validateRequest(request);
     TopicDescriptor existing = state.findTopic(request.topic());
     int firstLogId = existing == null ? state.getLogCount() : existing.logIds().getFirst();
     var topic =
         new TopicDescriptor(
             request.topic(),
+            existing == null
+                ? TopicDescriptor.createTopicId(random.getAsLong())
+                : existing.topicId(),
             IntStream.range(firstLogId, firstLogId + request.logCount()).boxed().toList(),
             request.chainLength(),
             request.minChainLength(),

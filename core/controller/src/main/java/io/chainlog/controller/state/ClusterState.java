@@ -49,7 +49,7 @@ public final class ClusterState {
     state.removalCount = snapshot.removalCount();
     state.settings = snapshot.settings();
     snapshot.nodes().forEach(node -> state.nodes.put(node.value().getIdentity().nodeId(), node));
-    snapshot.topics().forEach(topic -> state.topics.put(topic.value().name(), topic));
+    snapshot.topics().forEach(topic -> state.putTopic(topic.value(), topic.version()));
     state.logs.addAll(snapshot.logs());
     state.commitOffsets.putAll(snapshot.commitOffsets());
     state.reconfigurations.addAll(snapshot.reconfigurations());
@@ -102,8 +102,7 @@ public final class ClusterState {
       case Change.SkipTableVersions skip -> tableVersion = Math.max(tableVersion, skip.version());
       case Change.PutNode(NodeRecord node) ->
           nodes.put(node.getIdentity().nodeId(), new Versioned<>(node, version));
-      case Change.PutTopic(TopicDescriptor topic) ->
-          topics.put(topic.name(), new Versioned<>(topic, version));
+      case Change.PutTopic(TopicDescriptor topic) -> putTopic(topic, version);
       case Change.PutLog put -> {
         return putLog(put, version, timeMs);
       }
@@ -113,6 +112,19 @@ public final class ClusterState {
       }
     }
     return true;
+  }
+
+  private void putTopic(TopicDescriptor topic, long version) {
+    TopicDescriptor identified =
+        topic.topicId() != 0 ? topic : topic.withTopicId(deriveTopicId(topic.logIds().getFirst()));
+    topics.put(topic.name(), new Versioned<>(identified, version));
+  }
+
+  /**
+   * Returns the id, equal on all controllers, of a topic that release 1.0.0 created without one.
+   */
+  public long deriveTopicId(int firstLogId) {
+    return TopicDescriptor.createTopicId(settings.clusterId() + ((long) firstLogId << 32));
   }
 
   private boolean putLog(Change.PutLog put, long version, long timeMs) {

@@ -7,9 +7,12 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Encodes commands and snapshots as one byte with the format version, followed by JSON. */
+/**
+ * Encodes commands and snapshots as one byte with the format version, followed by JSON. {@link
+ * StateMigration} upgrades earlier versions while they are decoded.
+ */
 public final class StateCodec {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -17,6 +20,9 @@ public final class StateCodec {
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .build();
+
+  private static final JsonMapper MIGRATING_MAPPER =
+      MAPPER.rebuild().addModule(StateMigration.createModule()).build();
 
   private StateCodec() {}
 
@@ -45,14 +51,15 @@ public final class StateCodec {
   }
 
   private static <T> T decodeValue(byte[] bytes, Class<T> type) {
-    if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+    if (bytes.length == 0 || bytes[0] < 1 || bytes[0] > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "controller %s has format version %s, expected %d"
+          "controller %s has format version %s, expected 1 to %d"
               .formatted(
                   type.getSimpleName(), bytes.length == 0 ? "none" : bytes[0], FORMAT_VERSION));
     }
     try {
-      return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
+      JsonMapper mapper = bytes[0] == FORMAT_VERSION ? MAPPER : MIGRATING_MAPPER;
+      return mapper.readValue(bytes, 1, bytes.length - 1, type);
     } catch (JacksonException exception) {
       throw new MalformedDataException(
           "invalid controller %s: %s"

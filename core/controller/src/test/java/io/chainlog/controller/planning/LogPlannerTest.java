@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 /** Checks the next configuration for every combination of member conditions and suspicions. */
 class LogPlannerTest {
   private static final List<String> MEMBER_IDS = List.of("A", "B", "C");
-  private static final TopicDescriptor TOPIC = new TopicDescriptor("t", List.of(0), 3, 2, 0, 0);
+  private static final TopicDescriptor TOPIC = new TopicDescriptor("t", 1, List.of(0), 3, 2, 0, 0);
 
   private enum Condition {
     HEALTHY,

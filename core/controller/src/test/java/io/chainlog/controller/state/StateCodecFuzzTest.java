@@ -21,7 +21,7 @@ class StateCodecFuzzTest {
                     3,
                     4,
                     List.of(
-                        new Change.PutTopic(new TopicDescriptor("t", List.of(3), 3, 2, 0, 0)),
+                        new Change.PutTopic(new TopicDescriptor("t", 1, List.of(3), 3, 2, 0, 0)),
                         new Change.ResetCommitOffset(3, 5)),
                     List.of(new Command.CommitOffset(3, 1, 9)))),
             StateCodec.encodeSnapshot(new ClusterState().createSnapshot()))

@@ -47,7 +47,7 @@ public final class NodeWarmUp implements SubscriptionListener {
   private static final int PAYLOAD_BYTES = 200;
   private static final long TIMEOUT_SECONDS = 60;
   private static final TopicDescriptor TOPIC =
-      new TopicDescriptor("warm-up", IntStream.range(0, LOG_COUNT).boxed().toList(), 3, 2, 0, 0);
+      new TopicDescriptor("warm-up", 1, IntStream.range(0, LOG_COUNT).boxed().toList(), 3, 2, 0, 0);
 
   private final List<String> nodeIds = new ArrayList<>(List.of("a", "b", "c"));
   private final List<ChainlogClient> clients = new ArrayList<>();

@@ -1,0 +1,79 @@
+package io.chainlog.controller.state;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JacksonModule;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Upgrades the records in commands and snapshots of an earlier format version.
+ *
+ * <p>A new component declares its value for old records as JSON text, for example
+ * {@code @JsonProperty(defaultValue = "[]")}. A component that was removed, renamed or given
+ * another type needs an entry in {@link #CONVERSIONS}.
+ */
+final class StateMigration extends ValueDeserializerModifier {
+  private static final long serialVersionUID = 1;
+
+  /** Edits the JSON of an old record, by record class, before the defaults are added. */
+  private static final Map<Class<?>, Consumer<ObjectNode>> CONVERSIONS = Map.of();
+
+  static JacksonModule createModule() {
+    return new SimpleModule().setDeserializerModifier(new StateMigration());
+  }
+
+  @Override
+  public ValueDeserializer<?> modifyDeserializer(
+      DeserializationConfig config,
+      BeanDescription.Supplier description,
+      ValueDeserializer<?> deserializer) {
+    if (!description.getBeanClass().isRecord()) {
+      return deserializer;
+    }
+    var defaults = new TreeMap<String, JsonNode>();
+    for (var property : description.get().findProperties()) {
+      String json = property.getMetadata().getDefaultValue();
+      if (json != null) {
+        defaults.put(property.getName(), JsonMapper.shared().readTree(json));
+      }
+    }
+    Consumer<ObjectNode> conversion = CONVERSIONS.getOrDefault(description.getBeanClass(), _ -> {});
+    return new UpgradingDeserializer(
+        deserializer, conversion.andThen(record -> defaults.forEach(record::putIfAbsent)));
+  }
+
+  private static final class UpgradingDeserializer extends DelegatingDeserializer {
+    private final Consumer<ObjectNode> upgrade;
+
+    UpgradingDeserializer(ValueDeserializer<?> delegate, Consumer<ObjectNode> upgrade) {
+      super(delegate);
+      this.upgrade = upgrade;
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
+      return new UpgradingDeserializer(delegate, upgrade);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      ObjectNode record = context.readValue(parser, ObjectNode.class);
+      upgrade.accept(record);
+      try (JsonParser upgraded = record.traverse(context)) {
+        upgraded.nextToken();
+        return super.deserialize(upgraded, context);
+      }
+    }
+  }
+}
