@@ -119,9 +119,15 @@ public final class EntryFormat {
     return getLongField(buffer, index, ExtensionFormat.SESSION_NUMBER);
   }
 
-  /** Replaces the producer id of an entry that was encoded with one. */
-  public static void setProducerId(byte[] buffer, int index, long producerId) {
-    setLongField(buffer, index, ExtensionFormat.PRODUCER_ID, producerId);
+  /** Returns a copy of {@code entry} with a request id that {@code producerId} has chosen. */
+  public static byte[] copyWithAutomaticId(byte[] entry, long requestId, long producerId) {
+    EntryExtension extension = decodeExtension(entry, 0).withProducerId(producerId);
+    int extensionIndex = getPayloadLimit(entry, 0);
+    byte[] copy = Arrays.copyOf(entry, extensionIndex + ExtensionFormat.computeLength(extension));
+    copy[0] = EXTENSION_FLAG;
+    setRequestId(copy, 0, requestId);
+    ExtensionFormat.encodeExtension(extension, copy, extensionIndex);
+    return copy;
   }
 
   /** Replaces the session number of an entry that was encoded with one. */

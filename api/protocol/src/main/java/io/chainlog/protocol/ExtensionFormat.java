@@ -23,6 +23,9 @@ final class ExtensionFormat {
   static final int HEADER_BYTES = 6;
   static final int MAX_FIELD_BYTES = 0xffff;
 
+  /** Leaves space for the fields that the client library adds later. */
+  private static final int MAX_KEY_AND_HEADER_BYTES = 64_000;
+
   static final int KEY = 1;
 
   /** The value is: u8 1 if the header has a value or else 0, u16 name length, name, value. */
@@ -40,7 +43,7 @@ final class ExtensionFormat {
   /**
    * Returns the encoded size of {@code extension}, which is 0 if it has no fields.
    *
-   * @throws IllegalArgumentException if the fields exceed {@link #MAX_FIELD_BYTES}
+   * @throws IllegalArgumentException if key and headers exceed their limit
    */
   static int computeLength(EntryExtension extension) {
     long fieldBytes =
@@ -49,14 +52,15 @@ final class ExtensionFormat {
       fieldBytes += FIELD_PREFIX_BYTES + NAME_PREFIX_BYTES + header.name().getBytes(UTF_8).length;
       fieldBytes += header.value() == null ? 0 : header.value().length;
     }
+    if (fieldBytes > MAX_KEY_AND_HEADER_BYTES) {
+      throw new IllegalArgumentException(
+          "key and headers have encodedBytes=%d, expected at most %d"
+              .formatted(fieldBytes, MAX_KEY_AND_HEADER_BYTES));
+    }
     fieldBytes += extension.hasNullValue() ? FIELD_PREFIX_BYTES : 0;
     fieldBytes += extension.producerId() != 0 ? FIELD_PREFIX_BYTES + Long.BYTES : 0;
     fieldBytes += extension.sessionNumber() != 0 ? FIELD_PREFIX_BYTES + Long.BYTES : 0;
-    if (fieldBytes > MAX_FIELD_BYTES) {
-      throw new IllegalArgumentException(
-          "key and headers have encodedBytes=%d, expected at most %d"
-              .formatted(fieldBytes, MAX_FIELD_BYTES));
-    }
+
     return fieldBytes == 0 ? 0 : HEADER_BYTES + (int) fieldBytes;
   }
 

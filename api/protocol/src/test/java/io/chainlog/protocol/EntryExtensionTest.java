@@ -63,7 +63,7 @@ class EntryExtensionTest {
   void updatesTheChecksumWithAField() {
     byte[] entry = encodeEntry(KEYED.withProducerId(1).withSessionNumber(1));
 
-    EntryFormat.setProducerId(entry, 0, 2);
+    entry = EntryFormat.copyWithAutomaticId(entry, 42, 2);
     EntryFormat.setSessionNumber(entry, 0, 3);
 
     assertThat(entry).isEqualTo(encodeEntry(KEYED.withProducerId(2).withSessionNumber(3)));
@@ -80,8 +80,8 @@ class EntryExtensionTest {
 
   @Test
   void refusesAnOversizedKey() {
-    assertThatThrownBy(() -> encodeEntry(EMPTY.withKey(new byte[65_533])))
-        .hasMessageContaining("encodedBytes=65536");
+    assertThatThrownBy(() -> encodeEntry(EMPTY.withKey(new byte[63_998])))
+        .hasMessageContaining("encodedBytes=64001");
   }
 
   @Test

@@ -233,6 +233,9 @@ final class AppendStream extends Activity {
       lastFailure = null;
     }
     if (isDraining && inFlightCount == 0) {
+      if (hasFinalRefusal) {
+        requestIds.resolveCollisions(oldest);
+      }
       PendingAppend refused =
           hasFinalRefusal ? findFirstAppend(append -> append.finalRefusal != null) : null;
       if (refused != null) {

@@ -3,6 +3,7 @@ package io.chainlog.client.core;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** An unfinished append: a node of its {@link AppendStream}'s list, in submission order. */
 final class PendingAppend implements ResponseHandler {
   final AppendStream stream;
-  final byte[] entry;
+  byte[] entry;
   final Consumer<AppendResult> callback;
   final @Nullable Future<?> future;
   final long submitNanos;
@@ -23,6 +24,9 @@ final class PendingAppend implements ResponseHandler {
   int correlationId;
 
   int attemptCount;
+
+  /** Whether the stream chooses the request id. */
+  final boolean isAutomatic;
 
   /** An attempt ended without an answer that says whether it was admitted. */
   boolean hasUnresolvedAttempt;
@@ -36,6 +40,7 @@ final class PendingAppend implements ResponseHandler {
     this.callback = submission.callback();
     this.future = submission.future();
     this.submitNanos = submitNanos;
+    this.isAutomatic = getRequestId() == Request.NO_REQUEST_ID;
   }
 
   /** Returns the request id, or -1 until an automatic one is assigned. */

@@ -3,15 +3,22 @@ package io.chainlog.client.core;
 import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import org.jspecify.annotations.Nullable;
 
-/** Assigns a stream's automatic request ids, above all that were submitted or committed. */
+/**
+ * Assigns a stream's automatic request ids, from a block above all that were submitted or
+ * committed. Another process with the same client id may still choose the same id. Each entry has
+ * this tracker's random producer id, so the head refuses such an append, and it gets a new id.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
 final class RequestIdTracker {
   private static final long NOT_QUERIED = -2;
 
   private final CoreContext context;
   private final AppendStream stream;
+  private long producerId;
   private long highestSubmittedId = Request.NO_REQUEST_ID;
   private long highestCommittedId = NOT_QUERIED;
   private boolean isQueryingHighest;
@@ -36,7 +43,8 @@ final class RequestIdTracker {
       return false;
     }
     try {
-      EntryFormat.setRequestId(append.entry, 0, chooseAutomaticId());
+      long requestId = chooseAutomaticId();
+      append.entry = EntryFormat.copyWithAutomaticId(append.entry, requestId, producerId);
     } catch (ChainlogException e) {
       failAutomaticAppendsLater(e);
       return false;
@@ -46,12 +54,45 @@ final class RequestIdTracker {
     return true;
   }
 
+  /**
+   * Withdraws the automatic ids from the first one that another producer has used, and starts a new
+   * block. No attempt may be in flight. An append that may be in the log keeps its id.
+   */
+  void resolveCollisions(@Nullable PendingAppend oldest) {
+    boolean followsCollision = false;
+    for (PendingAppend append = oldest; append != null; append = append.next) {
+      if (hasCollided(append)) {
+        followsCollision = true;
+        hasAssignedId = false;
+        highestCommittedId = NOT_QUERIED;
+        append.finalRefusal = null;
+        // The id belongs to another entry for good, so no earlier attempt can commit.
+        append.hasUnresolvedAttempt = false;
+      }
+      if (followsCollision && append.isAutomatic && !append.hasUnresolvedAttempt) {
+        append.entry =
+            EntryFormat.copyWithAutomaticId(append.entry, Request.NO_REQUEST_ID, producerId);
+      }
+    }
+  }
+
+  /** A trimmed entry cannot be compared, and may be the result of an unresolved attempt. */
+  private static boolean hasCollided(PendingAppend append) {
+    if (!append.isAutomatic || append.finalRefusal == null) {
+      return false;
+    }
+    ErrorCode code = append.finalRefusal.getErrorCode();
+    return code == ErrorCode.REQUEST_ID_REUSED
+        || (code == ErrorCode.REQUEST_EXPIRED && !append.hasUnresolvedAttempt);
+  }
+
   private long chooseAutomaticId() {
     long highestId = Math.max(highestSubmittedId, highestCommittedId);
-    return hasAssignedId
-        ? AutomaticRequestIds.computeNextId(highestId)
-        : AutomaticRequestIds.chooseFirstId(
-            highestId, context.scheduler.getWallClockMillis(), context.random);
+    if (hasAssignedId) {
+      return AutomaticRequestIds.computeNextId(highestId);
+    }
+    producerId = AutomaticRequestIds.chooseProducerId(context.random);
+    return AutomaticRequestIds.chooseFirstId(highestId, context.random);
   }
 
   private void queryHighestId() {

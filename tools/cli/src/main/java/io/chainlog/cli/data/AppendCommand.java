@@ -18,7 +18,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.KeyHash;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
-import java.util.SplittableRandom;
+import java.security.SecureRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -109,9 +109,7 @@ public final class AppendCommand implements Callable<Integer> {
     return clientId == null
         ? 0
         : AutomaticRequestIds.chooseFirstId(
-            awaitResult(client.getHighestRequestId(log, clientId)),
-            System.currentTimeMillis(),
-            new SplittableRandom());
+            awaitResult(client.getHighestRequestId(log, clientId)), new SecureRandom());
   }
 
   private static Consumer<AppendResult> createJsonPrinter(StandardOutput output, String clientId) {
