@@ -112,7 +112,8 @@ public final class NodeServer implements AutoCloseable {
       NodeConfig config, NodeInstrumentation instrumentation, Deque<AutoCloseable> resources)
       throws IOException {
     var random = new SecureRandom();
-    SecurityContext security = SecurityContext.loadContext(config.security());
+    SecurityContext security =
+        SecurityContext.loadContext(config.security(), config.clientAddress().advertised().host());
     resources.push(security);
     DiskDirectory directory = DiskDirectory.openDirectory(config.dataDirectory());
     resources.push(directory);

@@ -17,6 +17,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -35,11 +36,15 @@ class HttpApiTest {
   private static final String LOG = "/v1/topics/parcels/logs/0/";
 
   @TempDir Path directory;
+  private final List<Socket> openSockets = new ArrayList<>();
   private TestCluster cluster;
   private HttpTestClient http;
 
   @AfterEach
-  void stopCluster() {
+  void stopCluster() throws IOException {
+    for (Socket socket : openSockets) {
+      socket.close();
+    }
     http.close();
     cluster.close();
   }
@@ -48,7 +53,7 @@ class HttpApiTest {
   void appendsOnceAndReadsEveryByteBack() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a", "b");
     String acknowledged =
-        "200 {\"status\":\"acknowledged\",\"client_id\":\"truck-7\",\"request_id\":5,\"log\":0,\"offset\":0}";
+        "200 {\"status\":\"acknowledged\",\"client_id\":\"truck-7\",\"request_id\":5,\"request_id_text\":\"5\",\"log\":0,\"offset\":0}";
     assertThat(http.sendPost(APPEND + 5, "Göteborg \"📦\"\n")).isEqualTo(acknowledged);
     assertThat(http.sendPost(APPEND + 5, "Göteborg \"📦\"\n")).isEqualTo(acknowledged);
     assertThat(http.sendPost(APPEND + 5, "other")).startsWith("409").contains("REQUEST_ID_REUSED");
@@ -89,7 +94,7 @@ class HttpApiTest {
     String second = "{\"request_id\":\"3\",\"log\":0,\"payload_base64\":\"eQ==\"}";
     assertThat(http.sendPost(BATCH, "\uFEFF" + valid + second))
         .startsWith("200")
-        .containsSubsequence("9,\"log\":0,\"offset\":0", "3,\"log\":0,\"offset\":1");
+        .containsSubsequence("9\",\"log\":0,\"offset\":0", "3\",\"log\":0,\"offset\":1");
     assertThat(http.sendPost(BATCH, valid.replace("\"x\"", "\"changed\"") + second))
         .containsSubsequence("409", "\"refused\"", "\"acknowledged\"");
   }
@@ -240,6 +245,100 @@ class HttpApiTest {
     Files.writeString(member.resolve("revoked-credentials"), issued.claims().id());
     assertThat(lines.next()).contains("UNAUTHENTICATED", "revoked");
     await().until(() -> http.sendGet(LOG + "latest").startsWith("401"));
+  }
+
+  @Test
+  void keepsEveryDigitOfRequestIdsAboveDoublePrecision() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String field = "\"request_id_text\":\"9007199254740993\"";
+
+    assertThat(http.sendPost(BATCH, "{" + field + ",\"log\":0,\"payload\":\"x\"}"))
+        .startsWith("200")
+        .contains(field);
+    assertThat(http.sendGet(LOG + "entries")).contains(field);
+    assertThat(http.sendPost(BATCH, "{\"request_id\":9007199254740992," + field + "}"))
+        .startsWith("400")
+        .contains("differ");
+  }
+
+  @Test
+  void refusesEveryEncodingOfTheBodyButChunked() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String request =
+        "POST " + APPEND + "1 HTTP/1.1\r\nConnection: close\r\n%s\r\n\r\n1\r\nx\r\n0\r\n\r\n";
+    for (String headers :
+        List.of(
+            "Transfer-Encoding: gzip, chunked",
+            "Transfer-Encoding: gzip\r\nTransfer-Encoding: chunked",
+            "Content-Encoding: identity\r\nContent-Encoding: gzip\r\nTransfer-Encoding: chunked")) {
+      assertThat(sendRaw(request.formatted(headers))).contains("refused", "gzip");
+    }
+    assertThat(http.sendGet(LOG + "latest")).contains("\"latest_offset\":0");
+    assertThat(sendRaw(request.formatted("Transfer-Encoding: chunked"))).contains("acknowledged");
+  }
+
+  @Test
+  void supportsHeadAbsoluteTargetsAndDeepPipelines() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String suffix = " HTTP/1.1\r\nConnection: close\r\n\r\n";
+    for (String path : List.of("/health", LOG + "follow")) {
+      assertThat(sendRaw("HEAD " + path + suffix)).startsWith("HTTP/1.1 200").endsWith("\r\n\r\n");
+    }
+    assertThat(sendRaw("POST /health" + suffix)).contains(" 405 ", "allow: GET, HEAD");
+    assertThat(sendRaw("GET http://localhost:1/health" + suffix)).contains("healthy");
+    assertThat(sendRaw("GET http://site.example/health" + suffix)).contains(" 403 ");
+    String appends =
+        IntStream.range(0, 500)
+            .mapToObj(id -> "POST " + APPEND + id + " HTTP/1.1\r\nContent-Length: 1\r\n\r\nx")
+            .collect(Collectors.joining());
+    assertThat(sendRaw(appends + "GET " + LOG + "latest" + suffix))
+        .contains("\"latest_offset\":500");
+  }
+
+  @Test
+  void disablesProxyBufferingOfStreams() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+
+    assertThat(
+            http.sendGet(LOG + "follow", BodyHandlers.ofLines())
+                .headers()
+                .firstValue("X-Accel-Buffering"))
+        .contains("no");
+  }
+
+  @Test
+  void answersHealthChecksAtTheConnectionLimit() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String upload =
+        "POST " + APPEND + "1 HTTP/1.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n";
+    // Idle connections, and then requests in progress.
+    for (String request : List.of("GET /health HTTP/1.1\r\n\r\n", upload)) {
+      for (int index = 0; index < 1200; index++) {
+        openSockets.add(startRawRequest(request));
+        assertThat(openSockets.getLast().getInputStream().read()).isEqualTo('H');
+      }
+      assertThat(sendRaw("GET /metrics HTTP/1.0\r\n\r\n")).contains("chainlog_node_ready");
+    }
+    assertThat(http.sendGet(LOG + "latest")).startsWith("503").contains("TOO_MANY_CONNECTIONS");
+  }
+
+  @Test
+  void acceptsManyConcurrentSlowUploads() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    int bodyBytes = TestCluster.MAX_PAYLOAD_BYTES;
+    for (int id = 0; id < 64; id++) {
+      openSockets.add(
+          startRawRequest(
+              "POST " + APPEND + id + " HTTP/1.0\r\nContent-Length: " + bodyBytes + "\r\n\r\n"));
+      openSockets.getLast().getOutputStream().write(new byte[bodyBytes - 1]);
+    }
+    for (Socket socket : openSockets) {
+      socket.getOutputStream().write(0);
+    }
+    for (Socket socket : openSockets) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("acknowledged");
+    }
   }
 
   /** Starts a chain, with the HTTP client on its head. */

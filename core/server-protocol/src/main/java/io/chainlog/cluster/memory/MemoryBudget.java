@@ -44,4 +44,12 @@ public record MemoryBudget(long maxHeapBytes) {
   public long getBytes(Part part) {
     return maxHeapBytes / HEAP_SHARE_COUNT * part.shareCount;
   }
+
+  /**
+   * Returns the direct memory for the partly received requests of one port. The JVM's default limit
+   * of direct memory is the size of the heap.
+   */
+  public long getPartialInputBytes() {
+    return Math.clamp(maxHeapBytes / 8, 32 << 20, 256 << 20);
+  }
 }

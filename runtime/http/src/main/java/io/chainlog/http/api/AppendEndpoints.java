@@ -77,18 +77,21 @@ public final class AppendEndpoints {
   private static CompletableFuture<List<AppendResult>> submitEntries(
       ChainlogClient client, List<BatchParser.Entry> entries) {
     var results = new ArrayList<CompletableFuture<AppendResult>>(entries.size());
-    ChainlogException overload = null;
+    ChainlogException refusal = null;
     for (BatchParser.Entry entry : entries) {
       CompletableFuture<AppendResult> result =
-          overload == null
+          refusal == null
               ? client.append(entry.destination(), entry.requestId(), entry.payload())
               : CompletableFuture.completedFuture(
-                  AppendResult.createRefusal(entry.requestId(), overload));
-      // A smaller entry might still fit, and would then precede the retry of this one (P7).
-      if (overload == null
-          && result.isDone()
-          && result.join().errorCode() == ErrorCode.OVERLOADED) {
-        overload = new ChainlogException(ErrorCode.OVERLOADED, result.join().message());
+                  AppendResult.createRefusal(entry.requestId(), refusal));
+      // The client accepts appends after an immediate refusal. They would precede its retry (P7).
+      ErrorCode code = refusal == null && result.isDone() ? result.join().errorCode() : null;
+      if (code != null) {
+        refusal =
+            new ChainlogException(
+                code,
+                "request_id=%d, earlier in the batch, was refused: %s"
+                    .formatted(entry.requestId(), result.join().message()));
       }
       results.add(result);
     }
@@ -155,7 +158,7 @@ public final class AppendEndpoints {
   private static void writeResult(JsonGenerator json, String clientId, AppendResult result) {
     json.writeStringProperty("status", result.status().name().toLowerCase(Locale.ROOT));
     json.writeStringProperty("client_id", clientId);
-    json.writeNumberProperty("request_id", result.requestId());
+    Json.writeRequestId(json, result.requestId());
     if (result.logIndex() >= 0) {
       json.writeNumberProperty("log", result.logIndex());
     }

@@ -58,7 +58,14 @@ final class BatchParser {
     for (String field = parser.nextName(); field != null; field = parser.nextName()) {
       parser.nextToken();
       switch (field) {
-        case "request_id" -> requestId = readNumber(parser, Long.MAX_VALUE);
+        case "request_id", "request_id_text" -> {
+          long value = readNumber(parser, Long.MAX_VALUE);
+          if (requestId >= 0 && requestId != value) {
+            throw HttpError.createInvalidArgument(
+                "request_id and request_id_text differ: %d and %d".formatted(requestId, value));
+          }
+          requestId = value;
+        }
         case "log", "key" -> {
           checkAbsent(destination, "log and key");
           destination =

@@ -2,6 +2,7 @@ package io.chainlog.http.api;
 
 import io.chainlog.client.LogEntry;
 import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.Json;
 import io.chainlog.http.server.Parameters;
 import java.util.Base64;
 import tools.jackson.core.JsonGenerator;
@@ -26,7 +27,7 @@ public enum PayloadEncoding {
   void writeEntryFields(JsonGenerator json, LogEntry entry) {
     json.writeNumberProperty("offset", entry.getOffset());
     json.writeStringProperty("client_id", entry.getClientId());
-    json.writeNumberProperty("request_id", entry.getRequestId());
+    Json.writeRequestId(json, entry.getRequestId());
     json.writeNumberProperty("timestamp", entry.getTimestampMs());
     writePayload(json, entry.getPayload());
   }

@@ -107,7 +107,15 @@ public final class ReadEndpoints {
     exchange.respondWhenDone(
         findStartOffset(client, log, exchange.getParameters())
             .thenCompose(from -> client.read(log, from, 1).thenApply(_ -> from)),
-        from -> new FollowStream(exchange, client, log, encoding).startStream(from));
+        from -> {
+          if (exchange.isHeadRequest()) {
+            exchange.sendResponse(
+                Exchange.createResponse(
+                    HttpResponseStatus.OK, Exchange.JSON_LINES_TYPE, Unpooled.EMPTY_BUFFER));
+          } else {
+            new FollowStream(exchange, client, log, encoding).startStream(from);
+          }
+        });
   }
 
   private static CompletableFuture<Long> findStartOffset(

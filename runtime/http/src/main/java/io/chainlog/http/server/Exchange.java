@@ -109,4 +109,9 @@ public final class Exchange {
       }
     }
   }
+
+  /** Returns whether the response's body is omitted. */
+  public boolean isHeadRequest() {
+    return connection.isHeadRequest();
+  }
 }

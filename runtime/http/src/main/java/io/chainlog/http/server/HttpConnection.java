@@ -1,6 +1,8 @@
 package io.chainlog.http.server;
 
+import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.InputBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -12,6 +14,7 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -20,8 +23,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.io.ByteArrayOutputStream;
-import java.util.concurrent.Semaphore;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>READING goes to HANDLING with the end of a body, and back once the response is written. A
  * stream, or an error before the end of a body, goes to DISCARDING until the connection closes.
  */
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements InputBudget.Receiver, ByteBudget.Requester {
   static final int MAX_BODY_BYTES = 8 << 20;
 
   /** Closing a socket with unread input resets it, and the client may lose the response. */
@@ -46,20 +49,58 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel channel;
   private final Router router;
 
-  /** Bytes of request bodies that all connections together may still hold. */
-  private final Semaphore bodyBudget;
+  private final ConnectionTable connections;
+
+  /** Charged for {@code body}, which is in direct memory. */
+  private final InputBudget.Account inputAccount;
+
+  /** Bounds the bodies that handlers hold on the heap. */
+  private final ByteBudget handlerBudget;
 
   private State state = State.READING;
   private Router.@Nullable Match match;
-  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
-  private int reservedBytes;
+  private @Nullable ByteBuf body;
+  private int maxBodyBytes;
+  private int handlerBytes;
   private boolean keepAlive;
   private boolean supportsChunks;
+  private boolean headRequest;
 
-  HttpConnection(Channel channel, Router router, Semaphore bodyBudget) {
+  HttpConnection(
+      Channel channel,
+      Router router,
+      ConnectionTable connections,
+      InputBudget inputBudget,
+      ByteBudget handlerBudget) {
     this.channel = channel;
     this.router = router;
-    this.bodyBudget = bodyBudget;
+    this.connections = connections;
+    this.inputAccount = inputBudget.openAccount(this);
+    this.handlerBudget = handlerBudget;
+  }
+
+  boolean isHeadRequest() {
+    return headRequest;
+  }
+
+  @Override
+  public void resumeReading() {
+    // A later task, because pipelined requests would otherwise recurse.
+    channel.eventLoop().execute(this::updateReadInterest);
+  }
+
+  @Override
+  public void closeStalledConnection() {
+    if (state == State.READING) {
+      refuseRequest(
+          new HttpError(ErrorCode.OVERLOADED, "timed out waiting for the rest of the body"));
+    }
+  }
+
+  @Override
+  public void handleReservation(int byteCount) {
+    handlerBytes = byteCount;
+    channel.eventLoop().execute(this::dispatchRequest);
   }
 
   Channel getChannel() {
@@ -68,7 +109,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (state != State.READING) {
+    if (state != State.READING || !channel.isOpen()) {
       return;
     }
     try {
@@ -84,13 +125,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         addContent(content.content());
       }
     } catch (HttpError error) {
-      state = State.DISCARDING;
-      keepAlive = false;
-      sendError(error);
+      refuseRequest(error);
       return;
     }
     if (message instanceof LastHttpContent && match != null) {
-      dispatchRequest(match);
+      finishBody();
     }
   }
 
@@ -122,7 +161,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               json.writeStringProperty("status", "refused");
               Json.writeErrorFields(json, error.getCode(), String.valueOf(error.getMessage()));
             });
-    sendResponse(Exchange.createResponse(error.getStatus(), Exchange.JSON_TYPE, content));
+    FullHttpResponse response =
+        Exchange.createResponse(error.getStatus(), Exchange.JSON_TYPE, content);
+    if (!error.getAllowedMethods().isEmpty()) {
+      response.headers().set(HttpHeaderNames.ALLOW, error.getAllowedMethods());
+    }
+    sendResponse(response);
   }
 
   void sendResponse(FullHttpResponse response) {
@@ -132,6 +176,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     HttpUtil.setContentLength(response, response.content().readableBytes());
     addCommonHeaders(response);
+    if (headRequest) {
+      response.content().clear();
+    }
     channel.writeAndFlush(response).addListener(_ -> finishRequest());
   }
 
@@ -142,6 +189,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     releaseBody();
     var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    // nginx would otherwise withhold entries until its buffer is full.
+    response.headers().set("x-accel-buffering", "no");
     HttpUtil.setTransferEncodingChunked(response, supportsChunks);
     addCommonHeaders(response);
     var _ = channel.writeAndFlush(response);
@@ -151,9 +200,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void beginRequest(HttpRequest request) {
     keepAlive = HttpUtil.isKeepAlive(request);
     supportsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    headRequest = request.method().equals(HttpMethod.HEAD);
     match = router.matchRequest(request);
-    checkContentEncoding(request);
+    BodyEncodings.checkEncodings(request);
     checkBodySize(HttpUtil.getContentLength(request, 0L));
+    maxBodyBytes = HttpUtil.getContentLength(request, MAX_BODY_BYTES);
+    connections.beginRequest(channel, match.route());
     if (HttpUtil.is100ContinueExpected(request)) {
       var _ =
           channel.writeAndFlush(
@@ -166,19 +218,43 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (byteCount > 0 && match != null && match.permissions() == null) {
       throw HttpError.createInvalidArgument(match.route().pathPattern() + " takes no body");
     }
-    checkBodySize((long) reservedBytes + byteCount);
-    if (!bodyBudget.tryAcquire(byteCount)) {
-      throw new HttpError(ErrorCode.OVERLOADED, "the node holds too many request bodies");
+    if (byteCount == 0) {
+      return;
     }
-    reservedBytes += byteCount;
-    body.writeBytes(ByteBufUtil.getBytes(content));
+    if (body == null) {
+      body = channel.alloc().directBuffer(byteCount, maxBodyBytes);
+    }
+    checkBodySize((long) body.readableBytes() + byteCount);
+    body.writeBytes(content);
+    inputAccount.recordInput(body.readableBytes(), maxBodyBytes, System.nanoTime());
+    updateReadInterest();
   }
 
-  private void dispatchRequest(Router.Match matched) {
+  private void updateReadInterest() {
+    channel.config().setAutoRead(state != State.HANDLING && !inputAccount.isWaiting());
+  }
+
+  private void refuseRequest(HttpError error) {
+    state = State.DISCARDING;
+    keepAlive = false;
+    sendError(error);
+  }
+
+  private void finishBody() {
     state = State.HANDLING;
-    channel.config().setAutoRead(false);
-    var exchange = new Exchange(this, matched, body.toByteArray());
-    body = new ByteArrayOutputStream(0);
+    updateReadInterest();
+    if (body == null) {
+      dispatchRequest();
+    } else {
+      handlerBudget.requestReservation(this, body.readableBytes());
+    }
+  }
+
+  private void dispatchRequest() {
+    Router.Match matched = Objects.requireNonNull(match);
+    var exchange =
+        new Exchange(this, matched, body == null ? new byte[0] : ByteBufUtil.getBytes(body));
+    releaseInput();
     try {
       matched.route().handler().accept(exchange);
     } catch (RuntimeException failure) {
@@ -187,6 +263,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void finishRequest() {
+    connections.finishRequest(channel);
     releaseBody();
     if (state == State.DISCARDING) {
       var _ = ((DuplexChannel) channel).shutdownOutput();
@@ -194,8 +271,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       var _ = channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
     } else if (keepAlive) {
       state = State.READING;
-      // A later task, because pipelined requests would otherwise recurse.
-      channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
+      resumeReading();
     } else {
       closeChannel();
     }
@@ -206,9 +282,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void releaseBody() {
-    bodyBudget.release(reservedBytes);
-    reservedBytes = 0;
-    body = new ByteArrayOutputStream(0);
+    releaseInput();
+    int grantedBytes = handlerBytes;
+    handlerBytes = 0;
+    handlerBudget.releaseReservation(this, grantedBytes);
+  }
+
+  private void releaseInput() {
+    inputAccount.releaseMessage();
+    if (body != null) {
+      body.release();
+      body = null;
+    }
   }
 
   private void addCommonHeaders(HttpResponse response) {
@@ -219,17 +304,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       response.headers().set(HttpHeaderNames.RETRY_AFTER, 1);
-    }
-  }
-
-  /** Compressed bytes would be stored as the payload, and no reader would learn their encoding. */
-  private static void checkContentEncoding(HttpRequest request) {
-    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
-    if (!encoding.equalsIgnoreCase("identity")) {
-      throw new HttpError(
-          HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
-          ErrorCode.INVALID_ARGUMENT,
-          "Content-Encoding '%s' is not supported; send the body uncompressed".formatted(encoding));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.chainlog.http.server;
 
 import io.chainlog.protocol.ErrorCode;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.stream.Collectors;
 
 /** Ends a request with an error response. The request has changed nothing. */
 public final class HttpError extends RuntimeException {
@@ -9,6 +11,7 @@ public final class HttpError extends RuntimeException {
 
   private final int status;
   private final ErrorCode code;
+  private String allowedMethods = "";
 
   public HttpError(ErrorCode code, String message) {
     this(toHttpStatus(code), code, message);
@@ -47,5 +50,21 @@ public final class HttpError extends RuntimeException {
 
   ErrorCode getCode() {
     return code;
+  }
+
+  static HttpError createMethodNotAllowed(Route route, HttpMethod method) {
+    var error =
+        new HttpError(
+            HttpResponseStatus.METHOD_NOT_ALLOWED,
+            ErrorCode.INVALID_ARGUMENT,
+            "%s takes %s, got %s".formatted(route.pathPattern(), route.method(), method));
+    error.allowedMethods =
+        route.listAllowedMethods().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
+    return error;
+  }
+
+  /** Returns the value of the Allow header, or an empty string. */
+  String getAllowedMethods() {
+    return allowedMethods;
   }
 }

@@ -1,8 +1,11 @@
 package io.chainlog.http.server;
 
+import io.chainlog.cluster.memory.ByteBudget;
+import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.ConnectionLimits;
+import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
@@ -10,39 +13,45 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** An HTTP/1.1 server on a thread of its own, with TLS when security is on. */
 public final class HttpListener implements AutoCloseable {
 
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long HEAP_BYTES =
+      MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HTTP);
 
-  /** A body is in memory up to four times while it is parsed. */
-  private static final int MAX_TOTAL_BODY_BYTES =
-      Math.clamp(
-          MAX_HEAP_BYTES / 16, HttpConnection.MAX_BODY_BYTES, 2 * HttpConnection.MAX_BODY_BYTES);
+  /** A body is on the heap up to four times while it is handled, so these take half the budget. */
+  private static final long MAX_HANDLER_BYTES =
+      Math.min(HEAP_BYTES / 8, 2 * HttpConnection.MAX_BODY_BYTES);
 
-  /** A paused stream holds its subscription's credit of 4 MiB, so these take 1/4 of the heap. */
-  private static final long MAX_UNWRITABLE_COUNT = Math.max(1, MAX_HEAP_BYTES / (16 << 20));
+  /** A paused stream holds its subscription's credit of 4 MiB, so these take the other half. */
+  private static final long MAX_UNWRITABLE_COUNT = Math.max(1, HEAP_BYTES / (8 << 20));
 
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
   private final EventLoopGroup group = EventLoops.createGroup("http", 1);
-  private final Semaphore connectionBudget =
-      new Semaphore(ConnectionLimits.computeLimits(DescriptorTable.getLimit(), true).httpLimit());
-  private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
+  private final ConnectionTable connections =
+      new ConnectionTable(
+          ConnectionLimits.computeLimits(DescriptorTable.getLimit(), true).httpLimit());
+  private final InputBudget inputBudget =
+      new InputBudget(MemoryBudget.getProcessBudget().getPartialInputBytes());
+  private final ByteBudget handlerBudget = new ByteBudget(MAX_HANDLER_BYTES);
   private final BacklogLimiter backlogLimiter = new BacklogLimiter(MAX_UNWRITABLE_COUNT);
   private final Router router;
 
   private HttpListener(Router router) {
     this.router = router;
+    var _ =
+        group.scheduleWithFixedDelay(
+            () -> inputBudget.closeStalledConnections(System.nanoTime()), 1, 1, TimeUnit.SECONDS);
   }
 
   public static HttpListener startListener(
@@ -65,22 +74,20 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private void acceptChannel(Channel channel) {
-    if (!connectionBudget.tryAcquire()) {
-      var _ = channel.close();
-      return;
-    }
-    channel.closeFuture().addListener(_ -> connectionBudget.release());
+    connections.addConnection(channel);
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
     channel
         .pipeline()
         .addLast(
             backlogLimiter,
             new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
-            new HttpServerCodec(
+            // Not HttpServerCodec, which closes a connection with over 128 pipelined requests.
+            new HttpResponseEncoder(),
+            new HttpRequestDecoder(
                 new HttpDecoderConfig()
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(64 << 10)),
             new FlowControlHandler(),
-            new HttpConnection(channel, router, bodyBudget));
+            new HttpConnection(channel, router, connections, inputBudget, handlerBudget));
   }
 }

@@ -51,4 +51,10 @@ public final class Json {
     json.writeStringProperty("message", message);
     json.writeBooleanProperty("retryable", code.isRetryable());
   }
+
+  /** JavaScript and jq round numbers above 2^53, so the id is also written as a decimal string. */
+  public static void writeRequestId(JsonGenerator json, long requestId) {
+    json.writeNumberProperty("request_id", requestId);
+    json.writeStringProperty("request_id_text", Long.toString(requestId));
+  }
 }

@@ -23,4 +23,13 @@ public record Route(
     /** Needs a valid credential, whose permissions the handler checks. */
     AUTHENTICATED
   }
+
+  /** Returns false for health, metrics and static files, which no load may exclude. */
+  boolean isApi() {
+    return pathPattern.startsWith("/v1/");
+  }
+
+  List<HttpMethod> listAllowedMethods() {
+    return method.equals(HttpMethod.GET) ? List.of(method, HttpMethod.HEAD) : List.of(method);
+  }
 }

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ final class Router {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final Pattern LOCAL_HOST =
       Pattern.compile("(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+])(:[0-9]+)?");
+
+  private static final Pattern ABSOLUTE_TARGET =
+      Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
 
   private final List<Route> routes;
   private final SecurityContext security;
@@ -38,6 +42,12 @@ final class Router {
 
   /** Returns the match, or throws {@link HttpError}. */
   Match matchRequest(HttpRequest request) {
+    Matcher absoluteTarget = ABSOLUTE_TARGET.matcher(request.uri());
+    if (absoluteTarget.matches()) {
+      // RFC 9112, section 3.2.2: the target's authority replaces the Host header.
+      request.headers().set(HttpHeaderNames.HOST, absoluteTarget.group(1));
+      request.setUri("/" + absoluteTarget.group(2));
+    }
     QueryStringDecoder uri = Parameters.decodeUri(request.uri());
     try {
       String[] path = uri.path().split("/", -1);
@@ -57,11 +67,8 @@ final class Router {
   }
 
   private Match admitRequest(HttpRequest request, Route route, Parameters parameters) {
-    if (!request.method().equals(route.method())) {
-      throw new HttpError(
-          HttpResponseStatus.METHOD_NOT_ALLOWED,
-          ErrorCode.INVALID_ARGUMENT,
-          "%s takes %s, got %s".formatted(route.pathPattern(), route.method(), request.method()));
+    if (!route.listAllowedMethods().contains(request.method())) {
+      throw HttpError.createMethodNotAllowed(route, request.method());
     }
     if (!security.getConfig().isEnabled()) {
       checkNotFromWebPage(request);

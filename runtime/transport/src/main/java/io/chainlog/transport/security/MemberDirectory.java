@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current contents of a member directory. Its parts reload independently, so that an invalid
@@ -19,10 +20,10 @@ final class MemberDirectory {
   private final AtomicInteger keyGeneration = new AtomicInteger();
   private volatile String memberToken;
 
-  MemberDirectory(Path directory) throws IOException {
+  MemberDirectory(Path directory, @Nullable String advertisedHost) throws IOException {
     tls =
         new ReloadableValue<>(
-            () -> new TlsMaterial(directory),
+            () -> new TlsMaterial(directory, advertisedHost),
             directory.resolve(SecurityFiles.CA_CERTIFICATE),
             directory.resolve(SecurityFiles.MEMBER_CERTIFICATE),
             directory.resolve(SecurityFiles.MEMBER_KEY));
@@ -48,7 +49,7 @@ final class MemberDirectory {
   }
 
   boolean isRevoked(Credential credential) {
-    return revokedIds.getValue().contains(credential.id());
+    return revokedIds.getValue().contains(SecurityFiles.normalizeId(credential.id()));
   }
 
   String getMemberToken() {

@@ -30,15 +30,25 @@ public final class SecurityContext implements AutoCloseable {
           Thread.ofPlatform().name("security-reload").daemon().factory());
   private final @Nullable MemberDirectory member;
 
-  private SecurityContext(SecurityConfig config) throws IOException {
+  private SecurityContext(SecurityConfig config, @Nullable String advertisedHost)
+      throws IOException {
     this.config = config;
     Path directory = config.directory();
-    member = directory == null ? null : new MemberDirectory(directory);
+    member = directory == null ? null : new MemberDirectory(directory, advertisedHost);
   }
 
   /** Reads the member directory, if there is one, and starts to watch it. */
   public static SecurityContext loadContext(SecurityConfig config) throws IOException {
-    var context = new SecurityContext(config);
+    return loadContext(config, null);
+  }
+
+  /**
+   * Also refuses, at startup and at each reload, a certificate that a client would reject when it
+   * connects to {@code advertisedHost}.
+   */
+  public static SecurityContext loadContext(SecurityConfig config, @Nullable String advertisedHost)
+      throws IOException {
+    var context = new SecurityContext(config, advertisedHost);
     if (config.isEnabled()) {
       var _ =
           context.reloadExecutor.scheduleWithFixedDelay(

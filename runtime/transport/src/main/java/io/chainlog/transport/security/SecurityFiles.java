@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -35,7 +36,9 @@ public final class SecurityFiles {
 
   static final int CREDENTIAL_KEY_BYTES = 32;
 
-  private static final Pattern WORD_SEPARATOR = Pattern.compile("[\\h,;#\"']+");
+  private static final Pattern FIELD_SEPARATOR = Pattern.compile("[\\h,;#\"']+");
+  private static final Pattern WORD_SEPARATOR =
+      Pattern.compile("[`=:(){}<>\\[\\]\\p{Cf}\\p{Pi}\\p{Pf}]+");
 
   private SecurityFiles() {}
 
@@ -80,8 +83,15 @@ public final class SecurityFiles {
     }
     return SecurityFileReader.readLines(file).stream()
         .filter(line -> !line.startsWith("#"))
-        .flatMap(line -> Stream.concat(Stream.of(line), WORD_SEPARATOR.splitAsStream(line)))
+        .flatMap(line -> Stream.concat(Stream.of(line), FIELD_SEPARATOR.splitAsStream(line)))
+        .flatMap(field -> Stream.concat(Stream.of(field), WORD_SEPARATOR.splitAsStream(field)))
         .map(Credential::parseId)
+        .map(SecurityFiles::normalizeId)
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Ids are compared without case, because some tools print a UUID in upper case. */
+  static String normalizeId(String id) {
+    return id.toLowerCase(Locale.ROOT);
   }
 }

@@ -1,9 +1,13 @@
 package io.chainlog.transport.security;
 
 import io.chainlog.platform.SecurityFileReader;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** The certificates and the private key of a member directory at one time. */
 final class TlsMaterial {
@@ -27,7 +32,7 @@ final class TlsMaterial {
   final SslContext memberServerTls;
   final SslContext memberClientTls;
 
-  TlsMaterial(Path directory) throws IOException {
+  TlsMaterial(Path directory, @Nullable String advertisedHost) throws IOException {
     privateKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.MEMBER_KEY));
     Path certificateFile = directory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
     certificateChain = SecurityFileReader.readCertificates(certificateFile);
@@ -53,6 +58,43 @@ final class TlsMaterial {
             .trustManager(trustedCertificates)
             .endpointIdentificationAlgorithm(null)
             .build();
+    if (advertisedHost != null) {
+      checkClientHandshake(certificateFile, advertisedHost);
+    }
+  }
+
+  /** Runs a client's handshake in memory, so that exactly its rules for names and chains apply. */
+  private void checkClientHandshake(Path certificateFile, String host) throws IOException {
+    SslHandler clientTls =
+        SslContextBuilder.forClient()
+            .trustManager(trustedCertificates)
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT, host, 0);
+    var client = new EmbeddedChannel(clientTls);
+    var server = new EmbeddedChannel(publicServerTls.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound(client.<Object>readOutbound());
+        while (!server.outboundMessages().isEmpty()) {
+          client.writeInbound(server.<Object>readOutbound());
+        }
+      }
+    } catch (DecoderException exception) {
+      Throwable cause = exception;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new IOException(
+          "clients would reject %s for the advertised host %s: %s"
+              .formatted(certificateFile, host, cause.getMessage()),
+          exception);
+    } finally {
+      var _ = client.pipeline().close();
+      var _ = server.pipeline().close();
+      client.releaseOutbound();
+      server.releaseOutbound();
+    }
   }
 
   private static X509TrustManager createTrustManager(List<X509Certificate> authorities)

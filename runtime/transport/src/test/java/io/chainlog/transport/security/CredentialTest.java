@@ -99,7 +99,16 @@ class CredentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%1$s # stolen", "\"%1$s\",truck-7", "other;%1$s", "%2$s"})
+  @ValueSource(
+      strings = {
+        "%1$s # stolen",
+        "\"%1$s\",truck-7",
+        "other;%1$s",
+        "%2$s",
+        "%1$S",
+        "{%1$S}",
+        "id=%1$s"
+      })
   void revokesAnIdAmongOtherTextOrAWholeToken(String lineFormat) throws IOException {
     var issued = authority.issueCredential(TRUCK, VALIDITY);
     Files.writeString(
@@ -210,6 +219,20 @@ class CredentialTest {
         Files.readAllBytes(directory.resolve("second/member.key")));
     assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig()))
         .hasMessageContaining("member.crt does not match member.key");
+  }
+
+  @Test
+  void refusesCertificateWithoutTheAdvertisedHostAtStartupAndReload() throws IOException {
+    assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig(), "node-5.test"))
+        .hasMessageContainingAll("member.crt", "node-5.test");
+
+    try (var node = SecurityContext.loadContext(security.getConfig(), "127.0.0.1")) {
+      var expectedChain = node.createKeyManager().getCertificateChain("");
+      authority.writeMemberDirectory(memberDirectory, List.of("*.nodes.test"), VALIDITY);
+      node.reloadIfChanged();
+      assertThat(node.createKeyManager().getCertificateChain("")).isEqualTo(expectedChain);
+    }
+    SecurityContext.loadContext(security.getConfig(), "Node-5.nodes.test").close();
   }
 
   private void assertRefused(String token, String reason) {
