@@ -112,8 +112,8 @@ final class CommandContractIT {
 
     assertThat(acknowledgements)
         .containsExactly(
-            "{\"client_id\":\"truck\",\"request_id\":40,\"log\":1,\"offset\":0}",
-            "{\"client_id\":\"truck\",\"request_id\":41,\"log\":1,\"offset\":1}");
+            "{\"client_id\":\"truck\",\"request_id\":40,\"request_id_text\":\"40\",\"log\":1,\"offset\":0}",
+            "{\"client_id\":\"truck\",\"request_id\":41,\"request_id_text\":\"41\",\"log\":1,\"offset\":1}");
     assertThat(cli.runCommand(command, "a\nb\n").getLines()).isEqualTo(acknowledgements);
     cli.runCommand(command, "other\n").assertFailure("request 40", "REQUEST_ID_REUSED");
     cli.runCommand("append --log 1 --client-id truck", "\uFEFFgrüße \"x\"\r\n").assertSuccess();
@@ -128,6 +128,13 @@ final class CommandContractIT {
     assertThat(
             cli.runCommand("log find-request --log 1 --client-id truck --request-id 41").getLines())
         .containsExactly("1");
+  }
+
+  @Test
+  void refusesAnEmptyBootstrapVariable() {
+    cli.withVariable("CHAINLOG_BOOTSTRAP", "")
+        .runCommand("append --log 0", "entry\n")
+        .assertFailure("CHAINLOG_BOOTSTRAP is empty");
   }
 
   @Test

@@ -8,8 +8,6 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -43,19 +41,22 @@ public final class BillingReader {
     try (var client = ChainlogClient.connect(createOptions(arguments[0]), "billing");
         var ledger = new BillingLedger(Path.of(arguments[2]))) {
       new BillingReader(client, ledger).billTopic(arguments[1]);
-    } catch (ChainlogException | IllegalArgumentException | IOException | SQLException e) {
+    } catch (ChainlogException | IllegalArgumentException | SQLException e) {
       System.err.println("billing failed: " + e.getMessage());
       System.exit(1);
     }
   }
 
-  private static ClientOptions createOptions(String bootstrap) throws IOException {
+  private static ClientOptions createOptions(String bootstrap) {
     String credentialFile = System.getenv("CHAINLOG_CREDENTIAL_FILE");
     String caFile = System.getenv("CHAINLOG_CA_FILE");
-    return ClientOptions.builder(bootstrap)
-        .setTrustedCertificates(caFile == null ? null : Path.of(caFile))
-        .setCredential(credentialFile == null ? "" : Files.readString(Path.of(credentialFile)))
-        .build();
+    ClientOptions.Builder options =
+        ClientOptions.builder(bootstrap)
+            .setTrustedCertificates(caFile == null ? null : Path.of(caFile));
+    if (credentialFile != null) {
+      options.setCredentialFile(Path.of(credentialFile));
+    }
+    return options.build();
   }
 
   private void billTopic(String topic) throws InterruptedException, SQLException {

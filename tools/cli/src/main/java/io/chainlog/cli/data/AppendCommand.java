@@ -68,7 +68,12 @@ public final class AppendCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     String id = requireNonNullElseGet(clientId, () -> "cli-" + UUID.randomUUID());
     ChainlogClient client =
-        ChainlogClient.connect(connection.createClientOptions().setBlockWhenFull(true).build(), id);
+        ChainlogClient.connect(
+            connection
+                .createClientOptions()
+                .setBufferBytes(AppendPipeline.CLIENT_BUFFER_BYTES)
+                .build(),
+            id);
     LogName log = resolveLog(client, requireNonNull(target));
     var output = new StandardOutput();
     Consumer<AppendResult> printer = format.isJson() ? createJsonPrinter(output, id) : _ -> {};
@@ -119,6 +124,7 @@ public final class AppendCommand implements Callable<Integer> {
             json ->
                 json.writeStringProperty("client_id", clientId)
                     .writeNumberProperty("request_id", result.requestId())
+                    .writeStringProperty("request_id_text", Long.toString(result.requestId()))
                     .writeNumberProperty("log", result.logIndex())
                     .writeNumberProperty("offset", result.offset()));
   }

@@ -4,6 +4,7 @@ import io.chainlog.cli.support.CommandException;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
+import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -12,14 +13,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends lines without waiting for each result. After a failure it submits nothing more, and waits
  * for the appends in flight so that every acknowledgement is reported.
+ *
+ * <p>One monitor covers each submission and each result. A line is therefore either submitted
+ * before a failure is seen, and the client ends it, or not submitted at all.
  */
 final class AppendPipeline {
+  /** Far above the window, so that the client never waits for space while the monitor is held. */
+  static final int CLIENT_BUFFER_BYTES = 1 << 30;
+
+  private static final int WINDOW_BYTES = 32 << 20;
+  private static final int LINE_OVERHEAD_BYTES = 192;
+
   private final ChainlogClient client;
   private final LogName log;
   private final long firstRequestId;
   private final Consumer<AppendResult> acknowledgementPrinter;
   private final CompletableFuture<String> completion = new CompletableFuture<>();
 
+  private long pendingBytes;
+  private boolean isWaitingForWindow;
   private long submittedCount;
   private long resultCount;
   private long acknowledgedCount;
@@ -47,48 +59,52 @@ final class AppendPipeline {
   }
 
   private void submitLines(LineReader lines, boolean skipsEmptyLines) {
-    Consumer<AppendResult> resultHandler = this::handleResult;
-    long lineCount = 0;
     Exception failure = null;
     try {
       for (byte[] line = lines.readLine(); line != null; line = lines.readLine()) {
-        if (skipsEmptyLines && line.length == 0) {
-          continue;
-        }
-        long requestId = firstRequestId + lineCount;
-        if (requestId < 0) {
-          throw new CommandException("the next request id exceeds " + Long.MAX_VALUE);
-        }
-        if (!beginSubmission()) {
+        if (!(skipsEmptyLines && line.length == 0) && !submitLine(line)) {
           break;
         }
-        client.append(log, requestId, line, resultHandler);
-        lineCount++;
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       failure = e;
     }
-    handleInputEnd(lineCount, failure);
+    handleInputEnd(failure);
   }
 
-  private synchronized boolean beginSubmission() {
+  /** Returns false, without submitting {@code line}, if an earlier line has failed. */
+  private synchronized boolean submitLine(byte[] line) throws InterruptedException {
+    isWaitingForWindow = pendingBytes >= WINDOW_BYTES;
+    while (isWaitingForWindow) {
+      wait();
+    }
     if (earliestFailure != null) {
       return false;
     }
+    long requestId = firstRequestId + submittedCount;
+    if (requestId < 0) {
+      throw new CommandException("the next request id exceeds " + Long.MAX_VALUE);
+    }
+    int byteCount = line.length + LINE_OVERHEAD_BYTES;
+    pendingBytes += byteCount;
     submittedCount++;
+    client.append(log, requestId, line, result -> handleResult(result, byteCount));
     return true;
   }
 
-  private synchronized void handleInputEnd(long lineCount, @Nullable Exception failure) {
-    // A submission that threw has no result to wait for.
-    submittedCount = lineCount;
+  private synchronized void handleInputEnd(@Nullable Exception failure) {
     inputFailure = failure;
     isInputEnded = true;
     completeIfSettled();
   }
 
-  private synchronized void handleResult(AppendResult result) {
+  private synchronized void handleResult(AppendResult result, int byteCount) {
     resultCount++;
+    pendingBytes -= byteCount;
+    if (isWaitingForWindow && pendingBytes <= WINDOW_BYTES / 4 * 3) {
+      isWaitingForWindow = false;
+      notifyAll();
+    }
     if (result.status() == AppendResult.Status.ACKNOWLEDGED) {
       acknowledgedCount++;
       lowestOffset = Math.min(lowestOffset, result.offset());
@@ -109,9 +125,11 @@ final class AppendPipeline {
       return;
     }
     if (earliestFailure != null) {
-      completeWithFailure(describeFailure(earliestFailure));
+      completeWithFailure(
+          describeFailure(earliestFailure),
+          earliestFailure.status() == AppendResult.Status.UNKNOWN);
     } else if (inputFailure != null) {
-      completeWithFailure(String.valueOf(inputFailure.getMessage()));
+      completeWithFailure(String.valueOf(inputFailure.getMessage()), false);
     } else if (isInputEnded) {
       String offsets = ", offsets %d to %d".formatted(lowestOffset, highestOffset);
       completion.complete(
@@ -124,12 +142,25 @@ final class AppendPipeline {
     }
   }
 
-  private void completeWithFailure(String cause) {
+  private void completeWithFailure(String cause, boolean hasUnknownOutcome) {
+    boolean isIdRefused =
+        earliestFailure != null
+            && (earliestFailure.errorCode() == ErrorCode.REQUEST_ID_REUSED
+                || earliestFailure.errorCode() == ErrorCode.REQUEST_EXPIRED);
+    String advice =
+        (hasUnknownOutcome || acknowledgedCount > 0) && !isIdRefused
+            ? "; to retry, repeat the input with --client-id %s --request-id %d"
+                .formatted(quoteForShell(client.getClientId()), firstRequestId)
+            : "";
     completion.completeExceptionally(
-        new CommandException("%s (%d acknowledged)".formatted(cause, acknowledgedCount)));
+        new CommandException("%s%s (%d acknowledged)".formatted(cause, advice, acknowledgedCount)));
   }
 
-  private String describeFailure(AppendResult result) {
+  private static String quoteForShell(String text) {
+    return text.matches("[\\w.:@/-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+
+  private static String describeFailure(AppendResult result) {
     if (result.status() == AppendResult.Status.REFUSED) {
       // A node's refusal already names its code, and the client's own does not.
       String code = result.errorCode() + ": ";
@@ -137,7 +168,6 @@ final class AppendPipeline {
           .formatted(
               result.requestId(), result.message().contains(code) ? "" : code, result.message());
     }
-    return "request %d has an unknown outcome: %s; to retry, repeat the input with --client-id %s --request-id %d"
-        .formatted(result.requestId(), result.message(), client.getClientId(), firstRequestId);
+    return "request %d has an unknown outcome: %s".formatted(result.requestId(), result.message());
   }
 }

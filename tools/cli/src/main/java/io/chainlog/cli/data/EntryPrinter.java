@@ -35,6 +35,7 @@ final class EntryPrinter {
           json.writeNumberProperty("offset", entry.offset())
               .writeStringProperty("client_id", entry.clientId())
               .writeNumberProperty("request_id", entry.requestId())
+              .writeStringProperty("request_id_text", Long.toString(entry.requestId()))
               .writeNumberProperty("timestamp", entry.timestampMs());
           PayloadEncoding.AUTO.writePayload(json, entry.payload());
         });

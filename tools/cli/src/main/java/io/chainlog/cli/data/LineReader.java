@@ -4,9 +4,16 @@ import io.chainlog.cli.support.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a stream into lines without decoding them, because payloads may be in any encoding. */
+/**
+ * Splits a stream into lines without decoding them, because payloads may be in any encoding.
+ *
+ * <p>Unless the reader is raw, a carriage return alone also ends a line in an input that has no
+ * line feed within the length of a line. In any other input, one inside the first line or an
+ * unterminated last line is ambiguous, and is refused.
+ */
 final class LineReader {
   private static final byte[] UTF8_BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final int INITIAL_BUFFER_BYTES = 256 << 10;
@@ -18,6 +25,8 @@ final class LineReader {
   private int startIndex;
   private int endIndex;
   private long lineCount;
+  private boolean splitsAtCarriageReturn;
+  private boolean followsCarriageReturn;
 
   /** Unless {@code isRaw} is set, a line loses its carriage return and the first its BOM. */
   LineReader(InputStream input, int maxLineBytes, boolean isRaw) {
@@ -31,14 +40,39 @@ final class LineReader {
     int scannedBytes = 0;
     do {
       for (int index = startIndex + scannedBytes; index < endIndex; index++) {
-        if (buffer[index] == '\n') {
+        if (followsCarriageReturn) {
+          followsCarriageReturn = false;
+          if (buffer[index] == '\n') {
+            startIndex++;
+            continue;
+          }
+        }
+        if (buffer[index] == '\n' || (splitsAtCarriageReturn && buffer[index] == '\r')) {
+          followsCarriageReturn = buffer[index] == '\r';
           return takeLine(index, index + 1);
         }
       }
       scannedBytes = endIndex - startIndex;
-      checkLength(scannedBytes - UTF8_BYTE_ORDER_MARK.length - 1);
+      int minLineBytes = scannedBytes - UTF8_BYTE_ORDER_MARK.length - 1;
+      if (minLineBytes > maxLineBytes && detectCarriageReturnEndings()) {
+        return readLine();
+      }
+      checkLength(minLineBytes);
     } while (fillBuffer());
+    if (detectCarriageReturnEndings()) {
+      return readLine();
+    }
     return startIndex == endIndex ? null : takeLine(endIndex, endIndex);
+  }
+
+  private boolean detectCarriageReturnEndings() {
+    boolean isDetected = !isRaw && lineCount == 0 && containsCarriageReturn(startIndex, endIndex);
+    splitsAtCarriageReturn |= isDetected;
+    return isDetected;
+  }
+
+  private boolean containsCarriageReturn(int fromIndex, int toIndex) {
+    return IntStream.range(fromIndex, toIndex).anyMatch(index -> buffer[index] == '\r');
   }
 
   private byte[] takeLine(int lineEndIndex, int nextStartIndex) {
@@ -47,8 +81,14 @@ final class LineReader {
     if (!isRaw && lineCount == 0) {
       fromIndex += measureByteOrderMark(toIndex);
     }
-    if (!isRaw && toIndex > fromIndex && buffer[toIndex - 1] == '\r') {
+    while (!isRaw && toIndex > fromIndex && buffer[toIndex - 1] == '\r') {
       toIndex--;
+    }
+    boolean isFirstOrUnterminated = lineCount == 0 || lineEndIndex == nextStartIndex;
+    if (!isRaw && isFirstOrUnterminated && containsCarriageReturn(fromIndex, toIndex)) {
+      throw new CommandException(
+          "line %d contains a carriage return, so the line endings are ambiguous; convert them with tr '\\r' '\\n', or use --raw"
+              .formatted(lineCount + 1));
     }
     checkLength(toIndex - fromIndex);
     startIndex = nextStartIndex;

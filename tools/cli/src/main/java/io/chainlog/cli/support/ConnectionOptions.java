@@ -8,8 +8,6 @@ import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.launcher.AdminClient;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -57,9 +55,7 @@ public final class ConnectionOptions {
     ClientOptions.Builder builder =
         findBootstrap().map(ClientOptions::builder).orElseGet(this::createLocalClientOptions);
     findPath(caFile, "CHAINLOG_CA_FILE").ifPresent(builder::setTrustedCertificates);
-    findPath(credentialFile, "CHAINLOG_CREDENTIAL_FILE")
-        .map(ConnectionOptions::readCredential)
-        .ifPresent(builder::setCredential);
+    findPath(credentialFile, "CHAINLOG_CREDENTIAL_FILE").ifPresent(builder::setCredentialFile);
     return builder.setThreadCount(1).setRequestTimeout(timeout).setAppendTimeout(timeout);
   }
 
@@ -102,7 +98,13 @@ public final class ConnectionOptions {
     if (bootstrap != null || directory != null) {
       return Optional.ofNullable(bootstrap);
     }
-    return findVariable("CHAINLOG_BOOTSTRAP");
+    String variable = System.getenv("CHAINLOG_BOOTSTRAP");
+    // A script's failed expansion must not redirect the command to a local cluster.
+    if (variable != null && variable.isBlank()) {
+      throw new CommandException(
+          "CHAINLOG_BOOTSTRAP is empty; set it to HOST:PORT[,...], or unset it to use the local cluster");
+    }
+    return Optional.ofNullable(variable);
   }
 
   private static Optional<Path> findPath(@Nullable Path flagValue, String variableName) {
@@ -111,13 +113,5 @@ public final class ConnectionOptions {
 
   private static Optional<String> findVariable(String name) {
     return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
-  }
-
-  private static String readCredential(Path file) {
-    try {
-      return Files.readString(file).replace("\uFEFF", "").strip();
-    } catch (IOException e) {
-      throw new CommandException("cannot read credential file " + file + ": " + e);
-    }
   }
 }

@@ -29,6 +29,24 @@ final class LineReaderTest {
   }
 
   @Test
+  void splitsAtCarriageReturnsWithoutLineFeedsUnlessRaw() throws IOException {
+    assertThat(readLines("\uFEFFa\r\rb\r", false)).containsExactly("a", "", "b");
+    assertThat(readLines("a\rb", false)).containsExactly("a", "b");
+    assertThat(readLines("row\r".repeat(MAX_LINE_BYTES) + "\n", false))
+        .hasSize(MAX_LINE_BYTES)
+        .allMatch("row"::equals);
+    assertThat(readLines("a\rb", true)).containsExactly("a\rb");
+  }
+
+  @Test
+  void refusesMixedLineEndings() {
+    assertThatThrownBy(() -> readLines("a\rb\rc\n", false))
+        .hasMessageContainingAll("line 1", "--raw");
+    assertThatThrownBy(() -> readLines("a\nb\rc\r", false))
+        .hasMessageContainingAll("line 2", "--raw");
+  }
+
+  @Test
   void refusesUtf16() {
     var reader = new LineReader(new ByteArrayInputStream("a\n".getBytes(UTF_16)), 10, false);
 
