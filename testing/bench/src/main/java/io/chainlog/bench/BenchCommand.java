@@ -5,6 +5,7 @@ import io.chainlog.bench.report.ReportFiles;
 import io.chainlog.bench.report.ShardResult;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.WorkloadParser;
+import io.chainlog.launcher.CommandPlugin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
     description = "Runs a workload with faults, checks the history and reports the latencies.",
     subcommands = MergeCommand.class,
     sortOptions = false)
-public final class BenchCommand implements Callable<Integer> {
+public final class BenchCommand implements CommandPlugin {
   /** A later start time is taken for a mistake in its unit. */
   private static final Duration MAX_START_DELAY = Duration.ofHours(24);
 

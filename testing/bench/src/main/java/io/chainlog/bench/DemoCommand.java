@@ -3,10 +3,10 @@ package io.chainlog.bench;
 import io.chainlog.bench.chainlog.ChainlogSystem;
 import io.chainlog.bench.report.ShardResult;
 import io.chainlog.bench.traffic.Shard;
+import io.chainlog.launcher.CommandPlugin;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
     name = "demo",
     description =
         "Starts a cluster, appends events, kills a head, shows the repair and checks the history.")
-public final class DemoCommand implements Callable<Integer> {
+public final class DemoCommand implements CommandPlugin {
   private static final String INTRODUCTION =
       """
       Starting 3 controllers and 4 nodes, each as its own process. 200 scanners append 1 KB parcel

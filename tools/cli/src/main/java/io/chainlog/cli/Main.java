@@ -1,7 +1,5 @@
 package io.chainlog.cli;
 
-import io.chainlog.bench.BenchCommand;
-import io.chainlog.bench.DemoCommand;
 import io.chainlog.cli.admin.ClusterCommand;
 import io.chainlog.cli.admin.ControllerCommand;
 import io.chainlog.cli.admin.LogCommand;
@@ -15,11 +13,13 @@ import io.chainlog.cli.security.CertificateCommand;
 import io.chainlog.cli.security.CredentialCommand;
 import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputClosedException;
+import io.chainlog.launcher.CommandPlugin;
 import io.chainlog.server.ErrorMessages;
 import io.chainlog.server.LoggingConfigurator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -56,10 +56,12 @@ public final class Main {
     commandLine
         .getCommandSpec()
         .version("chainlog " + Main.class.getPackage().getImplementationVersion());
-    // Only the selected command is loaded: it starts faster, and servers run without the benchmark.
+    // Only the selected command is loaded, which shortens the start.
     Map<String, Supplier<Object>> factories = createCommandFactories();
     if (!arguments.isEmpty() && factories.containsKey(arguments.getFirst())) {
       factories.keySet().retainAll(List.of(arguments.getFirst()));
+    } else {
+      ServiceLoader.load(CommandPlugin.class).forEach(commandLine::addSubcommand);
     }
     factories.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
     Converters.registerConverters(commandLine);
@@ -74,7 +76,7 @@ public final class Main {
   // A constructor reference would load its class here, and a lambda does not.
   private static Map<String, Supplier<Object>> createCommandFactories() {
     Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
-    factories.put("demo", () -> new DemoCommand());
+
     factories.put("append", () -> new AppendCommand());
     factories.put("read", () -> new ReadCommand());
     factories.put("latest", () -> new LatestCommand());
@@ -86,7 +88,7 @@ public final class Main {
     factories.put("controller", () -> new ControllerCommand());
     factories.put("certificate", () -> new CertificateCommand());
     factories.put("credential", () -> new CredentialCommand());
-    factories.put("bench", () -> new BenchCommand());
+
     return factories;
   }
 
