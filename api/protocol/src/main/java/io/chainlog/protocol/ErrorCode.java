@@ -23,6 +23,8 @@ public enum ErrorCode {
   INVALID_ARGUMENT(13, false),
   /** A stored position belongs to a history that the log no longer has. */
   HISTORY_CHANGED(14, OFFSET_OUT_OF_RANGE),
+  /** An operator gave up the entry, because it had no intact copy. The message names the range. */
+  OFFSET_LOST(30, OFFSET_OUT_OF_RANGE),
   /** The node is not the head. The response carries the route that the node knows. */
   NOT_HEAD(20, true),
   /** The node cannot answer reads of this log. The response carries the route that it knows. */

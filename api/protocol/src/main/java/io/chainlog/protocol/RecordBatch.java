@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  * 32  i64 the head's time in milliseconds since 1970
  * 40  entries, see {@link EntryFormat}
  * </pre>
+ *
+ * <p>A <em>gap</em> has format version 2 and only the header. Its entry count is the number of
+ * committed offsets that an operator gave up. Nodes store and copy gaps, and send none to clients.
  */
 public final class RecordBatch {
   public static final int HEADER_BYTES = 40;
   public static final int FORMAT_VERSION = 1;
+  private static final int GAP_FORMAT_VERSION = 2;
 
   /** The head ends a batch once it has this size, so only its last entry can pass it. */
   public static final int TARGET_BYTES = 256 << 10;
@@ -44,8 +48,20 @@ public final class RecordBatch {
   /** Takes ownership of {@code bytes}, whose entries start at {@link #HEADER_BYTES}. */
   public static RecordBatch sealBatch(
       byte[] bytes, int entryCount, long epoch, long firstOffset, long timestampMs) {
-    BigEndian.putInt(bytes, 0, bytes.length);
     BigEndian.putInt(bytes, 8, FORMAT_VERSION);
+    return writeHeader(bytes, entryCount, epoch, firstOffset, timestampMs);
+  }
+
+  public static RecordBatch createGap(
+      int offsetCount, long epoch, long firstOffset, long timestampMs) {
+    var bytes = new byte[HEADER_BYTES];
+    BigEndian.putInt(bytes, 8, GAP_FORMAT_VERSION);
+    return writeHeader(bytes, offsetCount, epoch, firstOffset, timestampMs);
+  }
+
+  private static RecordBatch writeHeader(
+      byte[] bytes, int entryCount, long epoch, long firstOffset, long timestampMs) {
+    BigEndian.putInt(bytes, 0, bytes.length);
     BigEndian.putInt(bytes, 12, entryCount);
     BigEndian.putLong(bytes, 16, epoch);
     BigEndian.putLong(bytes, 24, firstOffset);
@@ -71,10 +87,11 @@ public final class RecordBatch {
     if (BigEndian.getInt(bytes, 4) != BigEndian.computeCrc32c(bytes, 8, bytes.length - 8)) {
       throw new MalformedDataException("batch checksum mismatch, byteCount=" + bytes.length);
     }
-    if (BigEndian.getInt(bytes, 8) != FORMAT_VERSION) {
+    var batch = new RecordBatch(bytes);
+    if (BigEndian.getInt(bytes, 8) != FORMAT_VERSION && !batch.isGap()) {
       throw new MalformedDataException("unsupported batch version=" + BigEndian.getInt(bytes, 8));
     }
-    var batch = new RecordBatch(bytes);
+
     int index = HEADER_BYTES;
     int entryCount = 0;
     while (EntryFormat.isWellFormed(bytes, index, bytes.length)) {
@@ -82,7 +99,9 @@ public final class RecordBatch {
       entryCount++;
     }
     if (index != bytes.length
-        || entryCount != batch.getEntryCount()
+        || (batch.isGap()
+            ? entryCount > 0 || batch.getEntryCount() <= 0
+            : entryCount != batch.getEntryCount())
         || batch.getEpoch() < 0
         || batch.getFirstOffset() < 0
         || batch.getEndOffset() < 0) {
@@ -146,6 +165,10 @@ public final class RecordBatch {
     return getEntryCount() == 0;
   }
 
+  public boolean isGap() {
+    return BigEndian.getInt(bytes, 8) == GAP_FORMAT_VERSION;
+  }
+
   public long getEpoch() {
     return BigEndian.getLong(bytes, 16);
   }
@@ -184,7 +207,7 @@ public final class RecordBatch {
 
   @Override
   public String toString() {
-    return "batch(epoch=%d, firstOffset=%d, entryCount=%d)"
-        .formatted(getEpoch(), getFirstOffset(), getEntryCount());
+    return "%s(epoch=%d, firstOffset=%d, entryCount=%d)"
+        .formatted(isGap() ? "gap" : "batch", getEpoch(), getFirstOffset(), getEntryCount());
   }
 }

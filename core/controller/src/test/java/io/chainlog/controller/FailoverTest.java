@@ -44,7 +44,7 @@ class FailoverTest {
   void keepsMemberWhoseCopyWaitsForOtherCopies() {
     for (ModelNode node : cluster.nodes) {
       node.copyBytesPerSecond = 0;
-      node.copyBlocker = CopyProgress.QUEUED_BLOCKER;
+      node.copyBlocker = CopyProgress.Blocker.QUEUED;
     }
     middle.killProcess();
     cluster.runFor(120_000);
@@ -59,7 +59,7 @@ class FailoverTest {
     cluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
     middle.killProcess();
     for (int second = 0; second < 70; second++) {
-      String blocker = second % 2 == 0 ? CopyProgress.QUEUED_BLOCKER : "";
+      var blocker = second % 2 == 0 ? CopyProgress.Blocker.QUEUED : CopyProgress.Blocker.NONE;
       cluster.nodes.forEach(node -> node.copyBlocker = blocker);
       cluster.runFor(1000);
     }

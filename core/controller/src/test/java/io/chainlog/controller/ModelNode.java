@@ -61,7 +61,7 @@ final class ModelNode implements PollConnection {
   boolean majorityContact = true;
   boolean diskStalled;
   boolean cutOffFromController;
-  String copyBlocker = "";
+  CopyProgress.Blocker copyBlocker = CopyProgress.Blocker.NONE;
   long copyBytesPerSecond = 1L << 30;
   int extraDelayMs;
   int syncMicros = 1000;

@@ -119,7 +119,7 @@ public final class NodeCore {
       context.sendMessage(
           sender,
           new PeerMessage.FetchReply(
-              fetch.logId(), fetch.epoch(), fetch.fetchId(), 0, false, List.of()));
+              fetch.logId(), fetch.epoch(), fetch.fetchId(), false, List.of()));
     }
   }
 

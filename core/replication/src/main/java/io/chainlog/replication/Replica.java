@@ -171,7 +171,10 @@ final class Replica {
       recordActivity();
     }
     switch (message) {
-      case PeerMessage.Fetch fetch when !diverged -> copySource.handleFetch(sender, fetch);
+      case PeerMessage.RangeQuery query ->
+          copySource.handleRangeQuery(sender, query, getEpoch(), role);
+      case PeerMessage.RangeReport report -> copier.handleRangeReport(sender, report);
+      case PeerMessage.Fetch fetch -> copySource.handleFetch(sender, fetch);
       case PeerMessage.FetchTrimState fetch when !diverged ->
           copySource.handleFetchTrimState(sender, fetch);
       case PeerMessage.FetchReply reply -> copier.handleFetchReply(sender, reply);

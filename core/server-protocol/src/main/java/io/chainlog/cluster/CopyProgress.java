@@ -1,16 +1,38 @@
 package io.chainlog.cluster;
 
+import com.fasterxml.jackson.annotation.JsonValue;
+
 /**
  * The state of a replica's copy of its missing ranges.
  *
  * @param remainingBytes an estimate from the mean entry size
  * @param copiedBytes the bytes that this process has copied for the log
- * @param blocker what keeps the copy from going faster, or empty
  */
 public record CopyProgress(
-    long remainingBytes, long copiedBytes, long bytesPerSecond, String blocker) {
-  public static final CopyProgress NONE = new CopyProgress(0, 0, 0, "");
+    long remainingBytes, long copiedBytes, long bytesPerSecond, Blocker blocker) {
+  public static final CopyProgress NONE = new CopyProgress(0, 0, 0, Blocker.NONE);
 
-  /** The blocker of a copy that waits for its turn, and so is not stalled. */
-  public static final String QUEUED_BLOCKER = "other copies on this node";
+  /** What keeps a copy from going faster. JSON contains the description. */
+  public enum Blocker {
+    NONE(""),
+    NO_ROLE("the replica is neither a member nor a learner"),
+    DISK_FULL("the disk is full"),
+    /** Applies only once everything that a reachable holder has was copied. */
+    NO_SOURCE("no reachable holder has the missing offsets"),
+    COPY_LIMIT("the copy limit"),
+    /** The copy waits for a stream of its node, and so is not stalled. */
+    QUEUED("other copies on this node"),
+    PACED("paced to keep append latency");
+
+    private final String description;
+
+    Blocker(String description) {
+      this.description = description;
+    }
+
+    @JsonValue
+    public String getDescription() {
+      return description;
+    }
+  }
 }

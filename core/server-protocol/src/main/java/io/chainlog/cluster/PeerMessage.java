@@ -76,6 +76,39 @@ public sealed interface PeerMessage {
   @Tag(8)
   record LeaseRelease(int logId, long epoch) implements PeerMessage {}
 
+  /**
+   * Asks any holder which offsets of the sender's log it can supply.
+   *
+   * @param commitPosition the sender's commit offset, with the epoch of the entry before it
+   */
+  @Tag(20)
+  record RangeQuery(int logId, long epoch, long queryId, LogPosition commitPosition)
+      implements CopyMessage {}
+
+  /**
+   * What a holder has. The epoch of a position is that of the entry before its offset.
+   *
+   * @param commonOffset the end of the prefix that the holder shares with the query's position
+   * @param markerEpoch the epoch of the holder's last marker
+   * @param copying whether the holder is filling {@code missingRanges}
+   * @param contiguousOffset from an active member with complete deduplication state, the end of its
+   *     gap-free, committed and durable prefix; otherwise {@link #NO_OFFSET}
+   */
+  @Tag(21)
+  record RangeReport(
+      int logId,
+      long epoch,
+      long queryId,
+      long commonOffset,
+      long startOffset,
+      LogPosition commitPosition,
+      LogPosition endPosition,
+      long markerEpoch,
+      List<OffsetRange> missingRanges,
+      boolean copying,
+      long contiguousOffset)
+      implements CopyMessage {}
+
   /** Asks any holder for its batches in a range. The requester checks them against its history. */
   @Tag(9)
   record Fetch(int logId, long epoch, long fetchId, long fromOffset, long toOffset, int maxBytes)
@@ -84,17 +117,11 @@ public sealed interface PeerMessage {
   /**
    * Consecutive batches, the first of which contains the requested offset; none if it is not held.
    *
-   * @param startOffset the offset below which the sender has trimmed
    * @param congested whether appends on the sender currently wait longer than usual for its disk
    */
   @Tag(10)
   record FetchReply(
-      int logId,
-      long epoch,
-      long fetchId,
-      long startOffset,
-      boolean congested,
-      List<RecordBatch> batches)
+      int logId, long epoch, long fetchId, boolean congested, List<RecordBatch> batches)
       implements CopyMessage {}
 
   /** Asks for a page of the state that replaces trimmed entries. */

@@ -42,7 +42,9 @@ class StatusPageTest {
   @Test
   void showsChainsCopyProgressAndChangesAsText() throws Exception {
     var serving = new Replica("n1", ReplicaState.SERVING, 4_000_000_000L, CopyProgress.NONE, 0);
-    var copy = new CopyProgress(3_000_000_000L, 1_000_000_000L, 100_000_000, "copy limit");
+    var copy =
+        new CopyProgress(
+            3_000_000_000L, 1_000_000_000L, 100_000_000, CopyProgress.Blocker.COPY_LIMIT);
     var syncing = new Replica("n2", ReplicaState.SYNCING, 1_000_000_000L, copy, 30_000);
     var status =
         new ClusterStatus(
@@ -89,7 +91,7 @@ class StatusPageTest {
     assertThat(page)
         .containsSubsequence(
             "1 of 2 chains copying", "12,000", "parcels/1", "n2 syncing", "parcels/0")
-        .contains("n2: 3.0 GB left at 100.0 MB/s, about 30 s, limited by: copy limit")
+        .contains("n2: 3.0 GB left at 100.0 MB/s, about 30 s, limited by: the copy limit")
         .contains("<progress class=\"\" max=\"4000000000\" value=\"1000000000\">")
         .contains("n3 down", "c1 leader", "epoch 2: &lt;img src=x&gt;")
         .doesNotContain(MARKUP);

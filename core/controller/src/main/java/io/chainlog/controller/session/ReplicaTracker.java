@@ -25,7 +25,7 @@ final class ReplicaTracker {
   boolean recordReport(ReplicaReport next, long nowMs) {
     ReplicaReport previous = report;
     report = next;
-    if (next.copy().blocker().equals(CopyProgress.QUEUED_BLOCKER)) {
+    if (next.copy().blocker() == CopyProgress.Blocker.QUEUED) {
       // The timer only pauses, so that a copy that fails in each of its turns counts as stalled.
       copyProgressTimeMs += nowMs - reportTimeMs;
     }

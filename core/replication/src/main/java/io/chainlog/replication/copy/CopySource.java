@@ -2,11 +2,14 @@ package io.chainlog.replication.copy;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.chain.EpochRole;
 import io.chainlog.storage.LogStore;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves copies to other replicas. It needs no epoch and no role, because the requester checks each
@@ -24,6 +27,26 @@ public final class CopySource {
   public CopySource(ReplicaContext replica) {
     this.node = replica.getNode();
     this.log = replica.getLog();
+  }
+
+  public void handleRangeQuery(
+      NodeIdentity requester, PeerMessage.RangeQuery query, long epoch, @Nullable EpochRole role) {
+    boolean confirmsCopy =
+        role != null && role.getStatus() == ReplicaReport.Status.ACTIVE && log.isComplete();
+    node.sendMessage(
+        requester,
+        new PeerMessage.RangeReport(
+            log.getLogId(),
+            epoch,
+            query.queryId(),
+            HistoryComparison.findCommonOffset(log, query.commitPosition()),
+            log.getStartOffset(),
+            HistoryComparison.getPositionAt(log, log.getCommitOffset()),
+            HistoryComparison.getPositionAt(log, log.getEndOffset()),
+            log.getEndPosition().epoch(),
+            log.getMissingRanges(),
+            role != null,
+            confirmsCopy ? log.getContiguousOffset() : PeerMessage.NO_OFFSET));
   }
 
   public void handleFetch(NodeIdentity requester, PeerMessage.Fetch fetch) {
@@ -71,7 +94,6 @@ public final class CopySource {
             log.getLogId(),
             fetch.epoch(),
             fetch.fetchId(),
-            log.getStartOffset(),
             node.getBulkPacer().isCongested(),
             batches));
   }

@@ -136,10 +136,14 @@ final class ReadQueries {
       List<RecordBatch> batches,
       long latestOffset) {
     diskQueryCount--;
-    if (batches.isEmpty()) {
-      refusals.refuseOffset(connection, read.correlationId(), read.fromOffset());
-    } else if (connection.isWritable()) {
-      connection.sendResponse(new Response.Entries(read.correlationId(), batches, latestOffset));
+    List<RecordBatch> readable =
+        refusals.selectBatchesOrRefuse(
+            connection, read.correlationId(), read.fromOffset(), batches);
+    if (readable.isEmpty()) {
+      return;
+    }
+    if (connection.isWritable()) {
+      connection.sendResponse(new Response.Entries(read.correlationId(), readable, latestOffset));
     } else {
       refusals.refuseTemporarily(connection, read.correlationId(), ErrorCode.OVERLOADED);
     }

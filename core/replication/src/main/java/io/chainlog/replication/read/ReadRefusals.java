@@ -1,9 +1,11 @@
 package io.chainlog.replication.read;
 
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.storage.LogStore;
+import java.util.List;
 
 /** The refusals that reads and subscriptions share. */
 final class ReadRefusals {
@@ -47,5 +49,29 @@ final class ReadRefusals {
         code,
         "offset=%d is outside the valid range: startOffset=%d, latestOffset=%d"
             .formatted(offset, log.getStartOffset(), log.getCommitOffset()));
+  }
+
+  /**
+   * Returns the batches before the first gap of a read at {@code offset}. If there are none, it
+   * refuses the request.
+   */
+  List<RecordBatch> selectBatchesOrRefuse(
+      ClientConnection connection, int correlationId, long offset, List<RecordBatch> batches) {
+    int count = 0;
+    while (count < batches.size() && !batches.get(count).isGap()) {
+      count++;
+    }
+    if (batches.isEmpty()) {
+      refuseOffset(connection, correlationId, offset);
+    } else if (count == 0) {
+      RecordBatch gap = batches.getFirst();
+      replica.refuseRequest(
+          connection,
+          correlationId,
+          ErrorCode.OFFSET_LOST,
+          "offsets %d to %d had no intact copy, and an operator accepted their loss: nextOffset=%d"
+              .formatted(gap.getFirstOffset(), gap.getEndOffset() - 1, gap.getEndOffset()));
+    }
+    return batches.subList(0, count);
   }
 }

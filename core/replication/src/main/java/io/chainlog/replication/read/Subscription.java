@@ -102,10 +102,12 @@ final class Subscription {
       if (batches == null) {
         return;
       }
-      if (batches.isEmpty()) {
-        refuseNextOffset();
+      List<RecordBatch> readable =
+          refusals.selectBatchesOrRefuse(connection, correlationId, nextOffset, batches);
+      if (readable.isEmpty()) {
+        cancelSubscription();
       } else {
-        sendBatches(batches);
+        sendBatches(readable);
       }
     }
   }

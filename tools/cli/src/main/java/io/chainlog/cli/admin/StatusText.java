@@ -122,6 +122,8 @@ final class StatusText {
             replica.copyTimeLeftMs() < 0
                 ? "unknown"
                 : Math.ceilDiv(replica.copyTimeLeftMs(), 1000) + " s",
-            copy.blocker().isEmpty() ? "" : ", limited by " + copy.blocker());
+            copy.blocker() == CopyProgress.Blocker.NONE
+                ? ""
+                : ", limited by " + copy.blocker().getDescription());
   }
 }
