@@ -1,5 +1,7 @@
 package io.chainlog.client;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import io.chainlog.protocol.KeyHash;
 import java.nio.charset.StandardCharsets;
 
@@ -15,11 +17,33 @@ public sealed interface Destination permits LogName, Destination.Key {
   }
 
   static Destination ofKey(String topic, byte[] key) {
-    return new Key(topic, KeyHash.computeHash(key));
+    return new Key(topic, KeyHash.computeHash(key), key.clone());
   }
 
-  /** A key, represented by its {@link KeyHash}. */
-  record Key(String topic, long keyHash) implements Destination {
+  /**
+   * A key and its {@link KeyHash}.
+   *
+   * @param key the bytes that are stored with the entry, or null if only the hash is known
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Key(String topic, long keyHash, byte @Nullable [] key) implements Destination {
+    public Key(String topic, long keyHash) {
+      this(topic, keyHash, null);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key destination
+          && topic.equals(destination.topic)
+          && keyHash == destination.keyHash
+          && Arrays.equals(key, destination.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * topic.hashCode() + Long.hashCode(keyHash);
+    }
+
     @Override
     public int selectLogIndex(int logCount) {
       return KeyHash.reduceHash(keyHash, logCount);

@@ -1,5 +1,9 @@
 package io.chainlog.client;
 
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.Header;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import java.nio.ByteBuffer;
@@ -34,6 +38,25 @@ public final class LogEntry {
     return EntryFormat.getRequestId(batch.getBytes(), entryIndex);
   }
 
+  /** Returns a copy of the key, or null if the entry has none. */
+  public byte @Nullable [] getKey() {
+    return getExtension().key();
+  }
+
+  public List<Header> getHeaders() {
+    return getExtension().headers();
+  }
+
+  /** Decodes the key, the headers and the other optional fields. */
+  public EntryExtension getExtension() {
+    return EntryFormat.decodeExtension(batch.getBytes(), entryIndex);
+  }
+
+  /** Returns the position of a reader that has processed this entry. */
+  public ReadPosition getNextPosition() {
+    return new ReadPosition(offset + 1, computeFingerprint());
+  }
+
   public int getPayloadLength() {
     return EntryFormat.getPayloadLength(batch.getBytes(), entryIndex);
   }
@@ -54,5 +77,20 @@ public final class LogEntry {
   public String toString() {
     return "entry(offset=%d, clientId=%s, requestId=%d, payloadBytes=%d)"
         .formatted(offset, getClientId(), getRequestId(), getPayloadLength());
+  }
+
+  /**
+   * Returns the FNV-1a hash, seeded with the timestamp, of payload length, payload checksum, request
+   * id and client id. Applications store it, so it must never change.
+   */
+  private long computeFingerprint() {
+    byte[] bytes = batch.getBytes();
+    long hash = getTimestampMs();
+    int limit = EntryFormat.getPayloadIndex(bytes, entryIndex);
+    // The flags are skipped, because they depend on the connection's options.
+    for (int index = entryIndex + 1; index < limit; index++) {
+      hash = (hash ^ (bytes[index] & 0xff)) * 0x100000001b3L;
+    }
+    return hash == ReadPosition.NO_FINGERPRINT ? 1 : hash;
   }
 }

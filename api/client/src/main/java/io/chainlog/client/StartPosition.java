@@ -6,6 +6,11 @@ public sealed interface StartPosition {
     return new Offset(offset);
   }
 
+  /** Like {@link #atOffset}, but fails with {@code HISTORY_CHANGED} in another history of the log. */
+  static StartPosition atPosition(ReadPosition position) {
+    return new Position(position);
+  }
+
   /** The first entry appended at or after {@code timestampMs}, in milliseconds since 1970. */
   static StartPosition atTime(long timestampMs) {
     return new Time(timestampMs);
@@ -26,6 +31,8 @@ public sealed interface StartPosition {
       Arguments.checkNonNegative("offset", offset);
     }
   }
+
+  record Position(ReadPosition position) implements StartPosition {}
 
   record Time(long timestampMs) implements StartPosition {}
 

@@ -1,5 +1,6 @@
 package io.chainlog.platform;
 
+import java.nio.channels.AsynchronousFileChannel;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -37,9 +38,9 @@ public final class DurableFiles {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
-  /** Syncs a file or a directory. */
+  /** Syncs a file or a directory. Unlike a FileChannel, this channel ignores an interrupt. */
   public static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }

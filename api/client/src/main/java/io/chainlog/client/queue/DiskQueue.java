@@ -1,5 +1,9 @@
 package io.chainlog.client.queue;
 
+import java.util.List;
+import io.chainlog.client.NewEntry;
+import io.chainlog.protocol.Request;
+import java.security.SecureRandom;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
@@ -17,14 +21,20 @@ import java.util.function.Consumer;
  * Stores events on the device's disk and appends them in the background, each exactly once and in
  * order within its log, across restarts, power loss and outages of any length. Thread-safe.
  *
- * <p>The queue chooses increasing request ids with gaps. A new directory starts at the current time
- * in microseconds, so a device whose disk was replaced does not repeat its earlier ids.
+ * <p>Each {@link #open} takes a random block of request ids. A directory that was replaced or
+ * restored from a backup therefore gives no new event the id of an old one.
  */
 public final class DiskQueue implements Closeable {
   private final EventJournal journal;
   private final QueueSender sender;
 
-  private DiskQueue(EventJournal journal, QueueSender sender) {
+  private final UndeliverableStore undeliverable;
+
+  /** Guarded by itself, so that request ids increase in the order of the journal. */
+  private final RequestIdBlock requestIds = new RequestIdBlock(new SecureRandom());
+
+  private DiskQueue(EventJournal journal, QueueSender sender, UndeliverableStore undeliverable) {
+    this.undeliverable = undeliverable;
     this.journal = journal;
     this.sender = sender;
   }
@@ -33,9 +43,7 @@ public final class DiskQueue implements Closeable {
    * Opens or creates a queue, with a client of its own, and resumes sending. It needs no network.
    *
    * @param maxBytes the limit of unacknowledged events on disk
-   * @param listener receives each final result in queue order on the queue's thread, possibly again
-   *     after a restart. The payload of an event that can never be appended, such as an oversized
-   *     one, is kept in the subdirectory {@code undeliverable}.
+   * @param listener receives each final result on the queue's thread, in order within each log, possibly again after a restart. An event that cannot be appended, such as an oversized one, is kept; see {@link #listUndeliverableEvents}.
    * @throws IOException if the directory is in use or belongs to another client id
    */
   public static DiskQueue open(
@@ -53,16 +61,18 @@ public final class DiskQueue implements Closeable {
         ChainlogClient.connect(
             options.toBuilder()
                 .setAppendTimeout(ClientOptions.UNLIMITED_TIMEOUT)
-                .setBufferBytes(QueueSender.CLIENT_BUFFER_BYTES)
+                .setBufferBytes(QueueSender.CLIENT_BUFFER_BYTES).setBlockWhenFull(false)
                 .build(),
             clientId);
     QueueDirectory files = null;
     try {
       files = QueueDirectory.openDirectory(directory, clientId);
-      var journal = new EventJournal(files, maxBytes, System.currentTimeMillis() * 1000);
-      var sender = new QueueSender(journal, client, listener);
+      var undeliverable = new UndeliverableStore(directory);
+      // A random start keeps a record inside a payload from passing for one of this queue.
+      var journal = new EventJournal(files, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
+      var sender = new QueueSender(journal, undeliverable, client, listener);
       sender.startThread();
-      return new DiskQueue(journal, sender);
+      return new DiskQueue(journal, sender, undeliverable);
     } catch (IOException | RuntimeException e) {
       client.closeImmediately();
       if (files != null) {
@@ -79,22 +89,49 @@ public final class DiskQueue implements Closeable {
    * @throws IOException if the disk failed; the event may still be sent after the queue is reopened
    */
   public long enqueueEvent(Destination destination, byte[] payload) throws IOException {
-    if (payload.length > EntryFormat.MAX_PAYLOAD_BYTES) {
-      throw new ChainlogException(
-          ErrorCode.PAYLOAD_TOO_LARGE,
-          "payloadBytes=%d exceeds the protocol's limit=%d"
-              .formatted(payload.length, EntryFormat.MAX_PAYLOAD_BYTES));
+    return enqueueEvent(NewEntry.of(destination, payload));
+  }
+
+  /** Like {@link #enqueueEvent(Destination, byte[])}. {@code entry} must have no request id. */
+  public long enqueueEvent(NewEntry entry) throws IOException {
+    if (entry.requestId() != Request.NO_REQUEST_ID) {
+      throw new IllegalArgumentException("the queue chooses the request id, got requestId=" + entry.requestId());
     }
-    sender.checkRunning();
-    long requestId = journal.appendEvent(destination, payload);
-    sender.signalChange();
-    return requestId;
+    synchronized (requestIds) {
+      return storeEvent(requestIds.assignRequestId(entry));
+    }
+  }
+
+  /** Returns the events that the queue has given up, which are in its subdirectory {@code undeliverable}. */
+  public List<UndeliverableEvent> listUndeliverableEvents() throws IOException {
+    return undeliverable.listEvents();
+  }
+
+  /** Moves an undeliverable event to the end of the queue, and returns its request id. */
+  public long resendEvent(UndeliverableEvent event) throws IOException {
+    return resendEvent(event, event.entry().destination());
+  }
+
+  /**
+   * Like {@link #resendEvent(UndeliverableEvent)}, to another destination. Repeating the call appends
+   * the event only once. An event that was refused with {@code REQUEST_EXPIRED} gets a new request id,
+   * although the log has probably held and trimmed it.
+   */
+  public long resendEvent(UndeliverableEvent event, Destination destination) throws IOException {
+    NewEntry original = event.entry();
+    var entry = new NewEntry(destination, original.payload(), original.requestId(), original.extension());
+    // The lock keeps a second refusal from being saved before the first one is deleted.
+    synchronized (undeliverable) {
+      long requestId =
+          storeEvent(event.errorCode() == ErrorCode.REQUEST_EXPIRED ? RequestIdBlock.assignAlternateId(entry) : entry);
+      undeliverable.deleteEvent(original.requestId());
+      return requestId;
+    }
   }
 
   /** Returns the size on disk of the events that have no final result yet. */
   public long getPendingBytes() {
-    long finishedPosition = journal.getFinishedPosition();
-    return journal.getEndPosition() - finishedPosition;
+    return journal.getPendingBytes();
   }
 
   /**
@@ -112,5 +149,12 @@ public final class DiskQueue implements Closeable {
   public void close() throws IOException {
     sender.stopThread();
     journal.close();
+  }
+
+  private long storeEvent(NewEntry entry) throws IOException {
+    sender.checkRunning();
+    journal.appendEvent(entry);
+    sender.signalChange();
+    return entry.requestId();
   }
 }

@@ -1,42 +1,75 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.client.ChainlogException;
-import io.chainlog.client.Destination;
-import io.chainlog.protocol.ErrorCode;
-import java.io.Closeable;
-import java.io.FileOutputStream;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import io.chainlog.client.ChainlogException;
+import java.io.Closeable;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.chainlog.platform.DurableFiles;
+import io.chainlog.protocol.ErrorCode;
+import java.io.FileOutputStream;
+import java.nio.file.Files;
+import java.io.IOException;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import java.util.Map;
+import java.util.NavigableMap;
+import io.chainlog.client.NewEntry;
+import java.util.function.ObjIntConsumer;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 /**
  * The queue's events in segment files. Any thread appends; one thread reads and finishes.
  *
  * <p>A position is never used twice: each start writes to a new segment after the last byte of the
- * previous one, torn or not, and the newest segment is never deleted.
+ * previous one, torn or not, and the newest segment is never deleted or rewritten.
+ *
+ * <p>Events of different logs finish in any order. While one log is unavailable no segment finishes
+ * completely, so older segments are compacted: rewritten without their finished events.
  */
 final class EventJournal implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EventJournal.class);
-  private static final int SEGMENT_BYTES = 4 << 20;
+  private static final int SEGMENT_BYTES = 1 << 20;
 
-  /** The events of {@code [start, endPosition)} for the start position of a read. */
-  record Chunk(List<QueuedEvent> events, long endPosition) {}
+  /** The events with positions in {@code [startPosition, endPosition)}. */
+  record Chunk(long startPosition, long endPosition, List<QueuedEvent> events) {
+    boolean containsPosition(long position) {
+      return position >= startPosition && position < endPosition;
+    }
+  }
+
+  private static final class Segment {
+    long byteCount;
+    long finishedBytes;
+
+    Segment(long byteCount) {
+      this.byteCount = byteCount;
+    }
+  }
 
   private final QueueDirectory directory;
+  private final UndeliverableStore undeliverable;
   private final long maxBytes;
-  private final NavigableSet<Long> segmentBases;
+  private final long openPosition;
 
+  /** By base position. */
+  private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+
+  private final AtomicLong pendingBytes = new AtomicLong();
   private FileOutputStream activeSegment;
   private boolean hasWriteFailed;
+
+  /** The bytes of finished events that are still in a segment. */
+  private long finishedBytes;
+
+  /** Compaction may have removed positions before this one. Later ones are missing only if lost. */
+  private long compactedPosition;
 
   /** Everything before it is synced. */
   private volatile long endPosition;
@@ -45,22 +78,38 @@ final class EventJournal implements Closeable {
   private volatile long finishedPosition;
 
   /** Takes ownership of {@code directory}. An empty one starts at {@code initialPosition}. */
-  EventJournal(QueueDirectory directory, long maxBytes, long initialPosition) throws IOException {
+  EventJournal(QueueDirectory directory, UndeliverableStore undeliverable, long maxBytes, long initialPosition) throws IOException {
     this.directory = directory;
+    this.undeliverable = undeliverable;
     this.maxBytes = maxBytes;
-    segmentBases = directory.listSegmentBases();
+    for (long base : directory.listSegmentBases()) {
+      long byteCount = Files.size(directory.getSegmentPath(base));
+      segments.put(base, new Segment(byteCount));
+      pendingBytes.addAndGet(byteCount);
+    }
     long progress = directory.readProgress();
     long startPosition = initialPosition;
-    if (!segmentBases.isEmpty()) {
+    if (!segments.isEmpty()) {
       // The previous process may have died between a write and its sync.
-      directory.openSegment(segmentBases.last()).close();
-      startPosition =
-          segmentBases.last() + Files.size(directory.getSegmentPath(segmentBases.last()));
+      directory.openSegment(segments.lastKey()).close();
+      startPosition = segments.lastKey() + getSegment(segments.lastKey()).byteCount;
     }
-    endPosition = Math.max(startPosition, progress);
-    activeSegment = directory.openSegment(endPosition);
-    segmentBases.add(endPosition);
-    finishedPosition = Math.max(progress, segmentBases.first());
+    openPosition = Math.max(startPosition, progress);
+    endPosition = openPosition;
+    activeSegment = directory.openSegment(openPosition);
+    segments.put(openPosition, new Segment(0));
+    compactedPosition = directory.readCompactedPosition();
+    recordProgress(Math.max(progress, segments.firstKey()));
+    for (QueuedEvent event : readChunk(finishedPosition).events()) {
+      if (event.position() < finishedPosition) {
+        finishEvent(event);
+      }
+    }
+  }
+
+  /** Returns the first position of this process. An earlier process may have sent earlier events. */
+  long getOpenPosition() {
+    return openPosition;
   }
 
   long getEndPosition() {
@@ -71,66 +120,108 @@ final class EventJournal implements Closeable {
     return finishedPosition;
   }
 
-  /** Returns the event's position once it is synced. */
-  synchronized long appendEvent(Destination destination, byte[] payload) throws IOException {
+  long getPendingBytes() {
+    return pendingBytes.get();
+  }
+
+  /** Returns once the event is synced. */
+  synchronized void appendEvent(NewEntry entry) throws IOException {
     if (hasWriteFailed) {
       throw new IOException("queue directory=" + directory + " must be reopened after a failure");
     }
     long position = endPosition;
-    byte[] record = QueuedEvent.encodeEvent(position, destination, payload);
-    if (position - finishedPosition + record.length > maxBytes) {
+    byte[] record = QueuedEvent.encodeEvent(position, entry);
+    if (pendingBytes.get() + record.length > maxBytes) {
       throw new ChainlogException(
           ErrorCode.DISK_FULL,
           "queue directory=%s is at its limit, maxBytes=%d".formatted(directory, maxBytes));
     }
     // After a failed write or sync the file's content is unknown, so nothing may follow it.
     hasWriteFailed = true;
-    if (position - segmentBases.last() >= SEGMENT_BYTES) {
+    if (position - segments.lastKey() >= SEGMENT_BYTES) {
       activeSegment.close();
       activeSegment = directory.openSegment(position);
-      segmentBases.add(position);
+      segments.put(position, new Segment(0));
     }
     activeSegment.write(record);
     activeSegment.getFD().sync();
     hasWriteFailed = false;
+    getSegment(position).byteCount += record.length;
+    pendingBytes.addAndGet(record.length);
     endPosition = position + record.length;
-    return position;
   }
 
-  /** Reads the synced events from {@code position} to the end of its segment. */
+  /** Reads the synced events of one segment, from {@code position} or earlier to its end. */
   Chunk readChunk(long position) throws IOException {
     long syncedPosition = endPosition;
-    long base = Objects.requireNonNull(segmentBases.floor(position));
-    long chunkEnd = Objects.requireNonNullElse(segmentBases.higher(position), syncedPosition);
-    byte[] bytes;
-    try (var file = new RandomAccessFile(directory.getSegmentPath(base).toFile(), "r")) {
-      bytes = new byte[(int) Math.max(0, Math.min(chunkEnd, base + file.length()) - position)];
-      file.seek(position - base);
-      file.readFully(bytes);
+    long base = findBase(position);
+    Long nextBase = segments.higherKey(position);
+    // Only in the newest segment does a position determine the byte index.
+    long chunkStart = nextBase == null ? position : base;
+    long chunkEnd = nextBase == null ? syncedPosition : nextBase;
+    byte[] bytes = directory.readSegment(base, chunkStart - base, chunkEnd - base);
+    if (chunkStart + bytes.length < chunkEnd && chunkEnd > compactedPosition) {
+      LOGGER.error("queue directory={} has lost positions {}..{}", directory, chunkStart + bytes.length, chunkEnd);
     }
-    if (position + bytes.length < chunkEnd) {
-      LOGGER.error(
-          "queue directory={} has lost positions {}..{}",
-          directory,
-          position + bytes.length,
-          chunkEnd);
-    }
-    return new Chunk(decodeEvents(bytes, position), chunkEnd);
+    var events = new ArrayList<QueuedEvent>();
+    decodeEvents(bytes, chunkStart, chunkEnd, (event, index) -> events.add(event));
+    return new Chunk(chunkStart, chunkEnd, events);
+  }
+
+  /** Releases the space of an event that has its final result. */
+  void finishEvent(QueuedEvent event) {
+    Segment segment = getSegment(event.position());
+    long byteCount = Math.min(event.byteCount(), segment.byteCount - segment.finishedBytes);
+    segment.finishedBytes += byteCount;
+    finishedBytes += byteCount;
+    pendingBytes.addAndGet(-byteCount);
   }
 
   /** Records that every event before {@code position} is finished, and deletes whole segments. */
-  void finishEvents(long position) throws IOException {
+  void recordProgress(long position) throws IOException {
     directory.writeProgress(position);
-    long neededBase = Objects.requireNonNull(segmentBases.floor(position));
-    for (long base : segmentBases.headSet(neededBase)) {
-      Files.delete(directory.getSegmentPath(base));
-      segmentBases.remove(base);
+    for (long base : segments.headMap(findBase(position)).keySet()) {
+      replaceSegment(base, new byte[0]);
     }
     finishedPosition = position;
   }
 
-  Path saveRefusedEvent(QueuedEvent event) throws IOException {
-    return directory.saveUndeliverable(event.position() + ".payload", event.payload());
+  /**
+   * Compacts one segment if finished events take more than two segments and an eighth of the
+   * pending bytes, and returns whether it did. That bounds both the space and the rewriting.
+   */
+  boolean compactSegment(Predicate<QueuedEvent> isFinished) throws IOException {
+    if (finishedBytes <= 2L * SEGMENT_BYTES + pendingBytes.get() / 8) {
+      return false;
+    }
+    Optional<Long> selectedBase =
+        segments.headMap(segments.lastKey()).entrySet().stream()
+            .filter(segment -> segment.getValue().finishedBytes > 0)
+            .max(Comparator.comparingLong(segment -> segment.getValue().finishedBytes))
+            .map(Map.Entry::getKey);
+    if (selectedBase.isEmpty()) {
+      return false;
+    }
+    long base = selectedBase.get();
+    long nextBase = Objects.requireNonNull(segments.higherKey(base));
+    if (nextBase > compactedPosition) {
+      compactedPosition = nextBase;
+      directory.writeCompactedPosition(nextBase);
+    }
+    byte[] bytes = directory.readSegment(base, 0, nextBase - base);
+    var retained = new ByteArrayOutputStream();
+    decodeEvents(
+        bytes,
+        base,
+        nextBase,
+        (event, index) -> {
+          if (!isFinished.test(event)) {
+            retained.write(bytes, index, event.byteCount());
+          }
+        });
+    replaceSegment(base, retained.toByteArray());
+    finishedPosition = Math.max(getFinishedPosition(), segments.firstKey());
+    return true;
   }
 
   @Override
@@ -140,33 +231,52 @@ final class EventJournal implements Closeable {
     }
   }
 
-  private List<QueuedEvent> decodeEvents(byte[] bytes, long startPosition) throws IOException {
-    var events = new ArrayList<QueuedEvent>();
+  private long findBase(long position) {
+    return Objects.requireNonNull(segments.floorKey(position));
+  }
+
+  private Segment getSegment(long position) {
+    return Objects.requireNonNull(segments.floorEntry(position)).getValue();
+  }
+
+  /** Replaces a segment by its unfinished records, or deletes it if there are none. */
+  private void replaceSegment(long base, byte[] records) throws IOException {
+    Segment segment = getSegment(base);
+    if (records.length == 0) {
+      Files.delete(directory.getSegmentPath(base));
+      segments.remove(base);
+    } else {
+      DurableFiles.writeFile(directory.getSegmentPath(base), records);
+      segments.put(base, new Segment(records.length));
+    }
+    finishedBytes -= segment.finishedBytes;
+    pendingBytes.addAndGet(records.length - (segment.byteCount - segment.finishedBytes));
+  }
+
+  /** Passes each valid record and its byte index to {@code visitor}, and keeps all other bytes. */
+  private void decodeEvents(byte[] bytes, long startPosition, long limitPosition, ObjIntConsumer<QueuedEvent> visitor)
+      throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    long minPosition = startPosition;
     int validEnd = 0;
     int index = 0;
     while (index < bytes.length) {
       QueuedEvent event =
-          QueuedEvent.decodeEvent(buffer.slice(index, bytes.length - index), startPosition + index);
+          QueuedEvent.decodeEvent(buffer.slice(index, bytes.length - index), minPosition + index - validEnd, limitPosition);
       if (event == null) {
         index++;
-      } else {
-        saveDamagedBytes(Arrays.copyOfRange(bytes, validEnd, index), startPosition + validEnd);
-        events.add(event);
-        index = (int) (event.endPosition() - startPosition);
-        validEnd = index;
+        continue;
       }
+      if (index > validEnd) {
+        undeliverable.saveDamagedBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
+      }
+      visitor.accept(event, index);
+      minPosition = event.getEndPosition();
+      index += event.byteCount();
+      validEnd = index;
     }
-    saveDamagedBytes(Arrays.copyOfRange(bytes, validEnd, index), startPosition + validEnd);
-    return events;
-  }
-
-  /** A torn write cannot be told from corruption of the last record, so both are kept. */
-  private void saveDamagedBytes(byte[] bytes, long position) throws IOException {
-    if (bytes.length > 0) {
-      Path file = directory.saveUndeliverable(position + ".damaged", bytes);
-      LOGGER.warn(
-          "skipped byteCount={} of a torn or corrupt event; kept in {}", bytes.length, file);
+    if (index > validEnd) {
+      undeliverable.saveDamagedBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.chainlog.client.queue;
 
+import java.util.List;
+import java.io.RandomAccessFile;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -23,15 +25,16 @@ import java.util.stream.Stream;
 /** The files of one queue, locked against other processes and bound to one client id. */
 final class QueueDirectory implements Closeable {
   private static final String SEGMENT_SUFFIX = ".events";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final String COMPACTED_FILE_NAME = "compacted";
 
   private final Path path;
   private final DirectoryLock lock;
 
-  /** Holds the first unfinished position followed by its complement. */
-  private final FileChannel progressFile;
+  /** Holds the first unfinished position. */
+  private final RandomAccessFile progressFile;
 
-  private QueueDirectory(Path path, DirectoryLock lock, FileChannel progressFile) {
+  private QueueDirectory(Path path, DirectoryLock lock, RandomAccessFile progressFile) {
     this.lock = lock;
     this.path = path;
     this.progressFile = progressFile;
@@ -43,22 +46,21 @@ final class QueueDirectory implements Closeable {
     try {
       checkIdentity(path.resolve("identity"), clientId);
       return new QueueDirectory(
-          path, lock, FileChannel.open(path.resolve("progress"), CREATE, READ, WRITE));
+          path, lock, new RandomAccessFile(path.resolve("progress").toFile(), "rw"));
     } catch (IOException e) {
       lock.close();
       throw e;
     }
   }
 
-  NavigableSet<Long> listSegmentBases() throws IOException {
-    var bases = new ConcurrentSkipListSet<Long>();
+  List<Long> listSegmentBases() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
-      files
+      return files
           .map(file -> file.getFileName().toString())
           .filter(name -> name.matches("[0-9]{19}\\" + SEGMENT_SUFFIX))
-          .forEach(name -> bases.add(Long.parseLong(name.replace(SEGMENT_SUFFIX, ""))));
+          .map(name -> Long.parseLong(name.replace(SEGMENT_SUFFIX, "")))
+          .toList();
     }
-    return bases;
   }
 
   Path getSegmentPath(long base) {
@@ -78,25 +80,32 @@ final class QueueDirectory implements Closeable {
     }
   }
 
-  /** Returns the saved position, or 0 if it is missing or damaged. */
+  /** Returns the bytes of {@code [startIndex, endIndex)} that the segment has. */
+  byte[] readSegment(long base, long startIndex, long endIndex) throws IOException {
+    try (var file = new RandomAccessFile(getSegmentPath(base).toFile(), "r")) {
+      var bytes = new byte[(int) Math.max(0, Math.min(endIndex, file.length()) - startIndex)];
+      file.seek(startIndex);
+      file.readFully(bytes);
+      return bytes;
+    }
+  }
+
   long readProgress() throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(2 * Long.BYTES);
-    progressFile.read(bytes, 0);
-    return bytes.getLong(0) == ~bytes.getLong(Long.BYTES) ? bytes.getLong(0) : 0;
+    return readPosition(path.resolve("progress"));
   }
 
   /** Not synced: losing it causes only resends, which the log deduplicates. */
   void writeProgress(long position) throws IOException {
-    progressFile.write(
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(position).putLong(~position).flip(), 0);
+    progressFile.seek(0);
+    progressFile.write(encodePosition(position));
   }
 
-  /** Durably keeps bytes that cannot be delivered, and returns their file. */
-  Path saveUndeliverable(String fileName, byte[] bytes) throws IOException {
-    Path directory = path.resolve("undeliverable");
-    DurableFiles.createPrivateDirectory(directory);
-    DurableFiles.writeFile(directory.resolve(fileName), bytes);
-    return directory.resolve(fileName);
+  long readCompactedPosition() throws IOException {
+    return readPosition(path.resolve(COMPACTED_FILE_NAME));
+  }
+
+  void writeCompactedPosition(long position) throws IOException {
+    DurableFiles.writeFile(path.resolve(COMPACTED_FILE_NAME), encodePosition(position));
   }
 
   @Override
@@ -111,18 +120,35 @@ final class QueueDirectory implements Closeable {
     return path.toString();
   }
 
-  /** Under another client id, events that were already delivered would be appended again. */
-  private static void checkIdentity(Path file, String clientId) throws IOException {
-    String expected = "format=" + FORMAT_VERSION + " clientId=" + clientId;
-    byte[] expectedBytes = expected.getBytes(StandardCharsets.UTF_8);
+  /** Encodes the position followed by its complement. */
+  private static byte[] encodePosition(long position) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(position).putLong(~position).array();
+  }
+
+  /** Returns the position in {@code file}, or 0 if it is missing or damaged. */
+  private static long readPosition(Path file) throws IOException {
     if (!Files.exists(file)) {
-      DurableFiles.writeFile(file, expectedBytes);
+      return 0;
     }
-    byte[] actualBytes = Files.readAllBytes(file);
-    if (!Arrays.equals(actualBytes, expectedBytes)) {
-      throw new IOException(
-          "%s holds \"%s\", expected \"%s\""
-              .formatted(file, new String(actualBytes, StandardCharsets.UTF_8), expected));
+    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(file), 2 * Long.BYTES));
+    return bytes.getLong(0) == ~bytes.getLong(Long.BYTES) ? bytes.getLong(0) : 0;
+  }
+
+  /**
+   * Under another client id, events that were already delivered would be appended again. Format 1
+   * is raised before the first write, because release 1.0.0 would misread the new records.
+   */
+  private static void checkIdentity(Path file, String clientId) throws IOException {
+    String expected = formatIdentity(FORMAT_VERSION, clientId);
+    String actual = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : null;
+    if (actual == null || actual.equals(formatIdentity(1, clientId))) {
+      DurableFiles.writeFile(file, expected.getBytes(StandardCharsets.UTF_8));
+    } else if (!actual.equals(expected)) {
+      throw new IOException("%s holds \"%s\", expected \"%s\"".formatted(file, actual, expected));
     }
+  }
+
+  private static String formatIdentity(int formatVersion, String clientId) {
+    return "format=" + formatVersion + " clientId=" + clientId;
   }
 }

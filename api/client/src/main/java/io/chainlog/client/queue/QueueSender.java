@@ -2,64 +2,36 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
+import java.util.function.Consumer;
+import java.time.Duration;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-/**
- * The thread that sends a journal's events. The client retries everything that is temporary. A
- * refusal that an operator can correct, such as a missing topic or an expired credential, keeps the
- * event at the front of the queue and is retried here.
- */
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+/** The thread that runs an {@link EventDispatcher} and reports its results to the application. */
 final class QueueSender {
-  /** More than the window and one event of any size, so the client's buffer is never full. */
+  /** More than a window and one event of any size, so the client's buffer is never full. */
   static final int CLIENT_BUFFER_BYTES = 32 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(QueueSender.class);
-  private static final int WINDOW_BYTES = 4 << 20;
-  private static final int WINDOW_EVENTS = 4096;
-  private static final long RETRY_BASE_MS = 100;
-  private static final long RETRY_MAX_MS = 30_000;
-  private static final Set<ErrorCode> UNDELIVERABLE_CODES =
-      EnumSet.of(
-          ErrorCode.PAYLOAD_TOO_LARGE,
-          ErrorCode.REQUEST_ID_REUSED,
-          ErrorCode.REQUEST_EXPIRED,
-          ErrorCode.UNKNOWN_LOG);
-
-  private record SentEvent(QueuedEvent event, CompletableFuture<AppendResult> result) {}
 
   private final EventJournal journal;
+  private final UndeliverableStore undeliverable;
   private final ChainlogClient client;
   private final Consumer<AppendResult> listener;
   private final Thread thread = new Thread(this::sendUntilStopped, "chainlog-disk-queue");
   private final Semaphore changes = new Semaphore(0);
-  private final ArrayDeque<QueuedEvent> unsentEvents = new ArrayDeque<>();
-  private final ArrayDeque<SentEvent> sentEvents = new ArrayDeque<>();
-
-  /** Other topics get one event at a time, so none can pass an event that is refused for now. */
-  private final Set<String> acceptingTopics = new HashSet<>();
-
-  private long readPosition;
-  private long retryDelayMs = RETRY_BASE_MS;
   private volatile @Nullable IOException stopCause;
 
-  QueueSender(EventJournal journal, ChainlogClient client, Consumer<AppendResult> listener) {
+  QueueSender(EventJournal journal, UndeliverableStore undeliverable, ChainlogClient client, Consumer<AppendResult> listener) {
     this.journal = journal;
+    this.undeliverable = undeliverable;
     this.client = client;
     this.listener = listener;
-    readPosition = journal.getFinishedPosition();
   }
 
   void startThread() {
@@ -80,6 +52,9 @@ final class QueueSender {
 
   synchronized boolean waitForPosition(long position, Duration timeout)
       throws IOException, InterruptedException {
+    if (Thread.currentThread().equals(thread)) {
+      throw new IllegalStateException("a queue's listener cannot wait for the queue");
+    }
     long startNanos = System.nanoTime();
     while (journal.getFinishedPosition() < position) {
       checkRunning();
@@ -93,14 +68,19 @@ final class QueueSender {
     return true;
   }
 
+  /** Waits for the thread even after an interrupt, because it must not outlive the directory's lock. */
   void stopThread() {
     stopSending(new IOException("it is closed"));
-    client.closeImmediately();
-    try {
-      if (!Thread.currentThread().equals(thread)) {
+    boolean wasInterrupted = false;
+    while (thread.isAlive() && !Thread.currentThread().equals(thread)) {
+      try {
         thread.join();
+      } catch (InterruptedException e) {
+        wasInterrupted = true;
       }
-    } catch (InterruptedException e) {
+    }
+    client.closeImmediately();
+    if (wasInterrupted) {
       Thread.currentThread().interrupt();
     }
   }
@@ -112,94 +92,47 @@ final class QueueSender {
   }
 
   private void sendUntilStopped() {
+    var dispatcher = new EventDispatcher(journal, client, this::signalChange);
     try {
       while (stopCause == null) {
         changes.drainPermits();
-        finishAnsweredEvents();
-        sendEvents();
-        recordProgress();
+        long delayNanos = dispatcher.advanceState(this::finishEvent);
+        synchronized (this) {
+          notifyAll();
+        }
         if (stopCause == null) {
-          changes.acquire();
+          waitForChange(delayNanos);
         }
       }
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      LOGGER.error("the queue of clientId={} has stopped", client.getClientId(), e);
-      stopSending(new IOException(e));
+    } catch (Throwable e) {
+      if (stopCause == null) {
+        LOGGER.error("the queue of clientId={} has stopped", client.getClientId(), e);
+        stopSending(new IOException(e));
+      }
     }
   }
 
-  private void sendEvents() throws IOException {
-    while (true) {
-      while (unsentEvents.isEmpty() && readPosition < journal.getEndPosition()) {
-        EventJournal.Chunk chunk = journal.readChunk(readPosition);
-        unsentEvents.addAll(chunk.events());
-        readPosition = chunk.endPosition();
-      }
-      if (unsentEvents.isEmpty() || !isInWindow(unsentEvents.element())) {
-        return;
-      }
-      QueuedEvent event = unsentEvents.remove();
-      var sent = new SentEvent(event, new CompletableFuture<>());
-      sentEvents.add(sent);
-      client.append(
-          event.destination(),
-          event.position(),
-          event.payload(),
-          result -> {
-            sent.result().complete(result);
-            signalChange();
-          });
+  private void waitForChange(long timeoutNanos) {
+    try {
+      boolean unused = changes.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      // Only a listener interrupts this thread, and only close() may stop it.
     }
   }
 
-  private boolean isInWindow(QueuedEvent event) {
-    return sentEvents.isEmpty()
-        || (sentEvents.size() < WINDOW_EVENTS
-            && event.position() - sentEvents.element().event().position() < WINDOW_BYTES
-            && acceptingTopics.contains(sentEvents.getLast().event().destination().topic()));
-  }
-
-  private void finishAnsweredEvents() throws IOException, InterruptedException {
-    while (!sentEvents.isEmpty() && sentEvents.element().result().isDone() && stopCause == null) {
-      QueuedEvent event = sentEvents.element().event();
-      AppendResult result = sentEvents.element().result().join();
-      if (result.isAcknowledged()) {
-        acceptingTopics.add(event.destination().topic());
-        retryDelayMs = RETRY_BASE_MS;
-      } else if (UNDELIVERABLE_CODES.contains(result.errorCode())) {
-        LOGGER.error("{}; the payload is kept in {}", result, journal.saveRefusedEvent(event));
-      } else {
-        LOGGER.warn("{}; retrying in {} ms", result, retryDelayMs);
-        prepareResend();
-        return;
-      }
-      sentEvents.remove();
+  private void finishEvent(QueuedEvent event, AppendResult result) throws IOException {
+    ErrorCode errorCode = result.errorCode();
+    if (errorCode != null) {
+      Path file = undeliverable.saveEvent(new UndeliverableEvent(event.entry(), errorCode, result.message()));
+      LOGGER.error("{}; the event is kept in {}", result, file);
+    }
+    journal.finishEvent(event);
+    try {
       listener.accept(result);
+    } catch (Throwable e) {
+      LOGGER.error("the queue's listener failed for {}", result, e);
     }
-  }
-
-  private void prepareResend() throws InterruptedException {
-    while (!sentEvents.isEmpty()) {
-      unsentEvents.addFirst(sentEvents.removeLast().event());
-    }
-    acceptingTopics.clear();
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(retryDelayMs);
-    retryDelayMs = Math.min(2 * retryDelayMs, RETRY_MAX_MS);
-    synchronized (this) {
-      while (stopCause == null && deadlineNanos - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-      }
-    }
-  }
-
-  private void recordProgress() throws IOException {
-    QueuedEvent oldest = sentEvents.isEmpty() ? unsentEvents.peek() : sentEvents.element().event();
-    long position = oldest == null ? readPosition : oldest.position();
-    if (position > journal.getFinishedPosition()) {
-      journal.finishEvents(position);
-      synchronized (this) {
-        notifyAll();
-      }
-    }
+    // The listener may have closed the queue, and with it the journal.
+    checkRunning();
   }
 }

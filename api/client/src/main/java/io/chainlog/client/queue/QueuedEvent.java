@@ -1,58 +1,75 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.client.Destination;
-import io.chainlog.client.LogName;
+import java.util.Arrays;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
+import io.chainlog.client.Destination;
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import org.jspecify.annotations.Nullable;
-
+import static java.nio.charset.StandardCharsets.UTF_8;
 /**
- * One record of a queue segment. Its position, the segment's base plus its byte index, is also its
- * request id, and being stored in the record lets a reader find the next record after damage.
+ * One record of a queue segment. Its position is the segment's base plus the byte index at which it
+ * was first written. Storing it lets a reader find the next record after damage.
  *
  * <pre>
  *  0  u32 CRC32C of all later bytes
  *  4  i64 position
  * 12  i32 byte count of the record
- * 16  u8  0 for a log index, 1 for a key hash
+ * 16  u8  flags: 1 if the destination is a key, 2 if the body is an entry
  * 17  i64 the log index or key hash
  * 25  u8  topic length
- * 26  topic (UTF-8), then the payload
+ * 26  topic (UTF-8), then the body
  * </pre>
+ *
+ * The body is an {@link EntryFormat} entry. In a record of release 1.0.0 it is the payload, and the
+ * position is the request id.
  */
-@SuppressWarnings("ArrayRecordComponent")
-record QueuedEvent(long position, long endPosition, Destination destination, byte[] payload) {
+record QueuedEvent(long position, int byteCount, NewEntry entry) {
   private static final int POSITION_INDEX = 4;
   private static final int BYTE_COUNT_INDEX = 12;
   private static final int HEADER_BYTES = 26;
   private static final int MAX_TOPIC_BYTES = 255;
+  private static final int KEY_FLAG = 1;
+  private static final int ENTRY_FLAG = 2;
 
-  static byte[] encodeEvent(long position, Destination destination, byte[] payload) {
-    byte[] topic = destination.topic().getBytes(StandardCharsets.UTF_8);
+  /** The directory's identity file holds the client id, so records do not repeat it. */
+  private static final byte[] PLACEHOLDER_CLIENT_ID = {'-'};
+
+  static byte[] encodeEvent(long position, NewEntry entry) {
+    Destination destination = entry.destination();
+    byte[] topic = destination.topic().getBytes(UTF_8);
     if (topic.length > MAX_TOPIC_BYTES) {
       throw new IllegalArgumentException(
           "topic=%s exceeds %d bytes".formatted(destination.topic(), MAX_TOPIC_BYTES));
     }
-    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + topic.length + payload.length);
+    byte[] body = entry.encodeEntry(PLACEHOLDER_CLIENT_ID);
+    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + topic.length + body.length);
     record.putInt(0).putLong(position).putInt(record.capacity());
     if (destination instanceof Destination.Key key) {
-      record.put((byte) 1).putLong(key.keyHash());
+      record.put((byte) (ENTRY_FLAG | KEY_FLAG)).putLong(key.keyHash());
     } else {
-      record.put((byte) 0).putLong(((LogName) destination).index());
+      record.put((byte) ENTRY_FLAG).putLong(((LogName) destination).index());
     }
-    record.put((byte) topic.length).put(topic).put(payload);
+    record.put((byte) topic.length).put(topic).put(body);
     return record.putInt(0, computeChecksum(record)).array();
   }
 
-  /** Returns the record at the start of {@code bytes}, or null unless it is valid there. */
-  static @Nullable QueuedEvent decodeEvent(ByteBuffer bytes, long position) {
-    if (bytes.limit() < HEADER_BYTES || bytes.getLong(POSITION_INDEX) != position) {
+  /**
+   * Returns the record at the start of {@code bytes}, or null unless it is valid and has a position
+   * in {@code [minPosition, endPosition)}.
+   */
+  static @Nullable QueuedEvent decodeEvent(ByteBuffer bytes, long minPosition, long endPosition) {
+    if (bytes.limit() < HEADER_BYTES) {
       return null;
     }
+    long position = bytes.getLong(POSITION_INDEX);
     int byteCount = bytes.getInt(BYTE_COUNT_INDEX);
     int topicLength = Byte.toUnsignedInt(bytes.get(HEADER_BYTES - 1));
-    if (byteCount < HEADER_BYTES + topicLength || byteCount > bytes.limit()) {
+    if (position < minPosition || position >= endPosition
+        || byteCount < HEADER_BYTES + topicLength || byteCount > bytes.limit()) {
       return null;
     }
     ByteBuffer record = bytes.slice(0, byteCount);
@@ -60,18 +77,34 @@ record QueuedEvent(long position, long endPosition, Destination destination, byt
       return null;
     }
     record.position(BYTE_COUNT_INDEX + Integer.BYTES);
-    boolean isKey = record.get() == 1;
+    int flags = record.get();
     long selector = record.getLong();
     var topicBytes = new byte[topicLength];
     record.position(HEADER_BYTES).get(topicBytes);
-    var payload = new byte[record.remaining()];
-    record.get(payload);
-    var topic = new String(topicBytes, StandardCharsets.UTF_8);
-    return new QueuedEvent(
-        position,
-        position + byteCount,
-        isKey ? new Destination.Key(topic, selector) : new LogName(topic, (int) selector),
-        payload);
+    var body = new byte[record.remaining()];
+    record.get(body);
+
+    long requestId = position;
+    EntryExtension extension = EntryExtension.EMPTY;
+    byte[] payload = body;
+    if ((flags & ENTRY_FLAG) != 0) {
+      if (!EntryFormat.isWellFormed(body, 0, body.length)) {
+        return null;
+      }
+      requestId = EntryFormat.getRequestId(body, 0);
+      extension = EntryFormat.decodeExtension(body, 0);
+      payload = Arrays.copyOfRange(body, EntryFormat.getPayloadIndex(body, 0), EntryFormat.getPayloadLimit(body, 0));
+    }
+    var topic = new String(topicBytes, UTF_8);
+    Destination destination =
+        (flags & KEY_FLAG) != 0
+            ? new Destination.Key(topic, selector, extension.key())
+            : new LogName(topic, (int) selector);
+    return new QueuedEvent(position, byteCount, new NewEntry(destination, payload, requestId, extension));
+  }
+
+  long getEndPosition() {
+    return position + byteCount;
   }
 
   private static int computeChecksum(ByteBuffer record) {

@@ -1,0 +1,170 @@
+package io.chainlog.client.queue;
+
+import io.chainlog.client.AppendResult;
+import java.util.ArrayDeque;
+import io.chainlog.client.ChainlogClient;
+import java.util.EnumSet;
+import io.chainlog.protocol.ErrorCode;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.chainlog.client.NewEntry;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+/**
+ * Sends the events of one log in order, from a window in memory. The client retries everything that
+ * is temporary, and ends the appends behind one that fails. A refusal that an operator can correct,
+ * such as an expired credential, keeps its event first in the window and is retried here.
+ *
+ * <p>Methods run on the queue's thread, except {@link #recordResult}.
+ */
+final class LogSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogSender.class);
+
+  /** What the objects of an event add to its bytes in the window. */
+  private static final int EVENT_OVERHEAD_BYTES = 512;
+
+  private static final Set<ErrorCode> UNDELIVERABLE_CODES =
+      EnumSet.of(ErrorCode.PAYLOAD_TOO_LARGE, ErrorCode.REQUEST_EXPIRED, ErrorCode.UNKNOWN_LOG);
+
+  /** Receives each event's final result. */
+  interface ResultHandler {
+    void handleResult(QueuedEvent event, AppendResult result) throws IOException;
+  }
+
+  private static final class Slot {
+    QueuedEvent event;
+
+    /** Whether an attempt with the present request id may have been committed. */
+    boolean mayBeStored;
+
+    volatile @Nullable AppendResult result;
+
+    Slot(QueuedEvent event, boolean mayBeStored) {
+      this.event = event;
+      this.mayBeStored = mayBeStored;
+    }
+  }
+
+  private final ChainlogClient client;
+  private final Runnable changeSignal;
+  private final ArrayDeque<Slot> unsentSlots = new ArrayDeque<>();
+  private final ArrayDeque<Slot> sentSlots = new ArrayDeque<>();
+  private final RetryTimer retryTimer = new RetryTimer();
+
+  /** This log's events before this position are in the window or finished. */
+  private long readPosition;
+
+  private long windowBytes;
+
+  /** Guarded by this, like each submission, so that no event is submitted after a failure. */
+  private boolean hasFailure;
+
+  LogSender(ChainlogClient client, Runnable changeSignal, long readPosition) {
+    this.client = client;
+    this.changeSignal = changeSignal;
+    this.readPosition = readPosition;
+  }
+
+  long getReadPosition() {
+    return readPosition;
+  }
+
+  long getWindowBytes() {
+    return windowBytes;
+  }
+
+  /** Returns a position before which all events of this log are finished. */
+  long getFinishedPosition() {
+    Slot oldest = sentSlots.isEmpty() ? unsentSlots.peek() : sentSlots.peek();
+    return oldest == null ? readPosition : oldest.event.position();
+  }
+
+  void addEvent(QueuedEvent event, boolean mayBeStored) {
+    unsentSlots.add(new Slot(event, mayBeStored));
+    windowBytes += event.byteCount() + EVENT_OVERHEAD_BYTES;
+    readPosition = event.getEndPosition();
+  }
+
+  /** Records that this log has no further event before {@code position}. */
+  void advanceReadPosition(long position) {
+    readPosition = Math.max(readPosition, position);
+  }
+
+  /** Finishes and sends what it can, and returns the nanoseconds until a retry is due. */
+  long advanceState(ResultHandler handler) throws IOException {
+    finishEvents(handler);
+    long delayNanos = retryTimer.getRemainingNanos();
+    if (delayNanos > 0) {
+      return delayNanos;
+    }
+    while (!unsentSlots.isEmpty() && submitEvent(unsentSlots.element())) {
+      sentSlots.add(unsentSlots.remove());
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private synchronized boolean submitEvent(Slot slot) {
+    if (hasFailure) {
+      return false;
+    }
+    slot.result = null;
+    client.append(slot.event.entry(), result -> recordResult(slot, result));
+    return true;
+  }
+
+  private synchronized void recordResult(Slot slot, AppendResult result) {
+    hasFailure |= !result.isAcknowledged();
+    slot.result = result;
+    changeSignal.run();
+  }
+
+  private void finishEvents(ResultHandler handler) throws IOException {
+    AppendResult result;
+    while (!sentSlots.isEmpty() && (result = sentSlots.element().result) != null) {
+      if (result.isAcknowledged()) {
+        retryTimer.resetBackoff();
+        finishEvent(sentSlots.remove(), result, handler);
+      } else if (takeBackSentEvents()) {
+        handleFailure(unsentSlots.element(), result, handler);
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Marks all events as unsent and returns true, once each has a result. */
+  private synchronized boolean takeBackSentEvents() {
+    if (sentSlots.getLast().result == null || sentSlots.stream().anyMatch(slot -> slot.result == null)) {
+      return false;
+    }
+    while (!sentSlots.isEmpty()) {
+      Slot slot = sentSlots.removeLast();
+      slot.mayBeStored |= Objects.requireNonNull(slot.result).status() != AppendResult.Status.REFUSED;
+      unsentSlots.addFirst(slot);
+    }
+    hasFailure = false;
+    return true;
+  }
+
+  private void handleFailure(Slot slot, AppendResult result, ResultHandler handler) throws IOException {
+    ErrorCode code = result.errorCode();
+    if (code == ErrorCode.REQUEST_ID_REUSED || (code == ErrorCode.REQUEST_EXPIRED && !slot.mayBeStored)) {
+      NewEntry entry = RequestIdBlock.assignAlternateId(slot.event.entry());
+      LOGGER.warn("{}; retrying with requestId={}", result, entry.requestId());
+      slot.event = new QueuedEvent(slot.event.position(), slot.event.byteCount(), entry);
+      // An earlier process may have met the same refusal, so mayBeStored stays as it is.
+      retryTimer.startBackoff();
+    } else if (UNDELIVERABLE_CODES.contains(code)) {
+      finishEvent(unsentSlots.remove(), result, handler);
+    } else {
+      LOGGER.warn("{}; retrying in {} ms", result, retryTimer.startBackoff());
+    }
+  }
+
+  private void finishEvent(Slot slot, AppendResult result, ResultHandler handler) throws IOException {
+    windowBytes -= slot.event.byteCount() + EVENT_OVERHEAD_BYTES;
+    handler.handleResult(slot.event, result);
+  }
+}

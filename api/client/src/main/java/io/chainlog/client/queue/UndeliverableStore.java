@@ -1,0 +1,160 @@
+package io.chainlog.client.queue;
+
+import java.util.ArrayList;
+import io.chainlog.protocol.BigEndian;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.Comparator;
+import io.chainlog.client.Destination;
+import java.nio.file.DirectoryStream;
+import io.chainlog.platform.DurableFiles;
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.ErrorCode;
+import java.nio.file.Files;
+import io.chainlog.protocol.Header;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.util.List;
+import io.chainlog.client.LogName;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.chainlog.client.NewEntry;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.Properties;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+/**
+ * The queue's subdirectory {@code undeliverable}. An event is the files {@code REQUEST_ID.payload}
+ * and {@code REQUEST_ID.properties}. In the latter, each character of a key or a header value stands
+ * for one byte. Thread-safe.
+ */
+final class UndeliverableStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UndeliverableStore.class);
+  private static final String PAYLOAD_SUFFIX = ".payload";
+  private static final String PROPERTIES_SUFFIX = ".properties";
+
+  private final Path directory;
+
+  UndeliverableStore(Path queueDirectory) {
+    directory = queueDirectory.resolve("undeliverable");
+  }
+
+  /** Keeps {@code event} durably, and returns the file of its payload. */
+  synchronized Path saveEvent(UndeliverableEvent event) throws IOException {
+    long requestId = event.entry().requestId();
+    var text = new ByteArrayOutputStream();
+    encodeProperties(event).store(text, null);
+    Path payloadFile = writeFile(requestId + PAYLOAD_SUFFIX, event.entry().payload());
+    writeFile(requestId + PROPERTIES_SUFFIX, text.toByteArray());
+    return payloadFile;
+  }
+
+  /** A torn write cannot be told from corruption of the last record, so both are kept. */
+  synchronized void saveDamagedBytes(long position, byte[] bytes) throws IOException {
+    String checksum = HexFormat.of().toHexDigits(BigEndian.computeCrc32c(bytes, 0, bytes.length));
+    String fileName = position + "-" + checksum + ".damaged";
+    if (!Files.exists(directory.resolve(fileName))) {
+      Path file = writeFile(fileName, bytes);
+      LOGGER.warn("skipped byteCount={} of a torn or corrupt event; kept in {}", bytes.length, file);
+    }
+  }
+
+  /** Returns the events in the order of their request ids. */
+  synchronized List<UndeliverableEvent> listEvents() throws IOException {
+    if (!Files.exists(directory)) {
+      return List.of();
+    }
+    var events = new ArrayList<UndeliverableEvent>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + PROPERTIES_SUFFIX)) {
+      for (Path file : files) {
+        try {
+          events.add(readEvent(file));
+        } catch (IllegalArgumentException e) {
+          throw new IOException(file + " is malformed: " + e.getMessage(), e);
+        }
+      }
+    }
+    events.sort(Comparator.comparingLong(event -> event.entry().requestId()));
+    return events;
+  }
+
+  synchronized void deleteEvent(long requestId) throws IOException {
+    Files.deleteIfExists(directory.resolve(requestId + PROPERTIES_SUFFIX));
+    Files.deleteIfExists(directory.resolve(requestId + PAYLOAD_SUFFIX));
+  }
+
+  private Path writeFile(String fileName, byte[] bytes) throws IOException {
+    DurableFiles.createPrivateDirectory(directory);
+    DurableFiles.writeFile(directory.resolve(fileName), bytes);
+    return directory.resolve(fileName);
+  }
+
+  private static Properties encodeProperties(UndeliverableEvent event) {
+    NewEntry entry = event.entry();
+    var properties = new Properties();
+    properties.setProperty("error", event.errorCode().name());
+    properties.setProperty("message", event.message());
+    properties.setProperty("topic", entry.destination().topic());
+    if (entry.destination() instanceof Destination.Key key) {
+      properties.setProperty("key_hash", Long.toString(key.keyHash()));
+    } else {
+      properties.setProperty("log", Integer.toString(((LogName) entry.destination()).index()));
+    }
+    properties.setProperty("request_id", Long.toString(entry.requestId()));
+    properties.setProperty("producer_id", Long.toString(entry.extension().producerId()));
+    properties.setProperty("null_value", Boolean.toString(entry.extension().hasNullValue()));
+    setBytes(properties, "key", entry.extension().key());
+    List<Header> headers = entry.extension().headers();
+    for (int index = 0; index < headers.size(); index++) {
+      properties.setProperty("header." + index + ".name", headers.get(index).name());
+      setBytes(properties, "header." + index + ".value", headers.get(index).value());
+    }
+    return properties;
+  }
+
+  private UndeliverableEvent readEvent(Path file) throws IOException {
+    var properties = new Properties();
+    properties.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+    var headers = new ArrayList<Header>();
+    while (properties.containsKey("header." + headers.size() + ".name")) {
+      String prefix = "header." + headers.size();
+      headers.add(new Header(getText(properties, prefix + ".name"), getBytes(properties, prefix + ".value")));
+    }
+    var extension =
+        new EntryExtension(
+            getBytes(properties, "key"),
+            headers,
+            Boolean.parseBoolean(getText(properties, "null_value")),
+            Long.parseLong(getText(properties, "producer_id")),
+            0);
+    String topic = getText(properties, "topic");
+    Destination destination =
+        properties.containsKey("log")
+            ? new LogName(topic, Integer.parseInt(getText(properties, "log")))
+            : new Destination.Key(topic, Long.parseLong(getText(properties, "key_hash")), extension.key());
+    long requestId = Long.parseLong(getText(properties, "request_id"));
+    byte[] payload = Files.readAllBytes(directory.resolve(requestId + PAYLOAD_SUFFIX));
+    return new UndeliverableEvent(
+        new NewEntry(destination, payload, requestId, extension),
+        ErrorCode.valueOf(getText(properties, "error")),
+        getText(properties, "message"));
+  }
+
+  private static String getText(Properties properties, String name) {
+    String text = properties.getProperty(name);
+    if (text == null) {
+      throw new IllegalArgumentException("property " + name + " is missing");
+    }
+    return text;
+  }
+
+  private static byte @Nullable [] getBytes(Properties properties, String name) {
+    return properties.containsKey(name) ? getText(properties, name).getBytes(ISO_8859_1) : null;
+  }
+
+  private static void setBytes(Properties properties, String name, byte @Nullable [] bytes) {
+    if (bytes != null) {
+      properties.setProperty(name, new String(bytes, ISO_8859_1));
+    }
+  }
+}
