@@ -1,6 +1,5 @@
 package io.chainlog.client;
 
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -32,6 +31,9 @@ final class AppendBuffer {
   private long usedBytes;
   private int waiterCount;
 
+  /** Operations that will append later, such as the save of a checkpoint. */
+  private int operationCount;
+
   AppendBuffer(ClientOptions options) {
     this.options = options;
   }
@@ -39,15 +41,10 @@ final class AppendBuffer {
   /**
    * Returns the reserved byte count. An append larger than a log's share takes all of it.
    *
-   * @throws ChainlogException if the payload is too large or there is no space
+   * @throws ChainlogException if there is no space
    */
   synchronized int reserveBytes(LogName log, int payloadBytes, boolean mayBlock) {
-    if (payloadBytes > EntryFormat.MAX_PAYLOAD_BYTES) {
-      throw new ChainlogException(
-          ErrorCode.PAYLOAD_TOO_LARGE,
-          "payloadBytes=%d exceeds the protocol's limit=%d"
-              .formatted(payloadBytes, EntryFormat.MAX_PAYLOAD_BYTES));
-    }
+
     int byteCount = Math.min(payloadBytes + OVERHEAD_BYTES, options.getBufferBytes());
     Account account = accounts.computeIfAbsent(log, key -> new Account());
     try {
@@ -83,10 +80,15 @@ final class AppendBuffer {
     }
   }
 
+  synchronized void addOperations(int count) {
+    operationCount += count;
+    notifyAll();
+  }
+
   /** Returns early after the append timeout or an interrupt, whose status it keeps. */
   synchronized void waitUntilEmpty() {
     try {
-      waitUntil(accounts::isEmpty);
+      waitUntil(() -> accounts.isEmpty() && operationCount == 0);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

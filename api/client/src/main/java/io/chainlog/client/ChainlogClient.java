@@ -6,7 +6,6 @@ import io.chainlog.client.core.LogSubscription;
 import io.chainlog.client.core.StreamFailure;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.LogRoute;
-import io.chainlog.protocol.Request;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +52,18 @@ public final class ChainlogClient implements AutoCloseable {
     return new ChainlogClient(handle, otherClientId, null);
   }
 
+  /** Returns a view of a client that has the credential of this client's runtime. */
+  public ChainlogClient getRuntimeClient() {
+    return handle.runtime().getSharedClient().withClientId(clientId);
+  }
+
+  /** Makes {@link #close} wait for {@code operation} as it waits for an unfinished append. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+  public void delayClose(CompletableFuture<?> operation) {
+    handle.buffer().addOperations(1);
+    operation.whenComplete((result, failure) -> handle.buffer().addOperations(-1));
+  }
+
   public String getClientId() {
     return clientId;
   }
@@ -75,23 +86,30 @@ public final class ChainlogClient implements AutoCloseable {
    * repeats an append after its own restart must choose the request id instead.
    */
   public CompletableFuture<AppendResult> append(Destination destination, byte[] payload) {
+    return append(NewEntry.of(destination, payload));
+  }
+
+  /** Appends an entry that may have headers, and a request id or an automatic one. */
+  public CompletableFuture<AppendResult> append(NewEntry entry) {
     CompletableFuture<AppendResult> result = createFuture();
-    submitAppend(destination, Request.NO_REQUEST_ID, payload, result::complete, result);
+    submitAppend(entry, result::complete, result);
     return result;
+  }
+
+  /** The callback form of {@link #append(NewEntry)}. */
+  public void append(NewEntry entry, Consumer<AppendResult> callback) {
+    submitAppend(entry, callback, null);
   }
 
   /** Appends unless the log holds {@code requestId}, in which case its offset is the result. */
   public CompletableFuture<AppendResult> append(
       Destination destination, long requestId, byte[] payload) {
-    Arguments.checkNonNegative("requestId", requestId);
-    CompletableFuture<AppendResult> result = createFuture();
-    submitAppend(destination, requestId, payload, result::complete, result);
-    return result;
+    return append(NewEntry.of(destination, payload).withRequestId(requestId));
   }
 
   /** The callback form of {@link #append(Destination, byte[])}. */
   public void append(Destination destination, byte[] payload, Consumer<AppendResult> callback) {
-    submitAppend(destination, Request.NO_REQUEST_ID, payload, callback, null);
+    append(NewEntry.of(destination, payload), callback);
   }
 
   /**
@@ -100,8 +118,7 @@ public final class ChainlogClient implements AutoCloseable {
    */
   public void append(
       Destination destination, long requestId, byte[] payload, Consumer<AppendResult> callback) {
-    Arguments.checkNonNegative("requestId", requestId);
-    submitAppend(destination, requestId, payload, callback, null);
+    append(NewEntry.of(destination, payload).withRequestId(requestId), callback);
   }
 
   /** The blocking form of {@link #append(Destination, byte[])}. */
@@ -150,6 +167,21 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.findOffsetByTime(log, timestampMs));
   }
 
+  /**
+   * Returns the position of a reader whose next offset is {@code offset}. It has no fingerprint if
+   * the previous entry is no longer stored.
+   */
+  public CompletableFuture<ReadPosition> findPosition(LogName log, long offset) {
+    return PositionQueries.findPosition(this, log, offset);
+  }
+
+  /**
+   * Fails with {@code HISTORY_CHANGED} if {@code position} belongs to another history of the log.
+   */
+  public CompletableFuture<Void> checkPosition(LogName log, ReadPosition position) {
+    return PositionQueries.checkPosition(this, log, position);
+  }
+
   /** Returns the offset of a committed request, or -1. */
   public CompletableFuture<Long> findRequest(LogName log, String clientId, long requestId) {
     Arguments.encodeClientId(clientId);
@@ -166,6 +198,11 @@ public final class ChainlogClient implements AutoCloseable {
   /** Returns the number of logs of a topic, from the cached routes if there are any. */
   public CompletableFuture<Integer> getLogCount(String topic) {
     return handle.callCore(core -> core.getLogCount(topic));
+  }
+
+  /** Returns how a topic maps destinations to logs, from the cached routes if there are any. */
+  public CompletableFuture<TopicLayout> getTopicLayout(String topic) {
+    return getLogCount(topic).thenApply(TopicLayout::new);
   }
 
   /** Returns the cluster-wide id of a log, from the cached routes if there are any. */
@@ -253,12 +290,9 @@ public final class ChainlogClient implements AutoCloseable {
   }
 
   private void submitAppend(
-      Destination destination,
-      long requestId,
-      byte[] payload,
-      Consumer<AppendResult> callback,
-      @Nullable Future<?> future) {
-    Objects.requireNonNull(destination.topic(), "topic");
+      NewEntry newEntry, Consumer<AppendResult> callback, @Nullable Future<?> future) {
+    Destination destination = newEntry.destination();
+    long requestId = newEntry.requestId();
     Objects.requireNonNull(callback, "callback");
     boolean isOnLoop = handle.loop().inEventLoop();
     ClientCore core = handle.core();
@@ -266,15 +300,18 @@ public final class ChainlogClient implements AutoCloseable {
     StreamFailure lastSeenFailure = core.getLastSeenFailure(isOnLoop);
     LogName log = core.findLog(destination);
     AppendBuffer buffer = handle.buffer();
+    byte[] entry;
     int reservedBytes;
     try {
+      entry = newEntry.encodeEntry(clientIdBytes);
       boolean mayBlock = !isOnLoop && !handle.runtime().isEventLoopThread();
-      reservedBytes = buffer.reserveBytes(log, payload.length, mayBlock);
+      reservedBytes =
+          buffer.reserveBytes(log, entry.length - EntryFormat.getPayloadIndex(entry, 0), mayBlock);
     } catch (ChainlogException e) {
       callback.accept(AppendResult.createRefusal(requestId, e));
       return;
     }
-    byte[] entry = EntryFormat.encodeEntry(clientIdBytes, requestId, payload);
+
     Consumer<AppendResult> completion =
         result -> {
           buffer.releaseBytes(log, reservedBytes);

@@ -3,6 +3,7 @@ package io.chainlog.client;
 import io.chainlog.protocol.ErrorCode;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ public final class ChainlogException extends RuntimeException {
       }
       throw new IllegalStateException(e.getCause());
     }
+  }
+
+  /** Returns the error code of a future's failure, or null if it has none. */
+  public static @Nullable ErrorCode findErrorCode(@Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof ChainlogException known ? known.errorCode : null;
   }
 
   public ErrorCode getErrorCode() {

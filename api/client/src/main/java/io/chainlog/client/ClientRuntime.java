@@ -7,6 +7,7 @@ import io.chainlog.client.netty.NettyConnector;
 import io.chainlog.client.netty.NettyTransport;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +23,17 @@ import org.jspecify.annotations.Nullable;
  * connections and stays on one event loop. Thread-safe.
  */
 public final class ClientRuntime implements AutoCloseable {
+  /** The default seed of a generator is the time, which two processes can share. */
+  private static final SecureRandom SEEDS = new SecureRandom();
+
   private final ClientOptions options;
   private final NettyTransport transport;
   private final List<ClientGroup> groups = new ArrayList<>();
   private final Map<ClientGroup, EventLoop> isolatedGroups = new ConcurrentHashMap<>();
   private final AtomicInteger createdClientCount = new AtomicInteger();
   private final Set<AppendBuffer> openBuffers = ConcurrentHashMap.newKeySet();
+
+  private @Nullable ChainlogClient sharedClient;
 
   private ClientRuntime(ClientOptions options) {
     this.options = options;
@@ -52,7 +58,7 @@ public final class ClientRuntime implements AutoCloseable {
     return new ClientRuntime(options);
   }
 
-  /** Creates a client. Only one live client may append with {@code clientId}. */
+  /** Creates a client. */
   public ChainlogClient createClient(String clientId) {
     return createClient(clientId, allocateLoopIndex());
   }
@@ -121,6 +127,13 @@ public final class ClientRuntime implements AutoCloseable {
     return groups.get(0).getClusterId();
   }
 
+  synchronized ChainlogClient getSharedClient() {
+    if (sharedClient == null) {
+      sharedClient = createClient("runtime");
+    }
+    return sharedClient;
+  }
+
   boolean isEventLoopThread() {
     return transport.isEventLoopThread();
   }
@@ -148,7 +161,9 @@ public final class ClientRuntime implements AutoCloseable {
   private static CoreEnvironment createEnvironment(
       EventLoop loop, @Nullable SslContext sslContext) {
     return new CoreEnvironment(
-        new EventLoopScheduler(loop), new NettyConnector(sslContext, loop), new SplittableRandom());
+        new EventLoopScheduler(loop),
+        new NettyConnector(sslContext, loop),
+        new SplittableRandom(SEEDS.nextLong()));
   }
 
   private int allocateLoopIndex() {

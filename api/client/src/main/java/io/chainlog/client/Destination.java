@@ -1,9 +1,9 @@
 package io.chainlog.client;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.chainlog.protocol.KeyHash;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The log that receives an append: a {@link LogName}, or the log to which a key maps. */
 public sealed interface Destination permits LogName, Destination.Key {

@@ -1,13 +1,13 @@
 package io.chainlog.client;
 
 import io.chainlog.protocol.EntryExtension;
-import io.chainlog.protocol.Header;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.Header;
 import io.chainlog.protocol.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable committed entry. It refers to the batch it arrived in, and keeps that in memory. */
 public final class LogEntry {
@@ -80,8 +80,8 @@ public final class LogEntry {
   }
 
   /**
-   * Returns the FNV-1a hash, seeded with the timestamp, of payload length, payload checksum, request
-   * id and client id. Applications store it, so it must never change.
+   * Returns the FNV-1a hash, seeded with the timestamp, of payload length, payload checksum,
+   * request id and client id. Applications store it, so it must never change.
    */
   private long computeFingerprint() {
     byte[] bytes = batch.getBytes();

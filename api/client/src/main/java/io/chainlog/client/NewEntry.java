@@ -4,17 +4,19 @@ import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.chainlog.protocol.Request;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An entry to append, with the optional parts that the short forms of {@code append} lack.
  *
  * @param requestId the request id, or -1 for an automatic one
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record NewEntry(Destination destination, byte[] payload, long requestId, EntryExtension extension) {
+public record NewEntry(
+    Destination destination, byte[] payload, long requestId, EntryExtension extension) {
   public NewEntry {
     Objects.requireNonNull(destination.topic(), "topic");
     Objects.requireNonNull(payload, "payload");
@@ -26,7 +28,9 @@ public record NewEntry(Destination destination, byte[] payload, long requestId, 
   /** Returns an entry with an automatic request id, and with the key of {@code destination}. */
   public static NewEntry of(Destination destination, byte[] payload) {
     EntryExtension extension =
-        destination instanceof Destination.Key key ? EntryExtension.EMPTY.withKey(key.key()) : EntryExtension.EMPTY;
+        destination instanceof Destination.Key key
+            ? EntryExtension.EMPTY.withKey(key.key())
+            : EntryExtension.EMPTY;
     return new NewEntry(destination, payload, Request.NO_REQUEST_ID, extension);
   }
 

@@ -4,10 +4,11 @@ import io.chainlog.protocol.ErrorCode;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /**
- * A reader's position in one history of a log. Offsets are used again after an accepted data loss, a
- * restore from a backup or the re-creation of a topic, so an offset alone cannot show that a reader
- * continues what it has read. Store {@link #toString} with the effects of the entries.
+ * A reader's position in one history of a log. Offsets are used again after an accepted data loss,
+ * a restore from a backup or the re-creation of a topic, so an offset alone cannot show that a
+ * reader continues what it has read. Store {@link #toString} with the effects of the entries.
  *
  * @param offset the next offset to read
  * @param fingerprint that of the entry before {@code offset}, or {@link #NO_FINGERPRINT}
@@ -21,7 +22,8 @@ public record ReadPosition(long offset, long fingerprint) {
   public ReadPosition {
     Arguments.checkNonNegative("offset", offset);
     if (offset == 0 && fingerprint != NO_FINGERPRINT) {
-      throw new IllegalArgumentException("offset=0 has no previous entry, so it has no fingerprint");
+      throw new IllegalArgumentException(
+          "offset=0 has no previous entry, so it has no fingerprint");
     }
   }
 
@@ -45,23 +47,18 @@ public record ReadPosition(long offset, long fingerprint) {
     return fingerprint != NO_FINGERPRINT;
   }
 
-  /** Returns the failure of a reader whose position does not match the log, because of {@code cause}. */
-  public ChainlogException createHistoryFailure(String cause) {
+  /** Returns the failure of a reader whose position does not match {@code log}. */
+  public ChainlogException createHistoryFailure(LogName log) {
     return new ChainlogException(
         ErrorCode.HISTORY_CHANGED,
-        "HISTORY_CHANGED: position=%s precedes a data loss, a restore or the re-creation of its topic: %s"
-            .formatted(this, cause));
-  }
-
-  /** Throws {@link ChainlogException} unless this is the position after {@code previousEntry}. */
-  public void checkPreviousEntry(LogEntry previousEntry) {
-    if (!equals(previousEntry.getNextPosition())) {
-      throw createHistoryFailure("the log now holds another " + previousEntry);
-    }
+        "HISTORY_CHANGED: log %s no longer holds the entry before position=%s, because of a data loss, a restore or the re-creation of its topic"
+            .formatted(log, this));
   }
 
   @Override
   public String toString() {
-    return hasFingerprint() ? offset + "-" + HexFormat.of().toHexDigits(fingerprint) : Long.toString(offset);
+    return hasFingerprint()
+        ? offset + "-" + HexFormat.of().toHexDigits(fingerprint)
+        : Long.toString(offset);
   }
 }

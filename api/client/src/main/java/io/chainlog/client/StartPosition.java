@@ -6,7 +6,9 @@ public sealed interface StartPosition {
     return new Offset(offset);
   }
 
-  /** Like {@link #atOffset}, but fails with {@code HISTORY_CHANGED} in another history of the log. */
+  /**
+   * Like {@link #atOffset}, but fails with {@code HISTORY_CHANGED} in another history of the log.
+   */
   static StartPosition atPosition(ReadPosition position) {
     return new Position(position);
   }

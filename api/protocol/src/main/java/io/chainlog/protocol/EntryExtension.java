@@ -22,8 +22,18 @@ public record EntryExtension(
     long sessionNumber) {
   public static final EntryExtension EMPTY = new EntryExtension(null, List.of(), false, 0, 0);
 
-  public EntryExtension {
-    headers = List.copyOf(headers);
+  // A compact constructor would lose the nullness annotation of the array.
+  public EntryExtension(
+      byte @Nullable [] key,
+      List<Header> headers,
+      boolean hasNullValue,
+      long producerId,
+      long sessionNumber) {
+    this.key = key;
+    this.headers = List.copyOf(headers);
+    this.hasNullValue = hasNullValue;
+    this.producerId = producerId;
+    this.sessionNumber = sessionNumber;
   }
 
   public EntryExtension withKey(byte @Nullable [] key) {

@@ -23,6 +23,8 @@ public enum ErrorCode {
   INVALID_ARGUMENT(13, false),
   /** A stored position belongs to a history that the log no longer has. */
   HISTORY_CHANGED(14, OFFSET_OUT_OF_RANGE),
+  /** A save would undo a change of the checkpoint that the application has not loaded. */
+  STALE_CHECKPOINT(15, INVALID_ARGUMENT),
   /** An operator gave up the entry, because it had no intact copy. The message names the range. */
   OFFSET_LOST(30, OFFSET_OUT_OF_RANGE),
   /** The node is not the head. The response carries the route that the node knows. */
@@ -67,5 +69,10 @@ public enum ErrorCode {
 
   public boolean isRetryable() {
     return retryable;
+  }
+
+  /** Returns whether a read failed because the log no longer stores a committed entry. */
+  public boolean isEntryRemoved() {
+    return this == OFFSET_TRIMMED || this == OFFSET_LOST;
   }
 }

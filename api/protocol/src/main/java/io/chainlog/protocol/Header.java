@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Header(String name, byte @Nullable [] value) {
-  public Header {
-    Objects.requireNonNull(name, "name");
+  public Header(String name, byte @Nullable [] value) {
+    this.name = Objects.requireNonNull(name, "name");
+    this.value = value;
   }
 
   /** Returns a header whose value is the UTF-8 encoding of {@code value}. */

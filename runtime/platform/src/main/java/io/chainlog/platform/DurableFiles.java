@@ -1,9 +1,8 @@
 package io.chainlog.platform;
 
-import java.nio.channels.AsynchronousFileChannel;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,7 +39,8 @@ public final class DurableFiles {
 
   /** Syncs a file or a directory. Unlike a FileChannel, this channel ignores an interrupt. */
   public static void syncPath(Path path) throws IOException {
-    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
+    try (AsynchronousFileChannel channel =
+        AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }

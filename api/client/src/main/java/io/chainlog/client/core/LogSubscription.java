@@ -3,6 +3,7 @@ package io.chainlog.client.core;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
@@ -48,6 +49,16 @@ public final class LogSubscription extends Activity implements Subscription {
 
   private @Nullable MemberSelector members;
   private EntryCursor cursor = new EntryCursor(0);
+
+  /**
+   * Follows the last delivered entry. If it has a fingerprint, each attempt starts one entry
+   * earlier and compares that entry, because the log may have lost it and reused its offset.
+   */
+  private ReadPosition position = ReadPosition.ofOffset(0);
+
+  /** The last delivered entry, until {@code position} reflects it. */
+  private @Nullable LogEntry deliveredEntry;
+
   private @Nullable Attempt attempt;
   private boolean isPaused;
   private boolean isSuspended;
@@ -70,12 +81,12 @@ public final class LogSubscription extends Activity implements Subscription {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
   public void startDelivery(StartPosition start) {
-    findStartOffset(start)
+    findStartPosition(start)
         .thenCompose(
-            offset ->
+            startPosition ->
                 client
                     .resolveLog(logName)
-                    .thenAccept(resolvedLog -> startAtOffset(resolvedLog, offset)))
+                    .thenAccept(resolvedLog -> startAtPosition(resolvedLog, startPosition)))
         .exceptionally(
             failure -> {
               failSubscription(
@@ -150,6 +161,12 @@ public final class LogSubscription extends Activity implements Subscription {
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
 
+  private CompletableFuture<ReadPosition> findStartPosition(StartPosition start) {
+    return start instanceof StartPosition.Position stored
+        ? CompletableFuture.completedFuture(stored.position())
+        : findStartOffset(start).thenApply(ReadPosition::ofOffset);
+  }
+
   private CompletableFuture<Long> findStartOffset(StartPosition start) {
     if (start instanceof StartPosition.Time time) {
       return client.findOffsetByTime(logName, time.timestampMs());
@@ -164,13 +181,14 @@ public final class LogSubscription extends Activity implements Subscription {
     return CompletableFuture.completedFuture(((StartPosition.Offset) start).offset());
   }
 
-  private void startAtOffset(LogState resolvedLog, long offset) {
+  private void startAtPosition(LogState resolvedLog, ReadPosition startPosition) {
     if (isClosed) {
       return;
     }
     context.subscriptionBudget.addSubscriptions(1);
     log = resolvedLog;
-    cursor = new EntryCursor(offset);
+    position = startPosition;
+    resetCursor();
     members = new MemberSelector(resolvedLog);
     lastResponseNanos = context.getNowNanos();
     retryNanos = lastResponseNanos;
@@ -180,9 +198,16 @@ public final class LogSubscription extends Activity implements Subscription {
   private void deliverEntries() {
     try {
       LogEntry entry;
+
       while (!isPaused && !isClosed && (entry = cursor.readEntry()) != null) {
-        listener.handleEntry(entry);
+        if (entry.getOffset() >= position.offset()) {
+          deliveredEntry = entry;
+          listener.handleEntry(entry);
+        } else if (!entry.getNextPosition().equals(position)) {
+          throw position.createHistoryFailure(logName);
+        }
       }
+      updatePosition();
     } catch (Throwable e) {
       // The cursor has passed the entry, so delivery must not continue after any kind of failure.
       failSubscription(e);
@@ -213,8 +238,24 @@ public final class LogSubscription extends Activity implements Subscription {
       attempt.unsubscribe();
       attempt = null;
     }
-    cursor = new EntryCursor(cursor.getNextOffset());
+    resetCursor();
     updateBufferedBytes();
+  }
+
+  private void updatePosition() {
+    if (deliveredEntry != null) {
+      position = deliveredEntry.getNextPosition();
+      deliveredEntry = null;
+    }
+  }
+
+  private void resetCursor() {
+    updatePosition();
+    cursor = new EntryCursor(position.offset() - (position.hasFingerprint() ? 1 : 0));
+  }
+
+  private boolean isVerifyingPosition() {
+    return cursor.getReceivedOffset() < position.offset();
   }
 
   private void scheduleRetry() {
@@ -313,7 +354,11 @@ public final class LogSubscription extends Activity implements Subscription {
         }
         cursor.addBatches(entries.batches());
         deliverEntries();
-        if (entries.latestOffset() >= 0 && !isClosed) {
+        if (entries.latestOffset() >= 0
+            && entries.latestOffset() < position.offset()
+            && isVerifyingPosition()) {
+          failSubscription(position.createHistoryFailure(logName));
+        } else if (entries.latestOffset() >= 0 && !isClosed) {
           context.runCallback(listener::handleLatestOffset, entries.latestOffset());
         }
         return;
@@ -322,6 +367,11 @@ public final class LogSubscription extends Activity implements Subscription {
       if (log != null && failure.getErrorCode().isRetryable()) {
         log.learnRoute(response);
         scheduleRetry();
+      } else if (isVerifyingPosition() && failure.getErrorCode().isEntryRemoved()) {
+        position = ReadPosition.ofOffset(position.offset());
+        scheduleRetry();
+      } else if (isVerifyingPosition() && failure.getErrorCode() == ErrorCode.OFFSET_OUT_OF_RANGE) {
+        failSubscription(position.createHistoryFailure(logName));
       } else {
         failSubscription(failure);
       }

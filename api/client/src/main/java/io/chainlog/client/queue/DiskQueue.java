@@ -1,20 +1,19 @@
 package io.chainlog.client.queue;
 
-import java.util.List;
-import io.chainlog.client.NewEntry;
-import io.chainlog.protocol.Request;
-import java.security.SecureRandom;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.Destination;
-import io.chainlog.protocol.EntryFormat;
+import io.chainlog.client.NewEntry;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -43,7 +42,9 @@ public final class DiskQueue implements Closeable {
    * Opens or creates a queue, with a client of its own, and resumes sending. It needs no network.
    *
    * @param maxBytes the limit of unacknowledged events on disk
-   * @param listener receives each final result on the queue's thread, in order within each log, possibly again after a restart. An event that cannot be appended, such as an oversized one, is kept; see {@link #listUndeliverableEvents}.
+   * @param listener receives each final result on the queue's thread, in order within each log,
+   *     possibly again after a restart. An event that cannot be appended, such as an oversized one,
+   *     is kept; see {@link #listUndeliverableEvents}.
    * @throws IOException if the directory is in use or belongs to another client id
    */
   public static DiskQueue open(
@@ -61,7 +62,8 @@ public final class DiskQueue implements Closeable {
         ChainlogClient.connect(
             options.toBuilder()
                 .setAppendTimeout(ClientOptions.UNLIMITED_TIMEOUT)
-                .setBufferBytes(QueueSender.CLIENT_BUFFER_BYTES).setBlockWhenFull(false)
+                .setBufferBytes(QueueSender.CLIENT_BUFFER_BYTES)
+                .setBlockWhenFull(false)
                 .build(),
             clientId);
     QueueDirectory files = null;
@@ -69,7 +71,8 @@ public final class DiskQueue implements Closeable {
       files = QueueDirectory.openDirectory(directory, clientId);
       var undeliverable = new UndeliverableStore(directory);
       // A random start keeps a record inside a payload from passing for one of this queue.
-      var journal = new EventJournal(files, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
+      var journal =
+          new EventJournal(files, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
       var sender = new QueueSender(journal, undeliverable, client, listener);
       sender.startThread();
       return new DiskQueue(journal, sender, undeliverable);
@@ -95,14 +98,18 @@ public final class DiskQueue implements Closeable {
   /** Like {@link #enqueueEvent(Destination, byte[])}. {@code entry} must have no request id. */
   public long enqueueEvent(NewEntry entry) throws IOException {
     if (entry.requestId() != Request.NO_REQUEST_ID) {
-      throw new IllegalArgumentException("the queue chooses the request id, got requestId=" + entry.requestId());
+      throw new IllegalArgumentException(
+          "the queue chooses the request id, got requestId=" + entry.requestId());
     }
     synchronized (requestIds) {
       return storeEvent(requestIds.assignRequestId(entry));
     }
   }
 
-  /** Returns the events that the queue has given up, which are in its subdirectory {@code undeliverable}. */
+  /**
+   * Returns the events that the queue has given up, which are in its subdirectory {@code
+   * undeliverable}.
+   */
   public List<UndeliverableEvent> listUndeliverableEvents() throws IOException {
     return undeliverable.listEvents();
   }
@@ -113,17 +120,21 @@ public final class DiskQueue implements Closeable {
   }
 
   /**
-   * Like {@link #resendEvent(UndeliverableEvent)}, to another destination. Repeating the call appends
-   * the event only once. An event that was refused with {@code REQUEST_EXPIRED} gets a new request id,
-   * although the log has probably held and trimmed it.
+   * Like {@link #resendEvent(UndeliverableEvent)}, to another destination. Repeating the call
+   * appends the event only once. An event that was refused with {@code REQUEST_EXPIRED} gets a new
+   * request id, although the log has probably held and trimmed it.
    */
   public long resendEvent(UndeliverableEvent event, Destination destination) throws IOException {
     NewEntry original = event.entry();
-    var entry = new NewEntry(destination, original.payload(), original.requestId(), original.extension());
+    var entry =
+        new NewEntry(destination, original.payload(), original.requestId(), original.extension());
     // The lock keeps a second refusal from being saved before the first one is deleted.
     synchronized (undeliverable) {
       long requestId =
-          storeEvent(event.errorCode() == ErrorCode.REQUEST_EXPIRED ? RequestIdBlock.assignAlternateId(entry) : entry);
+          storeEvent(
+              event.errorCode() == ErrorCode.REQUEST_EXPIRED
+                  ? RequestIdBlock.assignAlternateId(entry)
+                  : entry);
       undeliverable.deleteEvent(original.requestId());
       return requestId;
     }

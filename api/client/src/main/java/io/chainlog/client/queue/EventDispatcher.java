@@ -2,15 +2,16 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.Destination;
+import io.chainlog.client.LogName;
+import io.chainlog.client.TopicLayout;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
-import io.chainlog.client.LogName;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import io.chainlog.client.TopicLayout;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads the journal into one {@link LogSender} for each log. Each has its own read position, so a
  * log that accepts nothing delays no other and keeps only its window in memory.
@@ -119,7 +120,8 @@ final class EventDispatcher {
     scanPosition = Math.max(scanPosition, journal.getFinishedPosition());
     senders.values().forEach(sender -> sender.advanceReadPosition(journal.getFinishedPosition()));
 
-    long busyCount = senders.values().stream().filter(sender -> sender.getWindowBytes() > 0).count();
+    long busyCount =
+        senders.values().stream().filter(sender -> sender.getWindowBytes() > 0).count();
     long maxWindowBytes = Math.max(MIN_WINDOW_BYTES, TOTAL_WINDOW_BYTES / Math.max(1, busyCount));
     long position = scanPosition;
     for (LogSender sender : senders.values()) {
@@ -170,7 +172,9 @@ final class EventDispatcher {
     if (log == null) {
       unresolvedTopics.computeIfAbsent(
           event.entry().destination().topic(),
-          topic -> new UnresolvedTopic(new TopicResolver(client, changeSignal, topic), event.position()));
+          topic ->
+              new UnresolvedTopic(
+                  new TopicResolver(client, changeSignal, topic), event.position()));
     } else {
       senders.computeIfAbsent(log, unused -> new LogSender(client, changeSignal, event.position()));
     }

@@ -1,29 +1,30 @@
 package io.chainlog.client.queue;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import io.chainlog.client.ChainlogException;
-import java.io.Closeable;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentSkipListMap;
+import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.protocol.ErrorCode;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.FileOutputStream;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.chainlog.client.NewEntry;
-import java.util.function.ObjIntConsumer;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The queue's events in segment files. Any thread appends; one thread reads and finishes.
  *
@@ -78,7 +79,12 @@ final class EventJournal implements Closeable {
   private volatile long finishedPosition;
 
   /** Takes ownership of {@code directory}. An empty one starts at {@code initialPosition}. */
-  EventJournal(QueueDirectory directory, UndeliverableStore undeliverable, long maxBytes, long initialPosition) throws IOException {
+  EventJournal(
+      QueueDirectory directory,
+      UndeliverableStore undeliverable,
+      long maxBytes,
+      long initialPosition)
+      throws IOException {
     this.directory = directory;
     this.undeliverable = undeliverable;
     this.maxBytes = maxBytes;
@@ -107,7 +113,9 @@ final class EventJournal implements Closeable {
     }
   }
 
-  /** Returns the first position of this process. An earlier process may have sent earlier events. */
+  /**
+   * Returns the first position of this process. An earlier process may have sent earlier events.
+   */
   long getOpenPosition() {
     return openPosition;
   }
@@ -161,7 +169,11 @@ final class EventJournal implements Closeable {
     long chunkEnd = nextBase == null ? syncedPosition : nextBase;
     byte[] bytes = directory.readSegment(base, chunkStart - base, chunkEnd - base);
     if (chunkStart + bytes.length < chunkEnd && chunkEnd > compactedPosition) {
-      LOGGER.error("queue directory={} has lost positions {}..{}", directory, chunkStart + bytes.length, chunkEnd);
+      LOGGER.error(
+          "queue directory={} has lost positions {}..{}",
+          directory,
+          chunkStart + bytes.length,
+          chunkEnd);
     }
     var events = new ArrayList<QueuedEvent>();
     decodeEvents(bytes, chunkStart, chunkEnd, (event, index) -> events.add(event));
@@ -254,7 +266,8 @@ final class EventJournal implements Closeable {
   }
 
   /** Passes each valid record and its byte index to {@code visitor}, and keeps all other bytes. */
-  private void decodeEvents(byte[] bytes, long startPosition, long limitPosition, ObjIntConsumer<QueuedEvent> visitor)
+  private void decodeEvents(
+      byte[] bytes, long startPosition, long limitPosition, ObjIntConsumer<QueuedEvent> visitor)
       throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     long minPosition = startPosition;
@@ -262,7 +275,10 @@ final class EventJournal implements Closeable {
     int index = 0;
     while (index < bytes.length) {
       QueuedEvent event =
-          QueuedEvent.decodeEvent(buffer.slice(index, bytes.length - index), minPosition + index - validEnd, limitPosition);
+          QueuedEvent.decodeEvent(
+              buffer.slice(index, bytes.length - index),
+              minPosition + index - validEnd,
+              limitPosition);
       if (event == null) {
         index++;
         continue;

@@ -1,17 +1,18 @@
 package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
-import java.util.ArrayDeque;
 import io.chainlog.client.ChainlogClient;
-import java.util.EnumSet;
+import io.chainlog.client.NewEntry;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.chainlog.client.NewEntry;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Sends the events of one log in order, from a window in memory. The client retries everything that
  * is temporary, and ends the appends behind one that fails. A refusal that an operator can correct,
@@ -136,21 +137,25 @@ final class LogSender {
 
   /** Marks all events as unsent and returns true, once each has a result. */
   private synchronized boolean takeBackSentEvents() {
-    if (sentSlots.getLast().result == null || sentSlots.stream().anyMatch(slot -> slot.result == null)) {
+    if (sentSlots.getLast().result == null
+        || sentSlots.stream().anyMatch(slot -> slot.result == null)) {
       return false;
     }
     while (!sentSlots.isEmpty()) {
       Slot slot = sentSlots.removeLast();
-      slot.mayBeStored |= Objects.requireNonNull(slot.result).status() != AppendResult.Status.REFUSED;
+      slot.mayBeStored |=
+          Objects.requireNonNull(slot.result).status() != AppendResult.Status.REFUSED;
       unsentSlots.addFirst(slot);
     }
     hasFailure = false;
     return true;
   }
 
-  private void handleFailure(Slot slot, AppendResult result, ResultHandler handler) throws IOException {
+  private void handleFailure(Slot slot, AppendResult result, ResultHandler handler)
+      throws IOException {
     ErrorCode code = result.errorCode();
-    if (code == ErrorCode.REQUEST_ID_REUSED || (code == ErrorCode.REQUEST_EXPIRED && !slot.mayBeStored)) {
+    if (code == ErrorCode.REQUEST_ID_REUSED
+        || (code == ErrorCode.REQUEST_EXPIRED && !slot.mayBeStored)) {
       NewEntry entry = RequestIdBlock.assignAlternateId(slot.event.entry());
       LOGGER.warn("{}; retrying with requestId={}", result, entry.requestId());
       slot.event = new QueuedEvent(slot.event.position(), slot.event.byteCount(), entry);
@@ -163,7 +168,8 @@ final class LogSender {
     }
   }
 
-  private void finishEvent(Slot slot, AppendResult result, ResultHandler handler) throws IOException {
+  private void finishEvent(Slot slot, AppendResult result, ResultHandler handler)
+      throws IOException {
     windowBytes -= slot.event.byteCount() + EVENT_OVERHEAD_BYTES;
     handler.handleResult(slot.event, result);
   }

@@ -1,25 +1,18 @@
 package io.chainlog.client.queue;
 
-import java.util.List;
-import java.io.RandomAccessFile;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
-import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /** The files of one queue, locked against other processes and bound to one client id. */
@@ -140,7 +133,8 @@ final class QueueDirectory implements Closeable {
    */
   private static void checkIdentity(Path file, String clientId) throws IOException {
     String expected = formatIdentity(FORMAT_VERSION, clientId);
-    String actual = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : null;
+    String actual =
+        Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : null;
     if (actual == null || actual.equals(formatIdentity(1, clientId))) {
       DurableFiles.writeFile(file, expected.getBytes(StandardCharsets.UTF_8));
     } else if (!actual.equals(expected)) {

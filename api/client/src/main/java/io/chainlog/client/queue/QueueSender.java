@@ -2,16 +2,17 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
-import java.util.function.Consumer;
-import java.time.Duration;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The thread that runs an {@link EventDispatcher} and reports its results to the application. */
 final class QueueSender {
   /** More than a window and one event of any size, so the client's buffer is never full. */
@@ -27,7 +28,11 @@ final class QueueSender {
   private final Semaphore changes = new Semaphore(0);
   private volatile @Nullable IOException stopCause;
 
-  QueueSender(EventJournal journal, UndeliverableStore undeliverable, ChainlogClient client, Consumer<AppendResult> listener) {
+  QueueSender(
+      EventJournal journal,
+      UndeliverableStore undeliverable,
+      ChainlogClient client,
+      Consumer<AppendResult> listener) {
     this.journal = journal;
     this.undeliverable = undeliverable;
     this.client = client;
@@ -68,7 +73,9 @@ final class QueueSender {
     return true;
   }
 
-  /** Waits for the thread even after an interrupt, because it must not outlive the directory's lock. */
+  /**
+   * Waits for the thread even after an interrupt, because it must not outlive the directory's lock.
+   */
   void stopThread() {
     stopSending(new IOException("it is closed"));
     boolean wasInterrupted = false;
@@ -123,7 +130,9 @@ final class QueueSender {
   private void finishEvent(QueuedEvent event, AppendResult result) throws IOException {
     ErrorCode errorCode = result.errorCode();
     if (errorCode != null) {
-      Path file = undeliverable.saveEvent(new UndeliverableEvent(event.entry(), errorCode, result.message()));
+      Path file =
+          undeliverable.saveEvent(
+              new UndeliverableEvent(event.entry(), errorCode, result.message()));
       LOGGER.error("{}; the event is kept in {}", result, file);
     }
     journal.finishEvent(event);

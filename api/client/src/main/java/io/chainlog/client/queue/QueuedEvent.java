@@ -1,15 +1,17 @@
 package io.chainlog.client.queue;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.chainlog.client.Destination;
-import io.chainlog.protocol.EntryExtension;
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.EntryFormat;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * One record of a queue segment. Its position is the segment's base plus the byte index at which it
  * was first written. Storing it lets a reader find the next record after damage.
@@ -68,8 +70,10 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
     long position = bytes.getLong(POSITION_INDEX);
     int byteCount = bytes.getInt(BYTE_COUNT_INDEX);
     int topicLength = Byte.toUnsignedInt(bytes.get(HEADER_BYTES - 1));
-    if (position < minPosition || position >= endPosition
-        || byteCount < HEADER_BYTES + topicLength || byteCount > bytes.limit()) {
+    if (position < minPosition
+        || position >= endPosition
+        || byteCount < HEADER_BYTES + topicLength
+        || byteCount > bytes.limit()) {
       return null;
     }
     ByteBuffer record = bytes.slice(0, byteCount);
@@ -93,14 +97,17 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
       }
       requestId = EntryFormat.getRequestId(body, 0);
       extension = EntryFormat.decodeExtension(body, 0);
-      payload = Arrays.copyOfRange(body, EntryFormat.getPayloadIndex(body, 0), EntryFormat.getPayloadLimit(body, 0));
+      payload =
+          Arrays.copyOfRange(
+              body, EntryFormat.getPayloadIndex(body, 0), EntryFormat.getPayloadLimit(body, 0));
     }
     var topic = new String(topicBytes, UTF_8);
     Destination destination =
         (flags & KEY_FLAG) != 0
             ? new Destination.Key(topic, selector, extension.key())
             : new LogName(topic, (int) selector);
-    return new QueuedEvent(position, byteCount, new NewEntry(destination, payload, requestId, extension));
+    return new QueuedEvent(
+        position, byteCount, new NewEntry(destination, payload, requestId, extension));
   }
 
   long getEndPosition() {

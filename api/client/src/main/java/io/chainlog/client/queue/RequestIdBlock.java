@@ -3,6 +3,7 @@ package io.chainlog.client.queue;
 import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.NewEntry;
 import java.util.random.RandomGenerator;
+
 /**
  * The request ids and the producer id of the events that one open queue stores. Both are random and
  * do not depend on the directory, which may be a restored copy, or on a clock. Not thread-safe.

@@ -1,6 +1,7 @@
 package io.chainlog.client.queue;
 
 import java.util.concurrent.TimeUnit;
+
 /** The exponential backoff after a refusal that only an operator can correct. */
 final class RetryTimer {
   private static final long BASE_DELAY_MS = 100;

@@ -2,12 +2,13 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.TopicLayout;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.chainlog.client.TopicLayout;
+
 /** Finds the layout of one topic, without which its events cannot be assigned to logs. */
 final class TopicResolver {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicResolver.class);
@@ -42,7 +43,11 @@ final class TopicResolver {
         if (e.getCause() instanceof ChainlogException cause && cause.getErrorCode().isRetryable()) {
           retryTimer.resetBackoff();
         }
-        LOGGER.warn("cannot resolve topic={}: {}; retrying in {} ms", topic, e.getMessage(), retryTimer.startBackoff());
+        LOGGER.warn(
+            "cannot resolve topic={}: {}; retrying in {} ms",
+            topic,
+            e.getMessage(),
+            retryTimer.startBackoff());
       }
     }
     long delayNanos = retryTimer.getRemainingNanos();

@@ -1,32 +1,34 @@
 package io.chainlog.client.queue;
 
-import java.util.ArrayList;
-import io.chainlog.protocol.BigEndian;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.util.Comparator;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.chainlog.client.Destination;
-import java.nio.file.DirectoryStream;
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.ErrorCode;
-import java.nio.file.Files;
 import io.chainlog.protocol.Header;
-import java.util.HexFormat;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
-import io.chainlog.client.LogName;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.chainlog.client.NewEntry;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Properties;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 /**
  * The queue's subdirectory {@code undeliverable}. An event is the files {@code REQUEST_ID.payload}
- * and {@code REQUEST_ID.properties}. In the latter, each character of a key or a header value stands
- * for one byte. Thread-safe.
+ * and {@code REQUEST_ID.properties}. In the latter, each character of a key or a header value
+ * stands for one byte. Thread-safe.
  */
 final class UndeliverableStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(UndeliverableStore.class);
@@ -55,7 +57,8 @@ final class UndeliverableStore {
     String fileName = position + "-" + checksum + ".damaged";
     if (!Files.exists(directory.resolve(fileName))) {
       Path file = writeFile(fileName, bytes);
-      LOGGER.warn("skipped byteCount={} of a torn or corrupt event; kept in {}", bytes.length, file);
+      LOGGER.warn(
+          "skipped byteCount={} of a torn or corrupt event; kept in {}", bytes.length, file);
     }
   }
 
@@ -65,7 +68,8 @@ final class UndeliverableStore {
       return List.of();
     }
     var events = new ArrayList<UndeliverableEvent>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + PROPERTIES_SUFFIX)) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, "*" + PROPERTIES_SUFFIX)) {
       for (Path file : files) {
         try {
           events.add(readEvent(file));
@@ -118,7 +122,9 @@ final class UndeliverableStore {
     var headers = new ArrayList<Header>();
     while (properties.containsKey("header." + headers.size() + ".name")) {
       String prefix = "header." + headers.size();
-      headers.add(new Header(getText(properties, prefix + ".name"), getBytes(properties, prefix + ".value")));
+      headers.add(
+          new Header(
+              getText(properties, prefix + ".name"), getBytes(properties, prefix + ".value")));
     }
     var extension =
         new EntryExtension(
@@ -131,7 +137,8 @@ final class UndeliverableStore {
     Destination destination =
         properties.containsKey("log")
             ? new LogName(topic, Integer.parseInt(getText(properties, "log")))
-            : new Destination.Key(topic, Long.parseLong(getText(properties, "key_hash")), extension.key());
+            : new Destination.Key(
+                topic, Long.parseLong(getText(properties, "key_hash")), extension.key());
     long requestId = Long.parseLong(getText(properties, "request_id"));
     byte[] payload = Files.readAllBytes(directory.resolve(requestId + PAYLOAD_SUFFIX));
     return new UndeliverableEvent(

@@ -9,9 +9,11 @@ import io.chainlog.client.ClientRuntime;
 import io.chainlog.client.LogName;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.LoopbackServer;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,9 @@ class CheckpointStoreTest {
   @BeforeEach
   void createCheckpointTopic() {
     server.changeCluster(fake -> fake.createTopic(CheckpointStore.DEFAULT_TOPIC, 3));
+    appendEntries(LOG, 1000);
+    appendEntries(new LogName(LOG.topic(), 1), 10);
+    server.changeCluster(fake -> fake.received.clear());
   }
 
   @AfterEach
@@ -38,15 +43,13 @@ class CheckpointStoreTest {
 
   @Test
   void advancesOnlyWhenTheApplicationConfirms() throws Exception {
-    for (int index = 0; index < 5; index++) {
-      client.appendAndWait(LOG, new byte[1]).getOffsetOrThrow();
-    }
+
     assertThat(client.read(LOG, 0, 5).get().entries()).hasSize(5);
-    assertThat(store.getStatus("billing", LOG).get().getLag()).isEqualTo(5);
+    assertThat(store.getStatus("billing", LOG).get().getLag()).isEqualTo(1000);
 
     store.saveOffset("billing", LOG, 3).get();
 
-    assertThat(otherStore.getStatus("billing", LOG).get().getLag()).isEqualTo(2);
+    assertThat(otherStore.getStatus("billing", LOG).get().getLag()).isEqualTo(997);
     assertThat(otherStore.loadOffset("alerts", LOG).get()).isEmpty();
     assertThat(otherStore.loadOffset("billing", new LogName(LOG.topic(), 1)).get()).isEmpty();
   }
@@ -107,12 +110,90 @@ class CheckpointStoreTest {
   }
 
   @Test
-  void letsTheLastWriterWinEvenWithALowerOffset() throws Exception {
-    CompletableFuture.allOf(store.saveOffset("a", LOG, 7), otherStore.saveOffset("a", LOG, 8))
-        .get();
+  void refusesALowerOffsetFromAStaleInstance() throws Exception {
     store.saveOffset("a", LOG, 2).get();
+    otherStore.saveOffset("a", LOG, 9).get();
+    store.getStatus("a", LOG).get();
 
-    assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(2);
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 3).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
+    assertThatThrownBy(() -> new CheckpointStore(client).saveOffset("a", LOG, 3).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
+
+    assertThat(store.loadOffset("a", LOG).get()).hasValue(9);
+    store.saveOffset("a", LOG, 3).get();
+    assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(3);
+  }
+
+  @Test
+  void keepsARewindFromBeingUndoneByARunningReader() throws Exception {
+    store.saveOffset("a", LOG, 9).get();
+    otherStore.resetOffset("a", LOG, 3).get();
+
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 10).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
+    assertThat(store.loadOffset("a", LOG).get()).hasValue(3);
+  }
+
+  @Test
+  void refusesAnOffsetPastTheEndOfTheLog() throws Exception {
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 1001).get())
+        .hasMessageContaining("past the end");
+    assertThat(store.loadOffset("a", LOG).get()).isEmpty();
+  }
+
+  @Test
+  void finishesSavesBeforeTheClientCloses() throws Exception {
+    CompletableFuture<Void> save = store.saveOffset("a", LOG, 7);
+
+    client.close();
+
+    assertThat(save).isCompleted();
+    assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(7);
+  }
+
+  @Test
+  void refusesToLoadACheckpointOfAnAbandonedHistory() throws Exception {
+    store.saveOffset("a", LOG, 7).get();
+    store.saveOffset("b", LOG, 6).get();
+
+    server.changeCluster(
+        fake ->
+            fake.getLog(LOG.topic(), 0)
+                .entries
+                .set(6, EntryFormat.encodeEntry(new byte[] {'x'}, 1, new byte[1])));
+
+    assertThatThrownBy(() -> otherStore.loadOffset("a", LOG).get())
+        .hasMessageContaining("HISTORY_CHANGED");
+    assertThat(otherStore.listStatuses().get().values())
+        .extracting(CheckpointStatus::hasHistoryChanged)
+        .containsExactly(true, false);
+    otherStore.resetOffset("a", LOG, 6).get();
+    assertThat(store.loadOffset("a", LOG).get()).hasValue(6);
+  }
+
+  @Test
+  void copiesOnlyCurrentValuesAndLetsSavesContinue() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLogStore = new CheckpointStore(client, "single");
+    for (int offset = 1; offset <= 5; offset++) {
+      singleLogStore.saveOffset("idle", LOG, offset).get();
+      singleLogStore.saveOffset("busy", LOG, offset).get();
+    }
+    singleLogStore.saveOffset("busy", LOG, 6).get();
+    var copier = new CheckpointCopier(client, new LogName("single", 0));
+
+    assertThat(copier.copyCurrentValues(0, 10).get()).isEqualTo(1);
+    server.changeCluster(fake -> fake.getLog("single", 0).startOffset = 10);
+
+    assertThat(singleLogStore.listStatuses().get().values())
+        .extracting(status -> status.nextOffset().getAsLong())
+        .containsExactly(6L, 5L);
+    singleLogStore.saveOffset("idle", LOG, 4).get();
+    assertThat(singleLogStore.loadOffset("idle", LOG).get()).hasValue(4);
+    client.appendAndWait(new LogName("single", 0), new byte[1]).getOffsetOrThrow();
+    assertThatThrownBy(() -> copier.copyCurrentValues(10, 14).get())
+        .hasMessageContaining("not a checkpoint");
   }
 
   @Test
@@ -126,6 +207,7 @@ class CheckpointStoreTest {
     assertThat(newStore.loadOffset("billing", LOG).get()).isEmpty();
     assertThat(newStore.listCheckpoints().get()).isEmpty();
 
+    appendEntries(LOG, 2);
     newStore.saveOffset("billing", LOG, 2).get();
     assertThat(otherStore.loadOffset("billing", LOG).get()).hasValue(2);
     assertThat(otherStore.listCheckpoints().get())
@@ -163,6 +245,13 @@ class CheckpointStoreTest {
 
     assertThatThrownBy(() -> store.loadOffset("billing", LOG).get())
         .hasMessageContaining("expected logId=0");
+  }
+
+  private void appendEntries(LogName log, int entryCount) {
+    Stream.generate(() -> client.append(log, new byte[1]))
+        .limit(entryCount)
+        .toList()
+        .forEach(result -> result.join().getOffsetOrThrow());
   }
 
   private void adoptTopic() {

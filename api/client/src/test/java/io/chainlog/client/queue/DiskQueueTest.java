@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.AppendResult;
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.LoopbackServer;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,9 +23,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,7 +124,7 @@ class DiskQueueTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 12, 15, 25, 33})
   void skipsOnlyTheCorruptEventAndKeepsItsBytes(int byteIndex) throws Exception {
-    List<Long> requestIds = enqueueOffline("a", "b", "c");
+    enqueueOffline("a", "b", "c");
     Path segment = listSegments().get(0);
     byte[] bytes = Files.readAllBytes(segment);
     bytes[bytes.length / 3 + byteIndex] ^= 0x10;
@@ -124,7 +132,13 @@ class DiskQueueTest {
     sendAll();
 
     assertThat(server.getPayloads()).containsExactly("a", "c");
-    assertThat(directory.resolve("undeliverable/" + requestIds.get(1) + ".damaged")).exists();
+    try (Stream<Path> files = Files.list(directory.resolve("undeliverable"))) {
+      List<Path> keptFiles = files.toList();
+      assertThat(keptFiles).hasSize(1);
+      assertThat(keptFiles.get(0))
+          .hasExtension("damaged")
+          .hasBinaryContent(Arrays.copyOfRange(bytes, bytes.length / 3, 2 * bytes.length / 3));
+    }
   }
 
   @Test
@@ -178,5 +192,174 @@ class DiskQueueTest {
             () -> DiskQueue.open(directory, 1, server.createOptions().build(), "u", results::add))
         .hasMessageContaining("clientId=t");
     sendAll("a");
+  }
+
+  @Test
+  void opensADirectoryOfTheFirstRelease() throws Exception {
+    copyFiles(Path.of(getClass().getResource("/queue-1.0.0").toURI()), directory);
+    List<Long> requestIds = List.of(1799415660662000L, 1799415660662034L, 1799415660662068L);
+    // The old process had appended its first event, and had not received the acknowledgement.
+    try (var client = ChainlogClient.connect(server.createOptions().build(), "t")) {
+      client.appendAndWait(LOG, requestIds.get(0), "a".getBytes(UTF_8)).getOffsetOrThrow();
+    }
+
+    sendAll("d");
+
+    assertThat(server.getPayloads()).containsExactly("a", "b", "c", "d");
+    assertThat(results.subList(0, 3)).extracting(AppendResult::requestId).isEqualTo(requestIds);
+  }
+
+  @Test
+  void storesNewEventsAfterItsDirectoryIsRestoredFromABackup(@TempDir Path backup)
+      throws Exception {
+    enqueueOffline("pending");
+    copyFiles(directory, backup);
+    sendAll("scan", "scan");
+
+    directory = backup;
+    sendAll("scan", "other");
+
+    assertThat(server.getPayloads()).containsExactly("pending", "scan", "scan", "scan", "other");
+  }
+
+  @Test
+  void storesAnEventOnceWhenAnotherProcessHasUsedItsId(@TempDir Path backup) throws Exception {
+    long requestId = enqueueOffline("scan", "next").get(0);
+    setOffline(false);
+    try (var client = ChainlogClient.connect(server.createOptions().build(), "t")) {
+      client.appendAndWait(LOG, requestId, "scan".getBytes(UTF_8)).getOffsetOrThrow();
+    }
+
+    copyFiles(directory, backup);
+    sendAll();
+    directory = backup;
+    sendAll();
+
+    assertThat(server.getPayloads()).containsExactly("scan", "scan", "next");
+  }
+
+  @Test
+  void resendsAnUndeliverableEventOnceWithItsKeyAndHeaders() throws Exception {
+    NewEntry entry =
+        NewEntry.of(new LogName(LOG.topic(), 99), "a".getBytes(UTF_8))
+            .withKey(new byte[] {-1, 10, '='})
+            .withHeaders(List.of(Header.ofText("site", "Zürich"), new Header("flag", null)));
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(entry);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+    }
+
+    try (DiskQueue queue = openQueue()) {
+      UndeliverableEvent event = queue.listUndeliverableEvents().get(0);
+      assertThat(event.errorCode()).isEqualTo(ErrorCode.UNKNOWN_LOG);
+      assertThat(event.entry().destination()).isEqualTo(entry.destination());
+      queue.resendEvent(event, LOG);
+      queue.resendEvent(event, LOG);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      assertThat(queue.listUndeliverableEvents()).isEmpty();
+    }
+
+    assertThat(server.getPayloads()).containsExactly("a");
+    byte[] stored = server.inspectCluster(fake -> fake.getLog(LOG.topic(), 0).entries.get(0));
+    assertThat(EntryFormat.decodeExtension(stored, 0).key()).isEqualTo(entry.extension().key());
+    assertThat(EntryFormat.decodeExtension(stored, 0).headers())
+        .isEqualTo(entry.extension().headers());
+  }
+
+  @Test
+  void continuesAfterAListenerErrorAndInterrupts() throws Exception {
+    Consumer<AppendResult> listener =
+        result -> {
+          Thread.currentThread().interrupt();
+          throw new AssertionError("listener failure");
+        };
+    try (DiskQueue queue =
+        DiskQueue.open(directory, 20 << 20, server.createOptions().build(), "t", listener)) {
+      for (int index = 0; index < 5; index++) {
+        Thread.currentThread().interrupt();
+        queue.enqueueEvent(LOG, new byte[600_000]);
+        assertThat(Thread.interrupted()).isTrue();
+      }
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+    }
+
+    assertThat(server.getPayloads()).hasSize(5);
+  }
+
+  @Test
+  void sendsMoreThanItsLimitToOtherLogsWhileOneLogAndOneTopicAreUnavailable() throws Exception {
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Append append && append.logId() == 0
+                        ? refuseRequest(request, ErrorCode.UNAVAILABLE)
+                        : null);
+    var expectedPayloads = new ArrayList<String>();
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(new LogName("later", 0), new byte[1]);
+      for (int index = 1; index <= 100; index++) {
+        expectedPayloads.add("event-" + index);
+        queue.enqueueEvent(LOG, ("event-" + index).getBytes(UTF_8));
+        queue.enqueueEvent(new LogName(LOG.topic(), 1), new byte[300_000]);
+        while (results.size() < index) {
+          assertThat(queue.waitUntilSent(Duration.ofMillis(1))).isFalse();
+        }
+      }
+    }
+    assertThat(listSegments().stream().mapToLong(file -> file.toFile().length()).sum())
+        .isLessThan(5 << 20);
+
+    server.changeCluster(fake -> fake.createTopic("later", 1));
+    sendAll();
+
+    assertThat(server.getPayloads()).isEqualTo(expectedPayloads);
+    assertThat(server.<Integer>inspectCluster(fake -> fake.getLog(LOG.topic(), 1).entries.size()))
+        .isEqualTo(100);
+    assertThat(server.<Integer>inspectCluster(fake -> fake.getLog("later", 0).entries.size()))
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsEachLogsOrderThroughRefusalsAndRestarts(long seed) throws Exception {
+    var random = new Random(seed);
+    var serverRandom = new Random(seed);
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Append && serverRandom.nextInt(60) == 0
+                        ? refuseRequest(request, ErrorCode.PERMISSION_DENIED)
+                        : null);
+    var expectedIds = new HashMap<Integer, List<Long>>();
+    for (int restart = 0; restart < 4; restart++) {
+      try (DiskQueue queue = openQueue()) {
+        for (int index = 0; index < 150; index++) {
+          int logIndex = Math.min(3, random.nextInt(8));
+          long requestId =
+              queue.enqueueEvent(
+                  new LogName(LOG.topic(), logIndex), new byte[random.nextInt(60_000)]);
+          expectedIds.computeIfAbsent(logIndex, unused -> new ArrayList<>()).add(requestId);
+        }
+      }
+    }
+
+    sendAll();
+
+    expectedIds.forEach(
+        (logIndex, requestIds) ->
+            assertThat(
+                    server.<List<Long>>inspectCluster(
+                        fake -> fake.getLog(LOG.topic(), logIndex).getRequestIds()))
+                .isEqualTo(requestIds));
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.list(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
   }
 }

@@ -1,0 +1,70 @@
+package io.chainlog.client.checkpoint;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
+import io.chainlog.protocol.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies the current values in a range of a checkpoint log to its end, so that the range can be
+ * trimmed. A copy is an ordinary compare-and-set write: if a save wins, the copy is unnecessary,
+ * and if the copy wins, the save is repeated. So any number of copiers may run at any time.
+ */
+public final class CheckpointCopier {
+  private final ChainlogClient client;
+  private final LogName log;
+  private final CheckpointTopic topic;
+
+  public CheckpointCopier(ChainlogClient client, LogName log) {
+    this.client = client;
+    this.log = log;
+    this.topic = new CheckpointTopic(client, log.topic());
+  }
+
+  /**
+   * Returns the number of copies once every register of {@code [startOffset, endOffset)} has a
+   * later value. It fails if the range holds an entry that belongs to no register, which must be
+   * kept.
+   */
+  public CompletableFuture<Long> copyCurrentValues(long startOffset, long endOffset) {
+    return CheckpointTable.readRange(client, log, startOffset, endOffset)
+        .thenCombine(client.getLogCount(log.topic()), this::checkRegisters)
+        .thenCompose(
+            values ->
+                Futures.mapConcurrently(
+                    List.copyOf(values.entrySet()),
+                    value -> copyIfCurrent(value.getKey(), value.getValue())))
+        .thenApply(results -> results.stream().filter(isCopied -> isCopied).count());
+  }
+
+  private Map<String, NewEntry> checkRegisters(CheckpointTable table, int logCount) {
+    for (String clientId : table.getValues().keySet()) {
+      if (CheckpointId.findName(clientId).isEmpty()
+          || CheckpointTopic.selectLogIndex(clientId, logCount) != log.index()) {
+        throw new ChainlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "log %s holds an entry that is not a checkpoint after offset=%d"
+                .formatted(log, table.getStartOffset()));
+      }
+    }
+    return table.getValues();
+  }
+
+  private CompletableFuture<Boolean> copyIfCurrent(String clientId, NewEntry value) {
+    return client
+        .getHighestRequestId(log, clientId)
+        .thenCompose(
+            highestId ->
+                highestId > value.requestId()
+                    ? CompletableFuture.completedFuture(false)
+                    : topic.writeRegister(
+                        clientId,
+                        value.requestId() + 1,
+                        value.payload(),
+                        value.extension().headers()));
+  }
+}

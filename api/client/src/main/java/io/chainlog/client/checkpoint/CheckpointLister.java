@@ -1,0 +1,142 @@
+package io.chainlog.client.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.client.ReadPosition;
+import io.chainlog.protocol.ErrorCode;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Lists checkpoints with one query for each distinct log and position, however many there are. */
+final class CheckpointLister {
+  private static final Comparator<CheckpointId> ORDER =
+      Comparator.comparing(CheckpointId::name)
+          .thenComparing(id -> id.log().topic())
+          .thenComparingInt(id -> id.log().index());
+
+  private record LogPosition(LogName log, ReadPosition position) {}
+
+  private final ChainlogClient client;
+  private final CheckpointTopic topic;
+  private final CheckpointedLogs logs;
+
+  CheckpointLister(ChainlogClient client, CheckpointTopic topic, CheckpointedLogs logs) {
+    this.client = client;
+    this.topic = topic;
+    this.logs = logs;
+  }
+
+  CompletableFuture<List<CheckpointId>> listIds() {
+    return topic
+        .listClientIds()
+        .thenCompose(clientIds -> findCurrentIds(clientIds, id -> true))
+        .thenApply(ids -> List.copyOf(ids.keySet()));
+  }
+
+  CompletableFuture<Map<CheckpointId, CheckpointRecord>> listRecords(
+      Predicate<CheckpointId> filter) {
+    return topic
+        .readAllRegisters()
+        .thenCompose(
+            values ->
+                findCurrentIds(values.keySet(), filter)
+                    .thenApply(
+                        ids -> {
+                          Map<CheckpointId, CheckpointRecord> records = new LinkedHashMap<>();
+                          ids.forEach(
+                              (id, clientId) ->
+                                  records.put(
+                                      id,
+                                      CheckpointRecord.decodeRecord(
+                                          requireNonNull(values.get(clientId)))));
+                          return records;
+                        }));
+  }
+
+  CompletableFuture<Map<CheckpointId, CheckpointStatus>> findStatuses(
+      Map<CheckpointId, CheckpointRecord> records) {
+    Map<CheckpointId, LogPosition> positions = new LinkedHashMap<>();
+    records.forEach(
+        (id, record) -> positions.put(id, new LogPosition(id.log(), record.position())));
+    return queryDistinct(
+            positions.values().stream(),
+            saved -> logs.hasHistoryChanged(saved.log(), saved.position()))
+        .thenCombine(
+            queryDistinct(positions.values().stream().map(LogPosition::log), logs::getOffsetRange),
+            (changes, ranges) -> {
+              Map<CheckpointId, CheckpointStatus> statuses = new LinkedHashMap<>();
+              positions.forEach(
+                  (id, saved) ->
+                      statuses.put(
+                          id,
+                          new CheckpointStatus(
+                              OptionalLong.of(saved.position().offset()),
+                              requireNonNull(ranges.get(saved.log())),
+                              requireNonNull(changes.get(saved)))));
+              return statuses;
+            });
+  }
+
+  /**
+   * Returns, in order, the checkpoints whose log name and log id still match, with their client
+   * ids.
+   */
+  private CompletableFuture<Map<CheckpointId, String>> findCurrentIds(
+      Set<String> clientIds, Predicate<CheckpointId> filter) {
+    var parsedIds = new HashMap<String, CheckpointId>();
+    for (String clientId : clientIds) {
+      CheckpointId.parseClientId(clientId)
+          .filter(filter)
+          .ifPresent(id -> parsedIds.put(clientId, id));
+    }
+    return queryDistinct(parsedIds.values().stream().map(CheckpointId::log), this::findLogId)
+        .thenApply(
+            logIds -> {
+              Map<CheckpointId, String> currentIds = new TreeMap<>(ORDER);
+              parsedIds.forEach(
+                  (clientId, id) -> {
+                    if (id.formatClientId(requireNonNull(logIds.get(id.log()))).equals(clientId)) {
+                      currentIds.put(id, clientId);
+                    }
+                  });
+              return currentIds;
+            });
+  }
+
+  /** Returns -1 if the log does not exist. */
+  private CompletableFuture<Integer> findLogId(LogName log) {
+    return client
+        .getLogId(log)
+        .exceptionallyCompose(
+            failure -> {
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              return code == ErrorCode.UNKNOWN_TOPIC || code == ErrorCode.UNKNOWN_LOG
+                  ? CompletableFuture.completedFuture(-1)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private static <K, V> CompletableFuture<Map<K, V>> queryDistinct(
+      Stream<K> keys, Function<K, CompletableFuture<V>> query) {
+    return Futures.mapConcurrently(
+            keys.distinct().toList(),
+            key -> query.apply(key).thenApply(value -> Map.entry(key, value)))
+        .thenApply(
+            entries ->
+                entries.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+}

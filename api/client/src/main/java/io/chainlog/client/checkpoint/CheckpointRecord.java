@@ -1,0 +1,68 @@
+package io.chainlog.client.checkpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.NewEntry;
+import io.chainlog.client.ReadPosition;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Header;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * One save of a checkpoint. Its payload is the offset in decimal, which is all that a client of
+ * release 1.0.0 reads and writes. The other fields are headers.
+ *
+ * @param generation how often the checkpoint has moved backwards
+ * @param metadata the application's text, or empty
+ */
+public record CheckpointRecord(
+    long requestId, ReadPosition position, long generation, String metadata) {
+  private static final String FINGERPRINT = "fingerprint";
+  private static final String GENERATION = "generation";
+  private static final String METADATA = "metadata";
+
+  static CheckpointRecord decodeRecord(NewEntry entry) {
+    var headers = new HashMap<String, String>();
+    for (Header header : entry.extension().headers()) {
+      if (header.value() != null) {
+        headers.put(header.name(), new String(header.value(), UTF_8));
+      }
+    }
+    String suffix = headers.containsKey(FINGERPRINT) ? "-" + headers.get(FINGERPRINT) : "";
+    try {
+      return new CheckpointRecord(
+          entry.requestId(),
+          ReadPosition.parsePosition(new String(entry.payload(), UTF_8) + suffix),
+          Long.parseLong(headers.getOrDefault(GENERATION, "0")),
+          headers.getOrDefault(METADATA, ""));
+    } catch (IllegalArgumentException e) {
+      throw new ChainlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "requestId=%d in log %s is not a checkpoint"
+              .formatted(entry.requestId(), entry.destination()),
+          e);
+    }
+  }
+
+  byte[] encodePayload() {
+    return Long.toString(position.offset()).getBytes(UTF_8);
+  }
+
+  List<Header> encodeHeaders() {
+    var headers = new ArrayList<Header>();
+    if (position.hasFingerprint()) {
+      headers.add(Header.ofText(FINGERPRINT, HexFormat.of().toHexDigits(position.fingerprint())));
+    }
+    if (generation > 0) {
+      headers.add(Header.ofText(GENERATION, Long.toString(generation)));
+    }
+    if (!metadata.isEmpty()) {
+      headers.add(Header.ofText(METADATA, metadata));
+    }
+    return headers;
+  }
+}

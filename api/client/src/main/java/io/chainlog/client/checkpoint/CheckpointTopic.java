@@ -1,0 +1,148 @@
+package io.chainlog.client.checkpoint;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.AutomaticRequestIds;
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Header;
+import io.chainlog.protocol.KeyHash;
+import io.chainlog.protocol.Request;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * A topic as a set of compare-and-set registers. A register is a client id, and its value is the
+ * entry with that id's highest request id. A write takes the request id after the one that it has
+ * read, so deduplication lets only one of several concurrent writers succeed.
+ *
+ * <p>A register lives in the log above 0 to which its client id maps as a key. Log 0 is the
+ * registry: each client id appends one empty entry to it before its first write. In a topic of one
+ * log the writes are the registry. Thread-safe.
+ */
+public final class CheckpointTopic {
+  private final ChainlogClient client;
+  private final LogName registryLog;
+  private final long producerId = AutomaticRequestIds.chooseProducerId(new SecureRandom());
+
+  public CheckpointTopic(ChainlogClient client, String topic) {
+    this.client = client;
+    this.registryLog = new LogName(topic, 0);
+  }
+
+  /** Returns the register's value, or empty if it never had one. A trimmed value is an error. */
+  public CompletableFuture<Optional<NewEntry>> readRegister(String clientId) {
+    return findLog(clientId).thenCompose(log -> readRegister(log, clientId, Request.NO_REQUEST_ID));
+  }
+
+  /** Writes a register, and returns false if another writer has used {@code requestId}. */
+  public CompletableFuture<Boolean> writeRegister(
+      String clientId, long requestId, byte[] payload, List<Header> headers) {
+    ChainlogClient writer = client.withClientId(clientId);
+    return findLog(clientId)
+        .thenCompose(
+            log ->
+                requestId > 0 || log.equals(registryLog)
+                    ? CompletableFuture.completedFuture(log)
+                    : writer
+                        .append(registryLog, 0, new byte[0])
+                        .thenApply(CheckpointTopic::isWritten)
+                        .thenApply(unused -> log))
+        .thenCompose(
+            log ->
+                writer.append(
+                    NewEntry.of(log, payload)
+                        .withRequestId(requestId)
+                        .withHeaders(headers)
+                        .withProducerId(producerId)))
+        .thenApply(CheckpointTopic::isWritten);
+  }
+
+  /** Returns the value of every register, by client id. */
+  public CompletableFuture<Map<String, NewEntry>> readAllRegisters() {
+    var registers = new HashMap<String, NewEntry>();
+    return client
+        .getLogCount(registryLog.topic())
+        .thenCompose(
+            logCount ->
+                Futures.mapConcurrently(
+                    IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList(),
+                    index ->
+                        CheckpointTable.readLog(client, new LogName(registryLog.topic(), index))))
+        .thenApply(
+            tables -> {
+              tables.forEach(table -> registers.putAll(table.getValues()));
+              return registers;
+            });
+  }
+
+  /**
+   * Returns the client ids of all registers. It reads only the registry, unless that was trimmed.
+   */
+  public CompletableFuture<Set<String>> listClientIds() {
+    return CheckpointTable.readLog(client, registryLog)
+        .thenCompose(
+            table ->
+                table.getStartOffset() == 0
+                    ? CompletableFuture.completedFuture(table.getValues())
+                    : readAllRegisters())
+        .thenApply(Map::keySet);
+  }
+
+  /** Returns the index of the log that holds the register {@code clientId}. */
+  public static int selectLogIndex(String clientId, int logCount) {
+    return logCount == 1 ? 0 : 1 + KeyHash.selectLogIndex(clientId, logCount - 1);
+  }
+
+  private CompletableFuture<LogName> findLog(String clientId) {
+    return client
+        .getLogCount(registryLog.topic())
+        .thenApply(
+            logCount -> new LogName(registryLog.topic(), selectLogIndex(clientId, logCount)));
+  }
+
+  /** Compaction may copy and trim the value between two of the queries, which raises its id. */
+  private CompletableFuture<Optional<NewEntry>> readRegister(
+      LogName log, String clientId, long trimmedRequestId) {
+    return client
+        .getHighestRequestId(log, clientId)
+        .thenCompose(
+            requestId ->
+                readValue(log, clientId, requestId)
+                    .exceptionallyCompose(
+                        failure ->
+                            requestId > trimmedRequestId && isTrimmed(failure)
+                                ? readRegister(log, clientId, requestId)
+                                : CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<Optional<NewEntry>> readValue(
+      LogName log, String clientId, long requestId) {
+    if (requestId < 0) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return client
+        .findRequest(log, clientId, requestId)
+        .thenCompose(offset -> client.read(log, offset, 1))
+        .thenApply(result -> Optional.of(CheckpointTable.copyEntry(log, result.entries().get(0))));
+  }
+
+  private static boolean isTrimmed(Throwable failure) {
+    ErrorCode code = ChainlogException.findErrorCode(failure);
+    return code == ErrorCode.REQUEST_EXPIRED || code == ErrorCode.OFFSET_TRIMMED;
+  }
+
+  private static boolean isWritten(AppendResult result) {
+    return result.errorCode() != ErrorCode.REQUEST_ID_REUSED
+        && result.errorCode() != ErrorCode.REQUEST_EXPIRED
+        && result.getOffsetOrThrow() >= 0;
+  }
+}

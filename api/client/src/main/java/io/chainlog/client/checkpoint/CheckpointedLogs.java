@@ -1,0 +1,117 @@
+package io.chainlog.client.checkpoint;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.client.ReadPosition;
+import io.chainlog.protocol.ErrorCode;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logs to which a store's checkpoints refer. After a controller restore, a topic name can
+ * denote other logs. A store that has used the former log refuses to load or save for the new one,
+ * because its caller's offsets may belong to either. Thread-safe.
+ */
+final class CheckpointedLogs {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointedLogs.class);
+
+  private final ChainlogClient client;
+
+  /** The id that each log had at its first load or save. */
+  private final Map<LogName, Integer> pinnedLogIds = new ConcurrentHashMap<>();
+
+  private final Set<String> unreadableTopics = ConcurrentHashMap.newKeySet();
+
+  CheckpointedLogs(ChainlogClient client) {
+    this.client = client;
+  }
+
+  /** Returns the register of {@code id}, or fails if its log's id has changed. */
+  CompletableFuture<String> findClientId(CheckpointId id) {
+    return client
+        .getLogId(id.log())
+        .thenApply(logId -> id.formatClientId(pinLogId(id.log(), logId)));
+  }
+
+  /** Adds the fingerprint to a plain offset, and fails if that is past the end of the log. */
+  CompletableFuture<ReadPosition> completePosition(LogName log, ReadPosition position) {
+    return position.hasFingerprint()
+        ? CompletableFuture.completedFuture(position)
+        : tolerateDenial(
+            log, position, queryLog(reader -> reader.findPosition(log, position.offset())));
+  }
+
+  /** Returns {@code position}, or fails if it belongs to another history. */
+  CompletableFuture<ReadPosition> checkPosition(LogName log, ReadPosition position) {
+    return tolerateDenial(
+        log,
+        position,
+        queryLog(reader -> reader.checkPosition(log, position)).thenApply(unused -> position));
+  }
+
+  CompletableFuture<Boolean> hasHistoryChanged(LogName log, ReadPosition position) {
+    return checkPosition(log, position)
+        .thenApply(unused -> false)
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.HISTORY_CHANGED
+                    ? CompletableFuture.completedFuture(true)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  CompletableFuture<LogRange> getOffsetRange(LogName log) {
+    return queryLog(reader -> reader.getOffsetRange(log));
+  }
+
+  /** A store may have a credential of its own that covers only the checkpoint topic. */
+  private <T> CompletableFuture<T> queryLog(Function<ChainlogClient, CompletableFuture<T>> query) {
+    return query
+        .apply(client)
+        .exceptionallyCompose(
+            failure ->
+                isDenied(failure)
+                    ? query.apply(client.getRuntimeClient())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Release 1.0.0 required no permission to read the log, so its absence must not stop a reader.
+   */
+  private CompletableFuture<ReadPosition> tolerateDenial(
+      LogName log, ReadPosition position, CompletableFuture<ReadPosition> query) {
+    return query.exceptionallyCompose(
+        failure -> {
+          if (!isDenied(failure)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          if (unreadableTopics.add(log.topic())) {
+            LOGGER.warn(
+                "no credential can read topic={}, so its checkpoints are not verified",
+                log.topic());
+          }
+          return CompletableFuture.completedFuture(position);
+        });
+  }
+
+  private static boolean isDenied(Throwable failure) {
+    return ChainlogException.findErrorCode(failure) == ErrorCode.PERMISSION_DENIED;
+  }
+
+  private int pinLogId(LogName log, int logId) {
+    int pinnedLogId = pinnedLogIds.computeIfAbsent(log, unused -> logId);
+    if (pinnedLogId != logId) {
+      throw new ChainlogException(
+          ErrorCode.UNKNOWN_TOPIC,
+          "log=%s has logId=%d after a controller restore or the re-creation of its topic, expected logId=%d; create a new CheckpointStore"
+              .formatted(log, logId, pinnedLogId));
+    }
+    return logId;
+  }
+}
