@@ -7,13 +7,13 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends every answer after which a client resends an append. The drop is recorded in the same call,
+ * Sends every answer to an append but its acknowledgement. The drop is recorded in the same call,
  * so that no later append can pass the refused one (P7).
  */
 public final class AppendRefusals {
   private AppendRefusals() {}
 
-  /** Refuses {@code append}, which counts as dropped if {@code code} is retryable. */
+  
   public static void refuseAppend(
       ClientConnection connection,
       AppendView append,
@@ -21,10 +21,13 @@ public final class AppendRefusals {
       ErrorCode code,
       String message,
       @Nullable LogRoute route) {
-    if (code.isRetryable()) {
-      connection.getDroppedAppends().recordDrop(stage, append.getLogId(), append.getClientId());
-    }
-    connection.sendResponse(new Response.Refused(append.getCorrelationId(), code, message, route));
+    connection.sendResponse(new Response.Refused(deferRefusal(connection, append, stage), code, message, route));
+  }
+
+  /** Refuses an append that the driver has found invalid, in the order of its arrival. */
+  public static void refuseInvalidAppend(ClientConnection connection, int logId, String clientId, Response.Refused refusal) {
+    connection.getDroppedAppends().recordDrop(Stage.ARRIVAL, logId, clientId);
+    connection.sendResponse(refusal);
   }
 
   /** Answers an admitted append that the next head may commit or truncate. */
@@ -35,10 +38,10 @@ public final class AppendRefusals {
   }
 
   /** Drops {@code append} now, and returns the correlation id for a refusal that comes later. */
-  static int deferRefusal(ClientConnection connection, AppendView append) {
+  public static int deferRefusal(ClientConnection connection, AppendView append, Stage stage) {
     connection
         .getDroppedAppends()
-        .recordDrop(Stage.ARRIVAL, append.getLogId(), append.getClientId());
+        .recordDrop(stage, append.getLogId(), append.getClientId());
     return append.getCorrelationId();
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Response;
 
@@ -22,5 +23,13 @@ public interface ClientConnection {
   /** Returns the options of the connection's Hello, which determine the size of its batches. */
   default ProtocolOptions getProtocolOptions() {
     return ProtocolOptions.ALL;
+  }
+
+  /** Returns the same object for the life of the connection. */
+  AppendLoad getAppendLoad();
+
+  /** Returns the limit for new entries. A retry of a stored entry may exceed it. */
+  default int getMaxPayloadBytes() {
+    return EntryFormat.MAX_PAYLOAD_BYTES;
   }
 }

@@ -35,7 +35,7 @@ final class RequestRouter {
     if (replica != null) {
       replica.handleAppend(connection, append);
     } else {
-      int correlationId = AppendRefusals.deferRefusal(connection, append);
+      int correlationId = AppendRefusals.deferRefusal(connection, append, DroppedAppends.Stage.ARRIVAL);
       refuseAbsentReplica(connection, correlationId, append.getLogId(), ErrorCode.NOT_HEAD);
     }
   }

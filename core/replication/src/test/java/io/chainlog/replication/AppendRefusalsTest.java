@@ -22,12 +22,12 @@ class AppendRefusalsTest {
 
   @ParameterizedTest
   @EnumSource
-  void recordsDropExactlyForRetryableCode(ErrorCode code) {
+  void recordsDropForEveryCode(ErrorCode code) {
     refuseAppend(LOG_ID, code);
 
     assertThat(connection.lastResponse)
         .isEqualTo(new Response.Refused(CORRELATION_ID, code, "cause", null));
-    assertThat(checkLinkedAppend(LOG_ID, "truck")).isEqualTo(code.isRetryable());
+    assertThat(checkLinkedAppend(LOG_ID, "truck")).isTrue();
   }
 
   @Test
@@ -42,7 +42,7 @@ class AppendRefusalsTest {
 
   @Test
   void blocksOnlyDroppedStreamUntilItsUnlinkedAppend() {
-    AppendRefusals.deferRefusal(connection, createAppend(LOG_ID, "truck", 0));
+    AppendRefusals.deferRefusal(connection, createAppend(LOG_ID, "truck", 0), Stage.ARRIVAL);
 
     assertThat(checkLinkedAppend(LOG_ID, "van")).isFalse();
     assertThat(checkLinkedAppend(LOG_ID + 1, "truck")).isFalse();
@@ -87,28 +87,4 @@ class AppendRefusalsTest {
     return new AppendView().wrapEntry(CORRELATION_ID, logId, previousRequestId, entry, 0);
   }
 
-  private static final class RecordingConnection implements ClientConnection {
-    final DroppedAppends drops = new DroppedAppends();
-    Response lastResponse;
-
-    @Override
-    public void sendResponse(Response response) {
-      lastResponse = response;
-    }
-
-    @Override
-    public void sendAcknowledgement(int correlationId, long requestId, long offset) {
-      sendResponse(new Response.Acknowledged(correlationId, requestId, offset));
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public DroppedAppends getDroppedAppends() {
-      return drops;
-    }
-  }
 }

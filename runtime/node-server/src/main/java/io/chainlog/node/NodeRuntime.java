@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.netty.channel.EventLoopGroup;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.transport.Sockets;
 import io.netty.channel.EventLoop;
@@ -8,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * What the network components of a node share.
  *
- * @param backgroundLoop accepts connections, and carries copies and admin requests
+ * @param backgroundLoop accepts peers, and carries copies and admin requests
+ * @param handshakeGroup accepts and authenticates clients
  * @param clusterId 0 until the node has joined a cluster
  * @param topicGeneration that of the chain table, for threads other than the core loop
  */
@@ -20,4 +22,4 @@ public record NodeRuntime(
     Sockets sockets,
     NodeInstrumentation instrumentation,
     NodeLoop coreLoop,
-    EventLoop backgroundLoop) {}
+    EventLoop backgroundLoop, EventLoopGroup handshakeGroup) {}

@@ -139,6 +139,8 @@ public final class NodeServer implements AutoCloseable {
             .mapToObj(index -> new NodeLoop("client-" + index, CLIENT_INTERVAL_NANOS, stopRequest))
             .toList();
     clientLoops.forEach(resources::push);
+    EventLoopGroup handshakeGroup = EventLoops.createGroup("handshake", config.clientThreadCount());
+    resources.push(() -> handshakeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
     var runtime =
         new NodeRuntime(
             config,
@@ -148,7 +150,7 @@ public final class NodeServer implements AutoCloseable {
             new Sockets(security),
             instrumentation,
             coreLoop,
-            backgroundGroup.next());
+            backgroundGroup.next(), handshakeGroup);
     var driver = new NodeDriver(runtime, store, clientLoops);
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();

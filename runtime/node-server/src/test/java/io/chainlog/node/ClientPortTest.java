@@ -1,5 +1,8 @@
 package io.chainlog.node;
 
+import io.netty.buffer.Unpooled;
+import io.chainlog.protocol.FrameFormat;
+import io.netty.buffer.ByteBufUtil;
 import static io.chainlog.node.TestCluster.MAX_PAYLOAD_BYTES;
 import static io.chainlog.node.TestController.LOG_ID;
 import static io.chainlog.node.WireClient.assertRefused;
@@ -68,7 +71,7 @@ class ClientPortTest {
 
   @Test
   void refusesBadEntriesAndKeepsConnection() throws IOException {
-    for (int payloadBytes : new int[] {MAX_PAYLOAD_BYTES + 1, 5 * MAX_PAYLOAD_BYTES}) {
+    for (int payloadBytes : new int[] {MAX_PAYLOAD_BYTES + 1, 5 * MAX_PAYLOAD_BYTES, 9 * MAX_PAYLOAD_BYTES}) {
       Response response = client.exchangeRequest(createAppend(LOG_ID, "truck", 1, payloadBytes));
       assertRefused(response, ErrorCode.PAYLOAD_TOO_LARGE);
       assertThat(response.correlationId()).isEqualTo(1);
@@ -164,5 +167,62 @@ class ClientPortTest {
       }
     }
     assertThat(closedCount).isBetween(1, stalledClients.size() - 1);
+  }
+
+  @Test
+  void refusesTheAppendBehindEveryKindOfRefusal() throws IOException {
+    client.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10));
+    Request.Append damaged = createAppend(LOG_ID, "truck", 1, 10);
+    damaged.entry()[damaged.entry().length - 1] = 1;
+    var successor = new Request.Append(2, LOG_ID, 1, createAppend(LOG_ID, "truck", 2, 10).entry());
+
+    for (Request.Append refused : List.of(createAppend(LOG_ID, "truck", 1, 11), damaged, createAppend(LOG_ID, "truck", 1, 9 << 20))) {
+      try (WireClient sender = cluster.connectClient("head", "")) {
+        sender.sendRequest(refused);
+        assertThat(sender.exchangeRequest(successor)).isInstanceOf(Response.Refused.class);
+        assertRefused(sender.receiveResponse(), ErrorCode.PREDECESSOR_MISSING);
+      }
+    }
+  }
+
+  @Test
+  void servesRequestsThatArriveTogetherWithHello() throws IOException {
+    try (WireClient sender = cluster.openConnection("head")) {
+      sender.sendBytes(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
+          encodeFrame(new Request.Hello(0, FrameFormat.PROTOCOL_VERSION, "")), encodeFrame(createAppend(LOG_ID, "truck", 1, 10)))));
+
+      assertThat(sender.receiveResponse()).isInstanceOf(Response.Welcome.class);
+      assertThat(sender.receiveResponse()).isEqualTo(new Response.Acknowledged(1, 1, 0));
+    }
+  }
+
+  @Test
+  void acceptsLargeAppendsWhileOtherConnectionsStallInsideAFrame() throws IOException {
+    byte[] frame = encodeFrame(createAppend(LOG_ID, "stalled", 9, MAX_PAYLOAD_BYTES));
+    var stalledClients = new ArrayList<WireClient>();
+    for (int index = 0; index < 400; index++) {
+      stalledClients.add(cluster.connectClient("head", ""));
+      stalledClients.getLast().sendBytes(Arrays.copyOf(frame, 20_000));
+    }
+
+    assertThat(client.exchangeRequest(createAppend(LOG_ID, "truck", 1, MAX_PAYLOAD_BYTES)))
+        .isEqualTo(new Response.Acknowledged(1, 1, 0));
+    stalledClients.getFirst().sendBytes(Arrays.copyOfRange(frame, 20_000, frame.length));
+    assertThat(stalledClients.getFirst().receiveResponse()).isEqualTo(new Response.Acknowledged(9, 9, 1));
+    for (WireClient stalled : stalledClients) {
+      stalled.close();
+    }
+  }
+
+  @Test
+  void acknowledgesRetryOfStoredEntryAboveALoweredPayloadLimit() throws IOException {
+    Request.Append stored = createAppend(LOG_ID, "truck", 1, 200_000);
+    client.exchangeRequest(stored);
+    cluster.restartNode("head", /* maxPayloadBytes= */ 1000);
+
+    try (WireClient sender = cluster.connectClient("head", "")) {
+      assertThat(sender.exchangeRequest(stored)).isEqualTo(new Response.Acknowledged(1, 1, 0));
+      assertRefused(sender.exchangeRequest(createAppend(LOG_ID, "truck", 2, 1001)), ErrorCode.PAYLOAD_TOO_LARGE);
+    }
   }
 }

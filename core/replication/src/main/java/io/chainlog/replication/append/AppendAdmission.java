@@ -1,5 +1,7 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.replication.AppendRefusals;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -52,12 +54,18 @@ final class AppendAdmission {
           uncommitted.isSameEntry(originalOffset, append)
               ? new Response.Acknowledged(
                   append.getCorrelationId(), append.getRequestId(), originalOffset)
-              : createReuseRefusal(append, originalOffset));
+              : createReuseRefusal(connection, append, originalOffset));
       return Outcome.FINISHED;
     }
     long highestRequestId = append.findHighestRequestId(replica.getLog());
     if (append.getRequestId() <= highestRequestId && !(ownLookup instanceof AppendLookup.Absent)) {
       return answerFromLookup(connection, append, ownLookup);
+    }
+    // Checked after deduplication, because the limit may have been lowered since the original.
+    int payloadBytes = EntryFormat.getPayloadLength(append.getBuffer(), append.getEntryIndex());
+    if (payloadBytes > connection.getMaxPayloadBytes()) {
+      return refuseAppend(connection, append, ErrorCode.PAYLOAD_TOO_LARGE,
+          "payloadBytes=%d exceeds maxPayloadBytes=%d".formatted(payloadBytes, connection.getMaxPayloadBytes()));
     }
     if (diskFull) {
       return refuseAppend(
@@ -102,7 +110,7 @@ final class AppendAdmission {
       return Outcome.NEEDS_OWN_LOOKUP;
     }
     if (!original.isSameEntry()) {
-      connection.sendResponse(createReuseRefusal(append, original.offset()));
+      connection.sendResponse(createReuseRefusal(connection, append, original.offset()));
       return Outcome.FINISHED;
     }
     connection.sendAcknowledgement(
@@ -110,9 +118,9 @@ final class AppendAdmission {
     return Outcome.FINISHED;
   }
 
-  private static Response createReuseRefusal(AppendView append, long originalOffset) {
+  private static Response createReuseRefusal(ClientConnection connection, AppendView append, long originalOffset) {
     return new Response.Refused(
-        append.getCorrelationId(),
+        AppendRefusals.deferRefusal(connection, append, Stage.ADMISSION),
         ErrorCode.REQUEST_ID_REUSED,
         formatRefusal(
             append, "offset=" + originalOffset + " has this request id with another payload"),

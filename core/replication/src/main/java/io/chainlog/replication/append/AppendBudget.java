@@ -43,6 +43,13 @@ public final class AppendBudget {
           : logBytes < limit.logLimitBytes && limit.nodeBytes < limit.nodeLimitBytes;
     }
 
+    /** Bulk senders leave a quarter of each limit to the others. */
+    boolean hasBulkCapacity() {
+      return logBytes < RESERVE_THRESHOLD_BYTES
+          ? hasCapacity()
+          : logBytes < limit.logLimitBytes / 4 * 3 && limit.nodeBytes < limit.nodeLimitBytes / 4 * 3;
+    }
+
     void addBytes(long byteCount) {
       logBytes += byteCount;
       limit.nodeBytes += byteCount;

@@ -28,6 +28,7 @@ final class AppendSequencer {
   private final LogStore log;
   private final AppendBudget.Account account;
   private final UncommittedEntries entries;
+ private final BulkWindow bulkWindow;
   private final PriorityQueue<WaitingRetry> retries =
       new PriorityQueue<>(Comparator.comparingLong(WaitingRetry::offset));
   private byte[] openBuffer = new byte[RecordBatch.HEADER_BYTES];
@@ -39,11 +40,14 @@ final class AppendSequencer {
     this.log = replica.getLog();
     this.account = replica.getNode().getAppendBudget().uncommitted.openAccount();
     this.entries = new UncommittedEntries(log.getEndOffset());
+ this.bulkWindow = new BulkWindow(replica.getNode().getNowNanos());
   }
 
   UncommittedEntries getEntries() {
     return entries;
   }
+
+  BulkWindow getBulkWindow() { return bulkWindow; }
 
   boolean hasCapacity() {
     return account.hasCapacity();
@@ -62,6 +66,7 @@ final class AppendSequencer {
     }
     System.arraycopy(
         append.getBuffer(), append.getEntryIndex(), openBuffer, openByteCount, entryLength);
+    if (connection.getAppendLoad().isBulk(entryLength)) { bulkWindow.addBytes(entryLength); }
     entries.addEntry(connection, append, openBuffer, openByteCount);
     openByteCount += entryLength;
     account.addBytes(entryLength + SLOT_BYTES);
@@ -90,6 +95,7 @@ final class AppendSequencer {
             log.getEpochHistory().getLastEpoch(),
             firstOffset,
             timestampMs));
+    bulkWindow.recordSeal(log.getEndOffset(), replica.getNode().getNowNanos());
     if (openBuffer.length
         > Math.clamp(4L * openByteCount, RETAINED_BUFFER_BYTES, 2 * RecordBatch.TARGET_BYTES)) {
       openBuffer = new byte[RETAINED_BUFFER_BYTES];
@@ -110,6 +116,7 @@ final class AppendSequencer {
       return;
     }
     long slotCount = commitOffset - entries.getFirstOffset();
+    bulkWindow.recordCommit(commitOffset, entries.countBulkBytes(commitOffset), replica.getNode().getNowNanos());
     long entryBytes = entries.acknowledgeEntries(commitOffset);
     for (WaitingRetry retry = retries.peek();
         retry != null && retry.offset() < commitOffset;
@@ -128,7 +135,7 @@ final class AppendSequencer {
     UncommittedEntries.Visitor abandoner =
         (connection, correlationId, clientId) ->
             AppendRefusals.abandonAppend(connection, correlationId, clientId, route);
-    entries.visitEntries(abandoner);
+    entries.abandonEntries(abandoner);
     for (WaitingRetry retry : retries) {
       abandoner.visitEntry(retry.connection(), retry.answer().correlationId(), retry.clientId());
     }

@@ -14,6 +14,9 @@ final class HeldAppend {
   @Nullable AppendLookup predecessorLookup;
   boolean lookupPending;
 
+  /** Set by {@link AdmissionQueue}. */
+  long arrivalNanos;
+
   HeldAppend(ClientConnection connection, AppendView append) {
     this.connection = connection;
     this.append = append.copyView();

@@ -30,6 +30,7 @@ final class UncommittedEntries {
     byte[] buffer = NO_BUFFER;
     int entryIndex;
     int entryLength;
+ boolean bulk;
   }
 
   private Slot[] slots = new Slot[INITIAL_CAPACITY];
@@ -65,6 +66,8 @@ final class UncommittedEntries {
     slot.buffer = buffer;
     slot.entryIndex = entryIndex;
     slot.entryLength = append.getEntryLength();
+slot.bulk = connection.getAppendLoad().isBulk(slot.entryLength);
+ connection.getAppendLoad().addBytes(slot.entryLength);
     linkSlot(endOffset++);
   }
 
@@ -99,13 +102,22 @@ final class UncommittedEntries {
         slot.buffer, slot.entryIndex, append.getBuffer(), append.getEntryIndex());
   }
 
+  long countBulkBytes(long toOffset) {
+    long byteCount = 0;
+    for (long offset = firstOffset; offset < toOffset; offset++) {
+      byteCount += getSlot(offset).bulk ? getSlot(offset).entryLength : 0;
+    }
+    return byteCount;
+  }
+
   /** Acknowledges and removes the entries below {@code commitOffset}, and returns their bytes. */
   long acknowledgeEntries(long commitOffset) {
     long byteCount = 0;
     for (; firstOffset < commitOffset; firstOffset++) {
       Slot slot = getSlot(firstOffset);
-      Objects.requireNonNull(slot.connection)
-          .sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
+      ClientConnection connection = Objects.requireNonNull(slot.connection);
+ connection.getAppendLoad().addBytes(-slot.entryLength);
+ connection.sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
       byteCount += slot.entryLength;
       slot.connection = null;
       slot.buffer = NO_BUFFER;
@@ -113,11 +125,12 @@ final class UncommittedEntries {
     return byteCount;
   }
 
-  void visitEntries(Visitor visitor) {
+  void abandonEntries(Visitor visitor) {
     for (long offset = firstOffset; offset < endOffset; offset++) {
       Slot slot = getSlot(offset);
-      visitor.visitEntry(
-          Objects.requireNonNull(slot.connection),
+      ClientConnection connection = Objects.requireNonNull(slot.connection);
+ connection.getAppendLoad().addBytes(-slot.entryLength);
+ visitor.visitEntry(connection,
           slot.correlationId,
           EntryFormat.getClientId(slot.buffer, slot.entryIndex));
     }

@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.replication.AppendLoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,8 @@ class UncommittedEntriesTest {
   private final List<Long> acknowledgedOffsets = new ArrayList<>();
   private final ClientConnection connection =
       new ClientConnection() {
+ @Override public AppendLoad getAppendLoad() { return new AppendLoad(); }
+
         @Override
         public void sendResponse(Response response) {
           throw new AssertionError("unexpected " + response);

@@ -1,5 +1,7 @@
 package io.chainlog.node.client;
 
+import java.util.ArrayDeque;
+import io.chainlog.replication.AppendLoad;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
@@ -30,23 +32,10 @@ final class ClientChannel implements ClientConnection {
   /** The logs to which the credential was found to allow appends. Confined to the core loop. */
   final BitSet appendableLogIds = new BitSet(0);
 
-  /** Set by the handshake, before the core learns of the connection. */
-  @Nullable Credential credential;
-
-  /** Set by the handshake. */
-  ProtocolOptions protocolOptions = ProtocolOptions.NONE;
-
-  /** What the handshake told the client, which has resolved its log ids in that generation. */
-  long topicGeneration;
-
-  /**
-   * Set on a connection past the node's limit. The refusal waits for Hello, because closing a
-   * socket with unread input resets it, and under TLS nothing can be sent before the handshake.
-   */
-  @Nullable String limitMessage;
-
   private final Channel channel;
   private final ClientLoop loop;
+ private final ClientSession session;
+ private final AppendLoad appendLoad = new AppendLoad();
   private final DroppedAppends droppedAppends = new DroppedAppends();
 
   /** The bytes of batches that the core has sent and the client loop has not encoded yet. */
@@ -55,19 +44,23 @@ final class ClientChannel implements ClientConnection {
   /** The encoded responses since the last flush. */
   private @Nullable ByteBuf output;
 
-  /** Not null only while no bytes wait in {@code output} or in the pipeline. */
-  private @Nullable Socket idleSocket;
+  /** Responses with entries, and those behind them, until {@link ReaderOutput} schedules them. */
+  private final ArrayDeque<Response> deferredResponses = new ArrayDeque<>(0);
 
-  /** Whether the only response since the last flush is the acknowledgement in the next fields. */
-  private boolean holdsAcknowledgement;
-
-  private int heldCorrelationId;
-  private long heldRequestId;
-  private long heldOffset;
-
-  ClientChannel(Channel channel, ClientLoop loop) {
+  ClientChannel(Channel channel, ClientLoop loop, ClientSession session) {
     this.channel = channel;
     this.loop = loop;
+    this.session = session;
+  }
+
+  @Override
+  public AppendLoad getAppendLoad() {
+    return appendLoad;
+  }
+
+  @Override
+  public int getMaxPayloadBytes() {
+    return session.maxPayloadBytes();
   }
 
   @Override
@@ -88,7 +81,7 @@ final class ClientChannel implements ClientConnection {
 
   @Override
   public ProtocolOptions getProtocolOptions() {
-    return protocolOptions;
+    return session.options();
   }
 
   @Override
@@ -97,10 +90,7 @@ final class ClientChannel implements ClientConnection {
         && loop.getTransitBudget().hasCapacity();
   }
 
-  String formatGenerationChange() {
-    return "topicGeneration=%d has ended; reconnect and resolve each topic again"
-        .formatted(topicGeneration);
-  }
+  ClientSession getSession() { return session; }
 
   Channel getChannel() {
     return channel;
@@ -112,53 +102,52 @@ final class ClientChannel implements ClientConnection {
   }
 
   void encodeAcknowledgement(int correlationId, long requestId, long offset) {
-    if (idleSocket == null && output == null) {
-      idleSocket = DirectSender.findIdleSocket(channel);
-    }
-    if (idleSocket == null || holdsAcknowledgement) {
-      ByteBuf buffer = reserveBuffer(ResponseCodec.ACKNOWLEDGED_FRAME_BYTES);
-      ResponseCodec.encodeAcknowledgement(correlationId, requestId, offset, buffer);
-      return;
-    }
-    holdsAcknowledgement = true;
-    heldCorrelationId = correlationId;
-    heldRequestId = requestId;
-    heldOffset = offset;
-    loop.addDirtyChannel(this);
+    ByteBuf buffer = reserveBuffer(ResponseCodec.ACKNOWLEDGED_FRAME_BYTES);
+    ResponseCodec.encodeAcknowledgement(correlationId, requestId, offset, buffer);
   }
 
-  void encodeCoreResponse(Response response) {
-    int batchBytes = countBatchBytes(response);
-    if (channel.isActive()) {
-      ResponseCodec.encodeResponse(
-          response, protocolOptions, reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
+  void handleCoreResponse(Response response) {
+    if (!deferredResponses.isEmpty()) {
+      deferredResponses.add(response);
+    } else if (response instanceof Response.Entries) {
+      deferredResponses.add(response);
+      loop.getReaderOutput().addClient(this, countBatchBytes(response));
+    } else if (channel.isActive()) {
+      sendLocalResponse(response);
     }
-    addTransitBytes(-batchBytes);
-    if (batchBytes > MAX_BUFFER_GROWTH_BYTES) {
-      loop.getResponseBudget().recordResponse(this, batchBytes);
+  }
+
+  /** Sends deferred responses until they reach {@code maxBytes}, and queues again for the rest. */
+  void sendDeferredResponses(int maxBytes) {
+    int sentBytes = 0;
+    while (sentBytes < maxBytes && !deferredResponses.isEmpty()) {
+      Response response = deferredResponses.remove();
+      int batchBytes = countBatchBytes(response);
+      if (channel.isActive()) {
+        ResponseCodec.encodeResponse(response, session.options(), reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
+      }
+      sentBytes += batchBytes;
+    }
+    addTransitBytes(-sentBytes);
+    flushOutput();
+    if (!deferredResponses.isEmpty()) {
+      loop.getReaderOutput().addClient(this, countBatchBytes(deferredResponses.element()));
     }
   }
 
   /** Sends a response that the core did not produce. */
   void sendLocalResponse(Response response) {
-    ResponseCodec.encodeResponse(response, protocolOptions, reserveBuffer(MIN_BUFFER_BYTES));
-  }
-
-  void refuseRequest(int correlationId, ErrorCode code, String message) {
-    sendLocalResponse(new Response.Refused(correlationId, code, message, null));
+    ResponseCodec.encodeResponse(response, session.options(), reserveBuffer(MIN_BUFFER_BYTES));
   }
 
   /** Closes at once: the reason reaches the client only if the socket has room for it. */
   void refuseConnection(ErrorCode code, String message) {
-    refuseRequest(0, code, message);
+    sendLocalResponse(new Response.Refused(0, code, message, null));
     flushOutput();
     var _ = channel.close();
   }
 
   void flushOutput() {
-    if (holdsAcknowledgement) {
-      sendHeldAcknowledgement();
-    }
     ByteBuf buffer = output;
     if (buffer != null) {
       output = null;
@@ -173,17 +162,6 @@ final class ClientChannel implements ClientConnection {
     loop.getTransitBudget().addBytes(byteCount);
   }
 
-  private void sendHeldAcknowledgement() {
-    holdsAcknowledgement = false;
-    ByteBuf remainder =
-        loop.getDirectSender()
-            .sendAcknowledgement(
-                Objects.requireNonNull(idleSocket), heldCorrelationId, heldRequestId, heldOffset);
-    if (remainder.isReadable()) {
-      reserveBuffer(remainder.readableBytes()).writeBytes(remainder);
-    }
-  }
-
   private ByteBuf reserveBuffer(int byteCount) {
     if (output == null) {
       loop.addDirtyChannel(this);
@@ -194,11 +172,6 @@ final class ClientChannel implements ClientConnection {
       var _ = channel.write(output, channel.voidPromise());
     }
     output = channel.alloc().directBuffer(Math.max(byteCount, MIN_BUFFER_BYTES));
-    idleSocket = null;
-    if (holdsAcknowledgement) {
-      holdsAcknowledgement = false;
-      ResponseCodec.encodeAcknowledgement(heldCorrelationId, heldRequestId, heldOffset, output);
-    }
     return output;
   }
 

@@ -44,9 +44,7 @@ public final class ClientDrainer {
   }
 
   private static void sendNotice(ClientChannel client) {
-    if (client.credential != null) {
-      client.sendLocalResponse(new Response.Stopping(0));
-    }
+    client.sendLocalResponse(new Response.Stopping(0));
   }
 
   /** The rate rises linearly, because the first clients run code that is not compiled yet. */

@@ -1,5 +1,11 @@
 package io.chainlog.node.client;
 
+import io.chainlog.transport.InputBudget;
+import io.netty.channel.ChannelFutureListener;
+import io.chainlog.node.NodeInstrumentation;
+import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.protocol.Response;
+import io.netty.channel.DefaultChannelPromise;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
@@ -30,7 +36,8 @@ public final class ClientListener {
   private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
 
   private final NodeRuntime runtime;
-  private final Map<EventLoop, ClientLoop> loops = new LinkedHashMap<>();
+  private final List<ClientLoop> loops;
+ private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ClientDrainer drainer = new ClientDrainer();
   private final int connectionLimit;
@@ -43,22 +50,18 @@ public final class ClientListener {
             .clientLimit();
     var dispatcher = new RequestDispatcher(runtime, core);
     var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());
-    nodeLoops.forEach(
-        loop ->
-            loops.put(
-                loop.getEventLoop(), new ClientLoop(runtime, loop, dispatcher, transitBudget)));
+    long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
+    loops = nodeLoops.stream().map(loop -> new ClientLoop(runtime, loop, dispatcher, transitBudget, new InputBudget(inputBytes))).toList();
   }
 
   public void startListening() throws IOException {
     DescriptorTable.reserveCapacity();
-    loops.values().forEach(ClientLoop::startLoop);
-    EventLoop acceptLoop = runtime.backgroundLoop();
+    loops.forEach(ClientLoop::startLoop);
     runtime
         .sockets()
         .listenForClients(
             runtime.config().clientAddress(),
-            acceptLoop,
-            createGroup(List.copyOf(loops.keySet())),
+            runtime.handshakeGroup(), runtime.handshakeGroup(),
             this::initializeChannel)
         .pipeline()
         .addFirst(new ConnectionLimiter());
@@ -74,27 +77,26 @@ public final class ClientListener {
 
   /** Hands the responses of this iteration to the client loops. Runs on the core loop. */
   public void flushResponses() {
-    loops.values().forEach(ClientLoop::submitCoreResponses);
+    loops.forEach(ClientLoop::submitCoreResponses);
   }
 
   private void initializeChannel(Channel channel) {
-    ClientChannel client =
-        Objects.requireNonNull(loops.get(channel.eventLoop())).addClient(channel);
-    drainer.addClient(client);
-    if (channel.hasAttr(REFUSED)) {
-      client.limitMessage = "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n";
-    }
+    ClientLoop loop = loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
+    String limitMessage = channel.hasAttr(REFUSED) ? "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n" : null;
+    // Netty keeps the allocator of a channel's first read.
+    channel.config().setRecvByteBufAllocator(loop.getReadQuantum());
+    channel.pipeline().addLast(new ClientHandshake(runtime, limitMessage, (session, welcome) -> moveToLoop(channel, loop, session, welcome)));
+    runtime.instrumentation().initializeChannel(channel, NodeInstrumentation.RemoteKind.CLIENT);
   }
 
-  /** Returns a group that assigns new connections to {@code eventLoops} in turn. */
-  private static EventLoopGroup createGroup(List<EventLoop> eventLoops) {
-    Iterator<EventLoop> iterator = eventLoops.iterator();
-    return new MultithreadEventLoopGroup(eventLoops.size(), (Executor) null) {
-      @Override
-      protected EventLoop newChild(Executor executor, Object... arguments) {
-        return iterator.next();
-      }
-    };
+  private void moveToLoop(Channel channel, ClientLoop loop, ClientSession session, Response.Welcome welcome) {
+    ChannelFutureListener addClient =
+        registration -> {
+          if (registration.isSuccess() && channel.isActive()) {
+            drainer.addClient(loop.addClient(channel, session, welcome));
+          }
+        };
+    var _ = channel.deregister().addListener(_ -> { var _ = loop.getEventLoop().register(new DefaultChannelPromise(channel, loop.getEventLoop()).addListener(addClient)); });
   }
 
   /** Counts on the accepting thread, which may run ahead of the client loops. */

@@ -1,5 +1,10 @@
 package io.chainlog.node.client;
 
+import io.chainlog.transport.InputBudget;
+import io.chainlog.replication.AppendRefusals;
+import io.chainlog.protocol.Request;
+import io.netty.channel.EventLoop;
+import io.chainlog.protocol.Response;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
@@ -35,16 +40,9 @@ final class ClientLoop {
   /** A large frame counts as several chunks, but two fit, so decoding overlaps the core's work. */
   private static final int MAX_PERMITS_PER_CHUNK = CHUNK_COUNT / 2;
 
-  /** Bounds the direct memory of large frames that have been received in part. */
-  private static final long PARTIAL_FRAME_LIMIT_BYTES = 32 << 20;
+  private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** A read that does not fill its buffer ends the read loop without a second system call. */
-  private static final RecvByteBufAllocator READ_ALLOCATOR =
-      new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 128 << 10);
-
-  private final NodeRuntime runtime;
+  
   private final NodeLoop coreLoop;
   private final NodeLoop loop;
   private final RequestDispatcher dispatcher;
@@ -56,13 +54,19 @@ final class ClientLoop {
   private final BlockingQueue<ResponseChunk> pendingResponses = new LinkedBlockingQueue<>();
   private final List<ResponseChunk> drainedResponses = new ArrayList<>();
   private final Runnable responseEncoder = this::encodeResponses;
-  private final Set<RequestDecoder> decoders = new HashSet<>();
+  private final SessionChecker sessionChecker;
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
   private final ResponseBudget responseBudget = new ResponseBudget();
-  private final ByteBudget largeFrameBudget = new ByteBudget(PARTIAL_FRAME_LIMIT_BYTES);
-  private final DirectSender directSender = new DirectSender();
+  private final InputBudget inputBudget;
+  private final ReadQuantum readQuantum = new ReadQuantum();
+ private final ReaderOutput readerOutput = new ReaderOutput();
   private @Nullable RequestChunk requests;
   private int chunkCountSinceFlush;
+
+ /** The time of this iteration's first request, if {@code hasRequests}. */
+ private long firstRequestNanos;
+
+ private boolean hasRequests;
 
   // Confined to the core loop.
   private final AppendView appendView = new AppendView();
@@ -72,17 +76,20 @@ final class ClientLoop {
       NodeRuntime runtime,
       NodeLoop loop,
       RequestDispatcher dispatcher,
-      TransitBudget transitBudget) {
-    this.runtime = runtime;
+      TransitBudget transitBudget, InputBudget inputBudget) {
+    
     this.coreLoop = runtime.coreLoop();
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.transitBudget = transitBudget;
+ this.inputBudget = inputBudget;
+ this.sessionChecker = new SessionChecker(runtime, loop);
   }
 
   void startLoop() {
-    loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
-    loop.startLoop(this::flushIteration);
+sessionChecker.startChecks();
+ loop.execute(this::closeStalledConnections);
+ loop.startLoop(this::finishIteration);
   }
 
   /** Returns the chunk that collects responses. Runs on the core loop. */
@@ -103,22 +110,34 @@ final class ClientLoop {
     }
   }
 
-  ClientChannel addClient(Channel channel) {
-    var client = new ClientChannel(channel, this);
-    var decoder = new RequestDecoder(runtime, this, client);
-    decoders.add(decoder);
-    channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
-    channel.pipeline().addLast(decoder);
-    runtime.instrumentation().initializeChannel(channel, RemoteKind.CLIENT);
+  EventLoop getEventLoop() {
+    return loop.getEventLoop();
+  }
+
+  /** Takes over a connection that has completed its handshake and is registered with this loop. */
+  ClientChannel addClient(Channel channel, ClientSession session, Response.Welcome welcome) {
+    var client = new ClientChannel(channel, this, session);
+    sessionChecker.addClient(client);
+    client.sendLocalResponse(welcome);
+    channel.pipeline().replace(ClientHandshake.class, "requests", new RequestDecoder(this, client, inputBudget));
     return client;
   }
 
-  void removeClient(RequestDecoder decoder, ClientChannel client) {
-    decoders.remove(decoder);
+  void removeClient(ClientChannel client) {
+    sessionChecker.removeClient(client);
     responseBudget.removeClient(client);
-    if (client.credential != null && !coreLoop.isStopped()) {
-      reserveChunk(0).addEvent(client, null, 0);
+    if (!coreLoop.isStopped()) {
+      reserveChunk(0).addEvent(() -> dispatcher.dispatchClose(client), 0);
     }
+  }
+
+  void submitRequest(ClientChannel client, Request request, int frameBytes) {
+    reserveChunk(frameBytes).addEvent(() -> dispatcher.dispatchRequest(client, request), frameBytes);
+  }
+
+  /** Refuses an append through the core, so that the appends behind it are refused too (P7). */
+  void submitRefusal(ClientChannel client, int logId, String clientId, Response.Refused refusal) {
+    reserveChunk(0).addEvent(() -> AppendRefusals.refuseInvalidAppend(client, logId, clientId, refusal), 0);
   }
 
   /** Returns a chunk that is empty or has room, which goes to the core after this iteration. */
@@ -131,7 +150,9 @@ final class ClientLoop {
       }
     }
     if (requests == null) {
-      requests = takeFreeChunk(frameBytes);
+firstRequestNanos = hasRequests ? firstRequestNanos : System.nanoTime();
+ hasRequests = true;
+ requests = takeFreeChunk(frameBytes);
     }
     loop.recordEntries(1, frameBytes);
     return requests;
@@ -149,13 +170,9 @@ final class ClientLoop {
     return transitBudget;
   }
 
-  DirectSender getDirectSender() {
-    return directSender;
-  }
+  ReaderOutput getReaderOutput() { return readerOutput; }
 
-  ByteBudget getLargeFrameBudget() {
-    return largeFrameBudget;
-  }
+  ReadQuantum getReadQuantum() { return readQuantum; }
 
   /**
    * Encodes all that the core has sent so far. A loop limits the time of its tasks and not that of
@@ -166,6 +183,16 @@ final class ClientLoop {
     pendingResponses.drainTo(drainedResponses);
     drainedResponses.forEach(ResponseChunk::encodeResponses);
     drainedResponses.clear();
+  }
+
+  private void finishIteration() {
+    flushIteration();
+    readQuantum.finishIteration();
+    if (readerOutput.sendResponses(hasRequests ? System.nanoTime() - firstRequestNanos : 0)) {
+      // A pending task keeps the next iteration from waiting for a socket.
+      loop.execute(responseEncoder);
+    }
+    hasRequests = false;
   }
 
   private void flushIteration() {
@@ -225,9 +252,8 @@ final class ClientLoop {
         Math.ceilDiv(byteCount, RequestChunk.CAPACITY_BYTES), 1, MAX_PERMITS_PER_CHUNK);
   }
 
-  private void checkConnections() {
-    long nowNanos = System.nanoTime();
-    List.copyOf(decoders).forEach(decoder -> decoder.checkConnection(nowNanos));
-    loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+  private void closeStalledConnections() {
+    inputBudget.closeStalledConnections(System.nanoTime());
+    loop.schedule(STALL_CHECK_INTERVAL_NANOS, this::closeStalledConnections);
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import java.util.Objects;
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.Request;
@@ -22,13 +23,13 @@ final class RequestChunk {
   private final byte[] frames = new byte[CAPACITY_BYTES];
   private final ClientChannel[] channels = new ClientChannel[MAX_EVENT_COUNT];
 
-  /** An event is an append if it has a frame, else a request if it has one, else a close. */
+  /** An event is an append if it has a frame, else it has an action. */
   private final int[] frameIndexes = new int[MAX_EVENT_COUNT];
 
-  private final @Nullable Request[] requests = new Request[MAX_EVENT_COUNT];
+  private final @Nullable Runnable[] actions = new Runnable[MAX_EVENT_COUNT];
   private int eventCount;
 
-  /** The bytes of all frames, including those that were decoded into {@code requests}. */
+  /** The bytes of all frames, including those that were decoded for {@code actions}. */
   private int usedBytes;
 
   boolean hasCapacity(int frameBytes) {
@@ -56,10 +57,9 @@ final class RequestChunk {
     usedBytes += frameBytes;
   }
 
-  /** Adds a decoded request, or the close of the connection if {@code request} is null. */
-  void addEvent(ClientChannel channel, @Nullable Request request, int frameBytes) {
-    channels[eventCount] = channel;
-    requests[eventCount] = request;
+  /** Adds any other event. The core runs {@code action}, which holds {@code frameBytes}. */
+  void addEvent(Runnable action, int frameBytes) {
+    actions[eventCount] = action;
     frameIndexes[eventCount++] = NO_FRAME;
     usedBytes += frameBytes;
   }
@@ -70,7 +70,6 @@ final class RequestChunk {
   int dispatchEvents(RequestDispatcher dispatcher, AppendView view) {
     for (int index = 0; index < eventCount; index++) {
       int frameIndex = frameIndexes[index];
-      Request request = requests[index];
       if (frameIndex != NO_FRAME) {
         view.wrapEntry(
             BigEndian.getInt(frames, frameIndex + FrameFormat.CORRELATION_ID_INDEX),
@@ -79,14 +78,10 @@ final class RequestChunk {
             frames,
             frameIndex + RequestCodec.APPEND_ENTRY_INDEX);
         dispatcher.dispatchAppend(channels[index], view);
-      } else if (request != null) {
-        dispatcher.dispatchRequest(channels[index], request);
-      } else {
-        dispatcher.dispatchClose(channels[index]);
-      }
-    }
+} else { Objects.requireNonNull(actions[index]).run(); }
+ }
     Arrays.fill(channels, 0, eventCount, null);
-    Arrays.fill(requests, 0, eventCount, null);
+    Arrays.fill(actions, 0, eventCount, null);
     int dispatchedCount = eventCount;
     eventCount = 0;
     usedBytes = 0;

@@ -40,7 +40,7 @@ final class RequestDispatcher {
           append,
           Stage.ARRIVAL,
           ErrorCode.UNAVAILABLE,
-          client.formatGenerationChange(),
+          client.getSession().formatGenerationChange(),
           null);
       return;
     }
@@ -74,7 +74,7 @@ final class RequestDispatcher {
           new Response.Refused(
               request.correlationId(),
               ErrorCode.UNAVAILABLE,
-              client.formatGenerationChange(),
+              client.getSession().formatGenerationChange(),
               null));
     } else if (!secured || authorizeRequest(client, request)) {
       core.handleRequest(client, request);
@@ -87,7 +87,7 @@ final class RequestDispatcher {
 
   /** Such a connection closes at its next check, and its log ids may belong to another topic. */
   private boolean isGenerationOutdated(ClientChannel client) {
-    return client.topicGeneration != core.getTable().getTopicGeneration();
+    return client.getSession().topicGeneration() != core.getTable().getTopicGeneration();
   }
 
   private boolean authorizeRequest(ClientChannel client, Request request) {
@@ -141,6 +141,6 @@ final class RequestDispatcher {
   }
 
   private static Permissions getPermissions(ClientChannel client) {
-    return Objects.requireNonNull(client.credential).permissions();
+    return client.getSession().credential().permissions();
   }
 }

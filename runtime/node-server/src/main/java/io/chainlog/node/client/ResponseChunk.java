@@ -34,7 +34,7 @@ final class ResponseChunk {
     for (int index = 0; index < responseCount; index++) {
       Response response = responses[index];
       if (response != null) {
-        channels[index].encodeCoreResponse(response);
+        channels[index].handleCoreResponse(response);
       } else {
         int fieldIndex = index * ACKNOWLEDGEMENT_FIELD_COUNT;
         channels[index].encodeAcknowledgement(

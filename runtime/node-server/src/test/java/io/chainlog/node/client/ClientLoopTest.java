@@ -1,5 +1,9 @@
 package io.chainlog.node.client;
 
+import io.chainlog.transport.InputBudget;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.ProtocolOptions;
+import io.chainlog.transport.security.Credential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.node.NodeLoop;
@@ -33,16 +37,18 @@ class ClientLoopTest {
   private static final int SOCKET_BUFFER_BYTES = 4096;
   private static final int READ_TIMEOUT_MS = 60_000;
 
+  private static final ClientSession SESSION = new ClientSession("", Credential.UNRESTRICTED, 0, 0, ProtocolOptions.ALL, 1 << 20);
+
   private final NodeLoop nodeLoop = TestLoops.createLoop();
   private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
       new ClientLoop(
-          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null),
+          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null, null),
           nodeLoop,
           null,
-          transitBudget);
+transitBudget, new InputBudget(1));
   private final SocketChannel channel = EventLoops.createSocketChannel();
-  private final ClientChannel client = new ClientChannel(channel, loop);
+  private final ClientChannel client = new ClientChannel(channel, loop, SESSION);
   private Socket socket;
 
   @BeforeEach
@@ -99,7 +105,7 @@ class ClientLoopTest {
 
   @Test
   void isUnwritableWhileOtherConnectionsUseTheTransitBudget() throws IOException {
-    var otherClient = new ClientChannel(channel, loop);
+    var otherClient = new ClientChannel(channel, loop, SESSION);
     client.sendResponse(new Response.Entries(1, List.of(RecordBatch.createMarker(1, 0)), 0));
     assertThat(otherClient.isWritable()).isFalse();
 
@@ -149,6 +155,17 @@ class ClientLoopTest {
         });
 
     assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void sendsAcknowledgementBeforeEarlierEntriesAndTheirRefusalAfterThem() throws IOException {
+    client.sendResponse(new Response.Entries(1, List.of(), 0));
+    client.sendResponse(new Response.Refused(1, ErrorCode.NOT_SERVING, "", null));
+    submitAcknowledgement(2);
+
+    assertAcknowledgements(2, 3);
+    assertThat(receiveResponse()).isInstanceOf(Response.Entries.class);
+    assertThat(receiveResponse()).isInstanceOf(Response.Refused.class);
   }
 
   /** Lasts longer than the loop's timeout for the tasks of one iteration. */

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.replication.AppendLoad;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -22,6 +23,7 @@ public final class ClientLink implements ClientConnection {
   private static final int RESPONSE_LIMIT_MESSAGES = 20;
 
   private final DroppedAppends droppedAppends = new DroppedAppends();
+  private final AppendLoad appendLoad = new AppendLoad();
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final Consumer<Response> responseHandler;
@@ -100,6 +102,11 @@ public final class ClientLink implements ClientConnection {
   @Override
   public DroppedAppends getDroppedAppends() {
     return droppedAppends;
+  }
+
+  @Override
+  public AppendLoad getAppendLoad() {
+    return appendLoad;
   }
 
   @Override

@@ -1,0 +1,18 @@
+package io.chainlog.replication;
+
+/** The bytes that the heads of a node have admitted from one connection and not committed. */
+public final class AppendLoad {
+  /** Covers a device's events during a failover. */
+  private static final int MAX_SPARSE_BYTES = 8 << 10;
+
+  private long uncommittedBytes;
+
+  /** Returns whether a further entry is bulk traffic, which has the lower priority. */
+  public boolean isBulk(int entryBytes) {
+    return uncommittedBytes + entryBytes > MAX_SPARSE_BYTES;
+  }
+
+  public void addBytes(int byteCount) {
+    uncommittedBytes += byteCount;
+  }
+}

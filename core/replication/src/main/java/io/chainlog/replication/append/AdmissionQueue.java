@@ -1,0 +1,92 @@
+package io.chainlog.replication.append;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.ArrayDeque;
+import io.chainlog.replication.ClientConnection;
+import java.util.concurrent.TimeUnit;
+import java.util.IdentityHashMap;
+/**
+ * The appends that wait until a head can admit them, in order within each connection. Connections
+ * with sparse traffic are served first, and the others by deficit round robin, as in FQ-CoDel.
+ */
+final class AdmissionQueue {
+  /** A bulk sender whose oldest append has waited this long gets no further one queued. */
+  static final long MAX_BULK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int QUANTUM_BYTES = 4 << 10;
+
+  /** The appends of one connection. It is never empty, and is in exactly one of the two lists. */
+  private static final class Flow {
+    final ArrayDeque<HeldAppend> appends = new ArrayDeque<>(2);
+    int entryBytes;
+    int deficitBytes;
+
+    boolean isNextAppendBulk() {
+      HeldAppend held = appends.element();
+      return held.connection.getAppendLoad().isBulk(held.append.getEntryLength());
+    }
+  }
+
+  private final Map<ClientConnection, Flow> flows = new IdentityHashMap<>(2);
+  private final ArrayDeque<Flow> sparseFlows = new ArrayDeque<>();
+  private final ArrayDeque<Flow> bulkFlows = new ArrayDeque<>();
+
+  boolean isEmpty() {
+    return flows.isEmpty();
+  }
+
+  /** Returns whether a further entry of {@code connection} is bulk traffic behind its queued ones. */
+  boolean isBulk(ClientConnection connection, int entryBytes) {
+    Flow flow = flows.get(connection);
+    return connection.getAppendLoad().isBulk(entryBytes + (flow == null ? 0 : flow.entryBytes));
+  }
+
+  boolean exceedsBulkDelay(ClientConnection connection, long nowNanos) {
+    Flow flow = flows.get(connection);
+    return flow != null && nowNanos - flow.appends.element().arrivalNanos > MAX_BULK_DELAY_NANOS;
+  }
+
+  void addAppend(HeldAppend held, long nowNanos) {
+ held.arrivalNanos = nowNanos;
+    Flow flow = flows.computeIfAbsent(held.connection, _ -> new Flow());
+    if (flow.appends.isEmpty()) {
+      sparseFlows.add(flow);
+    }
+    flow.appends.add(held);
+    flow.entryBytes += held.append.getEntryLength();
+  }
+
+  /** Removes the next append to admit, or returns null if there is none. */
+  @Nullable HeldAppend pollAppend(boolean includesBulk) {
+    while (!sparseFlows.isEmpty()) {
+      if (!sparseFlows.element().isNextAppendBulk()) {
+        return removeFirstAppend(sparseFlows);
+      }
+      Flow flow = sparseFlows.remove();
+      flow.deficitBytes = 0;
+      bulkFlows.add(flow);
+    }
+    if (!includesBulk || bulkFlows.isEmpty()) {
+      return null;
+    }
+    while (bulkFlows.element().deficitBytes < 0) {
+      Flow flow = bulkFlows.remove();
+      flow.deficitBytes += QUANTUM_BYTES;
+      bulkFlows.add(flow);
+    }
+    return removeFirstAppend(bulkFlows);
+  }
+
+  private HeldAppend removeFirstAppend(ArrayDeque<Flow> list) {
+    Flow flow = list.element();
+    HeldAppend held = flow.appends.remove();
+    flow.entryBytes -= held.append.getEntryLength();
+    flow.deficitBytes -= held.getByteCount();
+    if (flow.appends.isEmpty()) {
+      list.remove();
+      flows.remove(held.connection);
+    }
+    return held;
+  }
+}

@@ -1,0 +1,57 @@
+package io.chainlog.replication.append;
+
+import io.chainlog.replication.RecordingConnection;
+import io.chainlog.protocol.EntryFormat;
+import org.junit.jupiter.api.Test;
+import io.chainlog.replication.AppendView;
+import static org.assertj.core.api.Assertions.assertThat;
+final class AdmissionQueueTest {
+  private final AdmissionQueue queue = new AdmissionQueue();
+
+  @Test
+  void servesSparseConnectionBeforeAnEarlierBacklog() {
+    RecordingConnection heavy = addAppends(1000, 1000);
+    heavy.getAppendLoad().addBytes(1 << 20);
+    RecordingConnection light = addAppends(1, 1000);
+
+    assertThat(queue.pollAppend(false).connection).isSameAs(light);
+    assertThat(queue.pollAppend(false)).isNull();
+    for (int requestId = 0; requestId < 1000; requestId++) {
+      assertThat(queue.pollAppend(true).append.getRequestId()).isEqualTo(requestId);
+    }
+    assertThat(queue.isEmpty()).isTrue();
+  }
+
+  @Test
+  void givesBulkSendersEqualBytes() {
+    RecordingConnection large = addAppends(100, 100_000);
+    addAppends(1000, 10_000);
+
+    int largeCount = 0;
+    for (int index = 0; index < 550; index++) {
+      largeCount += queue.pollAppend(true).connection.equals(large) ? 1 : 0;
+    }
+
+    assertThat(largeCount).isBetween(49, 52);
+  }
+
+  @Test
+  void measuresTheDelayOfEachConnectionSeparately() {
+    RecordingConnection heavy = addAppends(10, 1000);
+    long lateNanos = AdmissionQueue.MAX_BULK_DELAY_NANOS + 1;
+
+    assertThat(queue.isBulk(heavy, 1)).isTrue();
+    assertThat(queue.exceedsBulkDelay(heavy, lateNanos - 1)).isFalse();
+    assertThat(queue.exceedsBulkDelay(heavy, lateNanos)).isTrue();
+    assertThat(queue.exceedsBulkDelay(new RecordingConnection(), lateNanos)).isFalse();
+  }
+
+  private RecordingConnection addAppends(int appendCount, int payloadBytes) {
+    var connection = new RecordingConnection();
+    for (int requestId = 0; requestId < appendCount; requestId++) {
+      byte[] entry = EntryFormat.encodeEntry(new byte[] {'a'}, requestId, new byte[payloadBytes]);
+      queue.addAppend(new HeldAppend(connection, new AppendView().wrapEntry(1, 0, -1, entry, 0)), 0);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,34 @@
+package io.chainlog.replication.append;
+
+import java.util.ArrayDeque;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+final class BulkWindowTest {
+  private static final int ENTRY_BYTES = 1000;
+
+  /** An unlimited sender on a chain with a fixed latency and a fixed bandwidth, in steps of 1 ms. */
+  @ParameterizedTest
+  @CsvSource({"1, 30, 35", "1, 200, 35", "40, 100, 160"})
+  void usesTheBandwidthWithAShortQueue(int latencyMs, int entriesPerMs, int maxDelayMs) {
+    var window = new BulkWindow(0);
+    var sealTimesMs = new ArrayDeque<Integer>();
+    long commitOffset = 0;
+    for (int nowMs = 0; nowMs < 3000; nowMs++) {
+      int committedCount = 0;
+      while (committedCount < entriesPerMs && !sealTimesMs.isEmpty() && nowMs - sealTimesMs.element() >= latencyMs) {
+        int delayMs = nowMs - sealTimesMs.remove();
+        assertThat(delayMs <= maxDelayMs).isTrue();
+        committedCount++;
+      }
+      commitOffset += committedCount;
+      window.recordCommit(commitOffset, (long) committedCount * ENTRY_BYTES, nowMs * 1_000_000L);
+      assertThat(nowMs < 2000 || committedCount == entriesPerMs).isTrue();
+      while (window.hasCapacity()) {
+        window.addBytes(ENTRY_BYTES);
+        sealTimesMs.add(nowMs);
+        window.recordSeal(commitOffset + sealTimesMs.size(), nowMs * 1_000_000L);
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.chainlog.node.client;
+
+import io.chainlog.protocol.ErrorCode;
+import java.util.function.BiConsumer;
+import io.chainlog.protocol.ProtocolOptions;
+import io.chainlog.protocol.Request;
+import io.chainlog.transport.security.AuthenticationException;
+import io.chainlog.protocol.MalformedDataException;
+import java.util.List;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelHandlerContext;
+import io.chainlog.protocol.ResponseCodec;
+import io.chainlog.protocol.RequestCodec;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.chainlog.protocol.FrameFormat;
+import io.chainlog.node.NodeRuntime;
+import io.chainlog.protocol.Response;
+import io.chainlog.transport.security.SecurityContext;
+import java.util.concurrent.Future;
+/**
+ * Authenticates a new connection by its Hello. It runs on a handshake thread, as the TLS handshake
+ * before it does, so that a reconnect storm delays no append on an established connection.
+ */
+final class ClientHandshake extends ByteToMessageDecoder {
+  private static final long TIMEOUT_SECONDS = 30;
+
+  private final NodeRuntime runtime;
+  private final @Nullable String limitMessage;
+  private final BiConsumer<ClientSession, Response.Welcome> successHandler;
+  private @Nullable Future<?> timeout;
+  private boolean finished;
+
+  /**
+   * {@code limitMessage} is set past the node's connection limit. That refusal waits for Hello,
+   * because closing a socket with unread input resets it, and under TLS nothing can be sent before
+   * the handshake. {@code successHandler} replaces this handler, which passes on any further input.
+   */
+  ClientHandshake(NodeRuntime runtime, @Nullable String limitMessage, BiConsumer<ClientSession, Response.Welcome> successHandler) {
+    this.runtime = runtime;
+    this.limitMessage = limitMessage;
+    this.successHandler = successHandler;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    timeout = context.executor().schedule(
+        () -> refuseConnection(context, ErrorCode.UNAVAILABLE, "timed out waiting for Hello"), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    finishHandshake();
+    super.channelInactive(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    ClientErrors.closeAfterError(context.channel(), thrown);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    try {
+      int frameBytes = finished ? -1 : FrameFormat.findFrameBytes(input, RequestDecoder.MAX_REQUEST_BYTES);
+      if (frameBytes < 0) {
+        return;
+      }
+      if (!(RequestCodec.decodeRequest(input, frameBytes) instanceof Request.Hello hello)) {
+        throw new MalformedDataException("Hello must be the first request");
+      }
+      handleHello(context, hello);
+    } catch (MalformedDataException exception) {
+      refuseConnection(context, ErrorCode.MALFORMED_FRAME, String.valueOf(exception.getMessage()));
+    } catch (AuthenticationException exception) {
+      refuseConnection(context, ErrorCode.UNAUTHENTICATED, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void handleHello(ChannelHandlerContext context, Request.Hello hello) throws AuthenticationException {
+    if (limitMessage != null) {
+      refuseConnection(context, ErrorCode.TOO_MANY_CONNECTIONS, limitMessage);
+      return;
+    }
+    if (hello.protocolVersion() != FrameFormat.PROTOCOL_VERSION || !hello.options().isSupported()) {
+      refuseConnection(context,
+          ErrorCode.UNSUPPORTED_VERSION,
+          "protocolVersion=%d with options=%#x, expected %d with a subset of %#x"
+              .formatted(hello.protocolVersion(), hello.options().bits(), FrameFormat.PROTOCOL_VERSION, ProtocolOptions.ALL.bits()));
+      return;
+    }
+    SecurityContext security = runtime.sockets().getSecurity();
+    // Read first, so that a concurrent reload causes another verification.
+    int keyGeneration = security.getKeyGeneration();
+    var session = new ClientSession(hello.credential(), security.authenticateClient(hello.credential()), keyGeneration,
+        runtime.topicGeneration().get(), hello.options(), runtime.config().maxPayloadBytes());
+    finishHandshake();
+    successHandler.accept(session,
+        new Response.Welcome(
+            hello.correlationId(),
+            runtime.clusterId().get(),
+            runtime.identity().nodeId(),
+            session.maxPayloadBytes(),
+            session.topicGeneration()));
+  }
+
+  private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
+    finishHandshake();
+    ByteBuf frame = context.alloc().directBuffer();
+    ResponseCodec.encodeResponse(new Response.Refused(0, code, message, null), ProtocolOptions.NONE, frame);
+    var _ = context.writeAndFlush(frame);
+    var _ = context.close();
+  }
+
+  private void finishHandshake() {
+    finished = true;
+    Objects.requireNonNull(timeout).cancel(false);
+  }
+}
