@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class AppendRefusals {
   private AppendRefusals() {}
 
-  
   public static void refuseAppend(
       ClientConnection connection,
       AppendView append,
@@ -21,11 +20,13 @@ public final class AppendRefusals {
       ErrorCode code,
       String message,
       @Nullable LogRoute route) {
-    connection.sendResponse(new Response.Refused(deferRefusal(connection, append, stage), code, message, route));
+    connection.sendResponse(
+        new Response.Refused(deferRefusal(connection, append, stage), code, message, route));
   }
 
   /** Refuses an append that the driver has found invalid, in the order of its arrival. */
-  public static void refuseInvalidAppend(ClientConnection connection, int logId, String clientId, Response.Refused refusal) {
+  public static void refuseInvalidAppend(
+      ClientConnection connection, int logId, String clientId, Response.Refused refusal) {
     connection.getDroppedAppends().recordDrop(Stage.ARRIVAL, logId, clientId);
     connection.sendResponse(refusal);
   }
@@ -39,9 +40,7 @@ public final class AppendRefusals {
 
   /** Drops {@code append} now, and returns the correlation id for a refusal that comes later. */
   public static int deferRefusal(ClientConnection connection, AppendView append, Stage stage) {
-    connection
-        .getDroppedAppends()
-        .recordDrop(stage, append.getLogId(), append.getClientId());
+    connection.getDroppedAppends().recordDrop(stage, append.getLogId(), append.getClientId());
     return append.getCorrelationId();
   }
 }

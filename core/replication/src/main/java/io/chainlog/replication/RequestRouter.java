@@ -35,7 +35,8 @@ final class RequestRouter {
     if (replica != null) {
       replica.handleAppend(connection, append);
     } else {
-      int correlationId = AppendRefusals.deferRefusal(connection, append, DroppedAppends.Stage.ARRIVAL);
+      int correlationId =
+          AppendRefusals.deferRefusal(connection, append, DroppedAppends.Stage.ARRIVAL);
       refuseAbsentReplica(connection, correlationId, append.getLogId(), ErrorCode.NOT_HEAD);
     }
   }

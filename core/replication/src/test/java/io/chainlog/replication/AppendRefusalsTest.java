@@ -86,5 +86,4 @@ class AppendRefusalsTest {
     byte[] entry = EntryFormat.encodeEntry(clientId.getBytes(UTF_8), 1, new byte[0]);
     return new AppendView().wrapEntry(CORRELATION_ID, logId, previousRequestId, entry, 0);
   }
-
 }

@@ -1,6 +1,7 @@
 package io.chainlog.replication;
 
 import io.chainlog.protocol.Response;
+
 /** A connection that keeps its last response. */
 public final class RecordingConnection implements ClientConnection {
   final DroppedAppends drops = new DroppedAppends();

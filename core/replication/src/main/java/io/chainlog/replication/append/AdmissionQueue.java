@@ -1,11 +1,12 @@
 package io.chainlog.replication.append;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.ArrayDeque;
 import io.chainlog.replication.ClientConnection;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The appends that wait until a head can admit them, in order within each connection. Connections
  * with sparse traffic are served first, and the others by deficit round robin, as in FQ-CoDel.
@@ -36,7 +37,9 @@ final class AdmissionQueue {
     return flows.isEmpty();
   }
 
-  /** Returns whether a further entry of {@code connection} is bulk traffic behind its queued ones. */
+  /**
+   * Returns whether a further entry of {@code connection} is bulk traffic behind its queued ones.
+   */
   boolean isBulk(ClientConnection connection, int entryBytes) {
     Flow flow = flows.get(connection);
     return connection.getAppendLoad().isBulk(entryBytes + (flow == null ? 0 : flow.entryBytes));
@@ -48,7 +51,7 @@ final class AdmissionQueue {
   }
 
   void addAppend(HeldAppend held, long nowNanos) {
- held.arrivalNanos = nowNanos;
+    held.arrivalNanos = nowNanos;
     Flow flow = flows.computeIfAbsent(held.connection, _ -> new Flow());
     if (flow.appends.isEmpty()) {
       sparseFlows.add(flow);

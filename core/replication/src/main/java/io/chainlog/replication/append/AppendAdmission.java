@@ -1,10 +1,10 @@
 package io.chainlog.replication.append;
 
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.replication.AppendRefusals;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
@@ -64,8 +64,12 @@ final class AppendAdmission {
     // Checked after deduplication, because the limit may have been lowered since the original.
     int payloadBytes = EntryFormat.getPayloadLength(append.getBuffer(), append.getEntryIndex());
     if (payloadBytes > connection.getMaxPayloadBytes()) {
-      return refuseAppend(connection, append, ErrorCode.PAYLOAD_TOO_LARGE,
-          "payloadBytes=%d exceeds maxPayloadBytes=%d".formatted(payloadBytes, connection.getMaxPayloadBytes()));
+      return refuseAppend(
+          connection,
+          append,
+          ErrorCode.PAYLOAD_TOO_LARGE,
+          "payloadBytes=%d exceeds maxPayloadBytes=%d"
+              .formatted(payloadBytes, connection.getMaxPayloadBytes()));
     }
     if (diskFull) {
       return refuseAppend(
@@ -118,7 +122,8 @@ final class AppendAdmission {
     return Outcome.FINISHED;
   }
 
-  private static Response createReuseRefusal(ClientConnection connection, AppendView append, long originalOffset) {
+  private static Response createReuseRefusal(
+      ClientConnection connection, AppendView append, long originalOffset) {
     return new Response.Refused(
         AppendRefusals.deferRefusal(connection, append, Stage.ADMISSION),
         ErrorCode.REQUEST_ID_REUSED,

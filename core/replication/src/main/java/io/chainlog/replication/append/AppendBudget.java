@@ -47,7 +47,8 @@ public final class AppendBudget {
     boolean hasBulkCapacity() {
       return logBytes < RESERVE_THRESHOLD_BYTES
           ? hasCapacity()
-          : logBytes < limit.logLimitBytes / 4 * 3 && limit.nodeBytes < limit.nodeLimitBytes / 4 * 3;
+          : logBytes < limit.logLimitBytes / 4 * 3
+              && limit.nodeBytes < limit.nodeLimitBytes / 4 * 3;
     }
 
     void addBytes(long byteCount) {

@@ -28,7 +28,7 @@ final class AppendSequencer {
   private final LogStore log;
   private final AppendBudget.Account account;
   private final UncommittedEntries entries;
- private final BulkWindow bulkWindow;
+  private final BulkWindow bulkWindow;
   private final PriorityQueue<WaitingRetry> retries =
       new PriorityQueue<>(Comparator.comparingLong(WaitingRetry::offset));
   private byte[] openBuffer = new byte[RecordBatch.HEADER_BYTES];
@@ -40,14 +40,16 @@ final class AppendSequencer {
     this.log = replica.getLog();
     this.account = replica.getNode().getAppendBudget().uncommitted.openAccount();
     this.entries = new UncommittedEntries(log.getEndOffset());
- this.bulkWindow = new BulkWindow(replica.getNode().getNowNanos());
+    this.bulkWindow = new BulkWindow(replica.getNode().getNowNanos());
   }
 
   UncommittedEntries getEntries() {
     return entries;
   }
 
-  BulkWindow getBulkWindow() { return bulkWindow; }
+  BulkWindow getBulkWindow() {
+    return bulkWindow;
+  }
 
   boolean hasCapacity() {
     return account.hasCapacity();
@@ -66,7 +68,9 @@ final class AppendSequencer {
     }
     System.arraycopy(
         append.getBuffer(), append.getEntryIndex(), openBuffer, openByteCount, entryLength);
-    if (connection.getAppendLoad().isBulk(entryLength)) { bulkWindow.addBytes(entryLength); }
+    if (connection.getAppendLoad().isBulk(entryLength)) {
+      bulkWindow.addBytes(entryLength);
+    }
     entries.addEntry(connection, append, openBuffer, openByteCount);
     openByteCount += entryLength;
     account.addBytes(entryLength + SLOT_BYTES);
@@ -116,7 +120,8 @@ final class AppendSequencer {
       return;
     }
     long slotCount = commitOffset - entries.getFirstOffset();
-    bulkWindow.recordCommit(commitOffset, entries.countBulkBytes(commitOffset), replica.getNode().getNowNanos());
+    bulkWindow.recordCommit(
+        commitOffset, entries.countBulkBytes(commitOffset), replica.getNode().getNowNanos());
     long entryBytes = entries.acknowledgeEntries(commitOffset);
     for (WaitingRetry retry = retries.peek();
         retry != null && retry.offset() < commitOffset;

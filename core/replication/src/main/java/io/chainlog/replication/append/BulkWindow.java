@@ -1,6 +1,7 @@
 package io.chainlog.replication.append;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * Limits a log's uncommitted bulk traffic to what the chain commits within a target latency, so
  * that bulk senders fill no disk or socket queue in front of other clients' appends.
@@ -59,7 +60,9 @@ final class BulkWindow {
       baseLatencyNanos = Math.min(baseLatencyNanos, nowNanos - probeStartNanos);
     }
     long targetNanos = QUEUE_DELAY_NANOS + BASE_LATENCY_FACTOR * baseLatencyNanos;
-    recentBytes = recentBytes * StrictMath.exp((double) (lastCommitNanos - nowNanos) / targetNanos) + bulkBytes;
+    recentBytes =
+        recentBytes * StrictMath.exp((double) (lastCommitNanos - nowNanos) / targetNanos)
+            + bulkBytes;
     lastCommitNanos = nowNanos;
     uncommittedBytes -= bulkBytes;
   }

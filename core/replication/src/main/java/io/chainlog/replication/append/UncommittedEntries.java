@@ -30,7 +30,7 @@ final class UncommittedEntries {
     byte[] buffer = NO_BUFFER;
     int entryIndex;
     int entryLength;
- boolean bulk;
+    boolean bulk;
   }
 
   private Slot[] slots = new Slot[INITIAL_CAPACITY];
@@ -66,8 +66,8 @@ final class UncommittedEntries {
     slot.buffer = buffer;
     slot.entryIndex = entryIndex;
     slot.entryLength = append.getEntryLength();
-slot.bulk = connection.getAppendLoad().isBulk(slot.entryLength);
- connection.getAppendLoad().addBytes(slot.entryLength);
+    slot.bulk = connection.getAppendLoad().isBulk(slot.entryLength);
+    connection.getAppendLoad().addBytes(slot.entryLength);
     linkSlot(endOffset++);
   }
 
@@ -116,8 +116,8 @@ slot.bulk = connection.getAppendLoad().isBulk(slot.entryLength);
     for (; firstOffset < commitOffset; firstOffset++) {
       Slot slot = getSlot(firstOffset);
       ClientConnection connection = Objects.requireNonNull(slot.connection);
- connection.getAppendLoad().addBytes(-slot.entryLength);
- connection.sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
+      connection.getAppendLoad().addBytes(-slot.entryLength);
+      connection.sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
       byteCount += slot.entryLength;
       slot.connection = null;
       slot.buffer = NO_BUFFER;
@@ -129,10 +129,9 @@ slot.bulk = connection.getAppendLoad().isBulk(slot.entryLength);
     for (long offset = firstOffset; offset < endOffset; offset++) {
       Slot slot = getSlot(offset);
       ClientConnection connection = Objects.requireNonNull(slot.connection);
- connection.getAppendLoad().addBytes(-slot.entryLength);
- visitor.visitEntry(connection,
-          slot.correlationId,
-          EntryFormat.getClientId(slot.buffer, slot.entryIndex));
+      connection.getAppendLoad().addBytes(-slot.entryLength);
+      visitor.visitEntry(
+          connection, slot.correlationId, EntryFormat.getClientId(slot.buffer, slot.entryIndex));
     }
   }
 

@@ -1,10 +1,12 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.replication.RecordingConnection;
-import io.chainlog.protocol.EntryFormat;
-import org.junit.jupiter.api.Test;
-import io.chainlog.replication.AppendView;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.RecordingConnection;
+import org.junit.jupiter.api.Test;
+
 final class AdmissionQueueTest {
   private final AdmissionQueue queue = new AdmissionQueue();
 
@@ -50,7 +52,8 @@ final class AdmissionQueueTest {
     var connection = new RecordingConnection();
     for (int requestId = 0; requestId < appendCount; requestId++) {
       byte[] entry = EntryFormat.encodeEntry(new byte[] {'a'}, requestId, new byte[payloadBytes]);
-      queue.addAppend(new HeldAppend(connection, new AppendView().wrapEntry(1, 0, -1, entry, 0)), 0);
+      queue.addAppend(
+          new HeldAppend(connection, new AppendView().wrapEntry(1, 0, -1, entry, 0)), 0);
     }
     return connection;
   }

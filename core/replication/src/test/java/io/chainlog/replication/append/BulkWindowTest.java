@@ -1,13 +1,17 @@
 package io.chainlog.replication.append;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class BulkWindowTest {
   private static final int ENTRY_BYTES = 1000;
 
-  /** An unlimited sender on a chain with a fixed latency and a fixed bandwidth, in steps of 1 ms. */
+  /**
+   * An unlimited sender on a chain with a fixed latency and a fixed bandwidth, in steps of 1 ms.
+   */
   @ParameterizedTest
   @CsvSource({"1, 30, 35", "1, 200, 35", "40, 100, 160"})
   void usesTheBandwidthWithAShortQueue(int latencyMs, int entriesPerMs, int maxDelayMs) {
@@ -16,7 +20,9 @@ final class BulkWindowTest {
     long commitOffset = 0;
     for (int nowMs = 0; nowMs < 3000; nowMs++) {
       int committedCount = 0;
-      while (committedCount < entriesPerMs && !sealTimesMs.isEmpty() && nowMs - sealTimesMs.element() >= latencyMs) {
+      while (committedCount < entriesPerMs
+          && !sealTimesMs.isEmpty()
+          && nowMs - sealTimesMs.element() >= latencyMs) {
         int delayMs = nowMs - sealTimesMs.remove();
         assertThat(delayMs <= maxDelayMs).isTrue();
         committedCount++;

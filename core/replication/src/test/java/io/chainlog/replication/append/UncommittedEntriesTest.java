@@ -1,11 +1,11 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.replication.AppendLoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends;
@@ -20,7 +20,10 @@ class UncommittedEntriesTest {
   private final List<Long> acknowledgedOffsets = new ArrayList<>();
   private final ClientConnection connection =
       new ClientConnection() {
- @Override public AppendLoad getAppendLoad() { return new AppendLoad(); }
+        @Override
+        public AppendLoad getAppendLoad() {
+          return new AppendLoad();
+        }
 
         @Override
         public void sendResponse(Response response) {
