@@ -2,7 +2,6 @@ package io.chainlog.replication.append;
 
 import io.chainlog.replication.ClientConnection;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ final class AdmissionQueue {
     }
   }
 
-  private final Map<ClientConnection, Flow> flows = new IdentityHashMap<>(2);
+  private final Map<ClientConnection, Flow> flows = new HashMap<>();
   private final ArrayDeque<Flow> sparseFlows = new ArrayDeque<>();
   private final ArrayDeque<Flow> bulkFlows = new ArrayDeque<>();
 
