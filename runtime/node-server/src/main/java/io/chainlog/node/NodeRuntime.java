@@ -1,9 +1,9 @@
 package io.chainlog.node;
 
-import io.netty.channel.EventLoopGroup;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.transport.Sockets;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -22,4 +22,5 @@ public record NodeRuntime(
     Sockets sockets,
     NodeInstrumentation instrumentation,
     NodeLoop coreLoop,
-    EventLoop backgroundLoop, EventLoopGroup handshakeGroup) {}
+    EventLoop backgroundLoop,
+    EventLoopGroup handshakeGroup) {}

@@ -150,7 +150,8 @@ public final class NodeServer implements AutoCloseable {
             new Sockets(security),
             instrumentation,
             coreLoop,
-            backgroundGroup.next(), handshakeGroup);
+            backgroundGroup.next(),
+            handshakeGroup);
     var driver = new NodeDriver(runtime, store, clientLoops);
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();

@@ -1,8 +1,5 @@
 package io.chainlog.node;
 
-import io.netty.buffer.Unpooled;
-import io.chainlog.protocol.FrameFormat;
-import io.netty.buffer.ByteBufUtil;
 import static io.chainlog.node.TestCluster.MAX_PAYLOAD_BYTES;
 import static io.chainlog.node.TestController.LOG_ID;
 import static io.chainlog.node.WireClient.assertRefused;
@@ -12,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.transport.security.SecurityConfig;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
@@ -71,7 +71,8 @@ class ClientPortTest {
 
   @Test
   void refusesBadEntriesAndKeepsConnection() throws IOException {
-    for (int payloadBytes : new int[] {MAX_PAYLOAD_BYTES + 1, 5 * MAX_PAYLOAD_BYTES, 9 * MAX_PAYLOAD_BYTES}) {
+    for (int payloadBytes :
+        new int[] {MAX_PAYLOAD_BYTES + 1, 5 * MAX_PAYLOAD_BYTES, 9 * MAX_PAYLOAD_BYTES}) {
       Response response = client.exchangeRequest(createAppend(LOG_ID, "truck", 1, payloadBytes));
       assertRefused(response, ErrorCode.PAYLOAD_TOO_LARGE);
       assertThat(response.correlationId()).isEqualTo(1);
@@ -176,7 +177,11 @@ class ClientPortTest {
     damaged.entry()[damaged.entry().length - 1] = 1;
     var successor = new Request.Append(2, LOG_ID, 1, createAppend(LOG_ID, "truck", 2, 10).entry());
 
-    for (Request.Append refused : List.of(createAppend(LOG_ID, "truck", 1, 11), damaged, createAppend(LOG_ID, "truck", 1, 9 << 20))) {
+    for (Request.Append refused :
+        List.of(
+            createAppend(LOG_ID, "truck", 1, 11),
+            damaged,
+            createAppend(LOG_ID, "truck", 1, 9 << 20))) {
       try (WireClient sender = cluster.connectClient("head", "")) {
         sender.sendRequest(refused);
         assertThat(sender.exchangeRequest(successor)).isInstanceOf(Response.Refused.class);
@@ -188,8 +193,11 @@ class ClientPortTest {
   @Test
   void servesRequestsThatArriveTogetherWithHello() throws IOException {
     try (WireClient sender = cluster.openConnection("head")) {
-      sender.sendBytes(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
-          encodeFrame(new Request.Hello(0, FrameFormat.PROTOCOL_VERSION, "")), encodeFrame(createAppend(LOG_ID, "truck", 1, 10)))));
+      sender.sendBytes(
+          ByteBufUtil.getBytes(
+              Unpooled.wrappedBuffer(
+                  encodeFrame(new Request.Hello(0, FrameFormat.PROTOCOL_VERSION, "")),
+                  encodeFrame(createAppend(LOG_ID, "truck", 1, 10)))));
 
       assertThat(sender.receiveResponse()).isInstanceOf(Response.Welcome.class);
       assertThat(sender.receiveResponse()).isEqualTo(new Response.Acknowledged(1, 1, 0));
@@ -208,7 +216,8 @@ class ClientPortTest {
     assertThat(client.exchangeRequest(createAppend(LOG_ID, "truck", 1, MAX_PAYLOAD_BYTES)))
         .isEqualTo(new Response.Acknowledged(1, 1, 0));
     stalledClients.getFirst().sendBytes(Arrays.copyOfRange(frame, 20_000, frame.length));
-    assertThat(stalledClients.getFirst().receiveResponse()).isEqualTo(new Response.Acknowledged(9, 9, 1));
+    assertThat(stalledClients.getFirst().receiveResponse())
+        .isEqualTo(new Response.Acknowledged(9, 9, 1));
     for (WireClient stalled : stalledClients) {
       stalled.close();
     }
@@ -222,7 +231,9 @@ class ClientPortTest {
 
     try (WireClient sender = cluster.connectClient("head", "")) {
       assertThat(sender.exchangeRequest(stored)).isEqualTo(new Response.Acknowledged(1, 1, 0));
-      assertRefused(sender.exchangeRequest(createAppend(LOG_ID, "truck", 2, 1001)), ErrorCode.PAYLOAD_TOO_LARGE);
+      assertRefused(
+          sender.exchangeRequest(createAppend(LOG_ID, "truck", 2, 1001)),
+          ErrorCode.PAYLOAD_TOO_LARGE);
     }
   }
 }

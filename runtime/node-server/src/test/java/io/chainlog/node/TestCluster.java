@@ -21,8 +21,8 @@ final class TestCluster implements AutoCloseable {
   final SecurityContext security;
   final Map<String, NodeServer> servers = new LinkedHashMap<>();
   final Map<String, NodeConfig> configs = new LinkedHashMap<>();
- private final Path directory;
- private final NodeInstrumentation instrumentation;
+  private final Path directory;
+  private final NodeInstrumentation instrumentation;
 
   /** Returns when a chain of {@code nodeIds}, head first, is active. */
   TestCluster(Path directory, SecurityConfig securityConfig, String... nodeIds) throws IOException {
@@ -35,12 +35,12 @@ final class TestCluster implements AutoCloseable {
       NodeInstrumentation instrumentation,
       String... nodeIds)
       throws IOException {
-this.directory = directory;
- this.instrumentation = instrumentation;
+    this.directory = directory;
+    this.instrumentation = instrumentation;
     security = SecurityContext.loadContext(securityConfig);
     controller = new TestController(security);
     for (String nodeId : nodeIds) {
-startNode(nodeId, MAX_PAYLOAD_BYTES);
+      startNode(nodeId, MAX_PAYLOAD_BYTES);
     }
     await()
         .atMost(Duration.ofMinutes(1))
@@ -76,28 +76,30 @@ startNode(nodeId, MAX_PAYLOAD_BYTES);
     var oldNode = controller.getPolls().get(nodeId).node();
     servers.get(nodeId).close();
     startNode(nodeId, maxPayloadBytes);
-    await().atMost(Duration.ofMinutes(1)).until(() -> !controller.getPolls().get(nodeId).node().equals(oldNode));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !controller.getPolls().get(nodeId).node().equals(oldNode));
     controller.publishChain(List.of(nodeId));
     await().atMost(Duration.ofMinutes(1)).until(() -> isActive(nodeId));
   }
 
   private void startNode(String nodeId, int maxPayloadBytes) throws IOException {
-      var config =
-          new NodeConfig(
-              nodeId,
-              directory.resolve(nodeId),
-              List.of(controller.getAddress()),
-              findFreeAddress(),
-              findFreeAddress(),
-              findFreeAddress(),
-              "",
-              "",
-              security.getConfig(),
-              maxPayloadBytes,
-              1);
-      configs.put(nodeId, config);
-      servers.put(nodeId, NodeServer.startServer(config, instrumentation));
-}
+    var config =
+        new NodeConfig(
+            nodeId,
+            directory.resolve(nodeId),
+            List.of(controller.getAddress()),
+            findFreeAddress(),
+            findFreeAddress(),
+            findFreeAddress(),
+            "",
+            "",
+            security.getConfig(),
+            maxPayloadBytes,
+            1);
+    configs.put(nodeId, config);
+    servers.put(nodeId, NodeServer.startServer(config, instrumentation));
+  }
 
   private boolean isActive(String nodeId) {
     List<ReplicaReport> reports = controller.getPolls().get(nodeId).replicas();

@@ -2,6 +2,7 @@ package io.chainlog.replication.append;
 
 import io.chainlog.replication.ClientConnection;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -188,10 +188,29 @@ final class ReadQueries {
           diskQueryCount--;
           if (offset < 0) {
             refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
+          } else if (isTimeTrimmed(query.timestampMs(), offset)) {
+            replica.refuseRequest(
+                connection,
+                query.correlationId(),
+                ErrorCode.OFFSET_TRIMMED,
+                "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
+                    .formatted(query.timestampMs(), log.getStartOffset()));
           } else {
             connection.sendResponse(new Response.QueryResult(query.correlationId(), offset));
           }
         });
+  }
+
+  /**
+   * Returns whether a trimmed entry may be at or after the time whose first held one is at {@code
+   * offset}.
+   */
+  private boolean isTimeTrimmed(long timestampMs, long offset) {
+    long trimmedTimestampMs =
+        log.getLastTimestampMs() > 0 ? log.getLastTimestampMs() : Long.MAX_VALUE;
+    return log.getStartOffset() > 0
+        && offset <= log.getStartOffset()
+        && timestampMs <= trimmedTimestampMs;
   }
 
   private boolean beginDiskQuery(ClientConnection connection, int correlationId) {

@@ -1,20 +1,17 @@
 package io.chainlog.node.client;
 
-import java.util.ArrayDeque;
-import io.chainlog.replication.AppendLoad;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
+import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends;
-import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.unix.Socket;
+import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +31,8 @@ final class ClientChannel implements ClientConnection {
 
   private final Channel channel;
   private final ClientLoop loop;
- private final ClientSession session;
- private final AppendLoad appendLoad = new AppendLoad();
+  private final ClientSession session;
+  private final AppendLoad appendLoad = new AppendLoad();
   private final DroppedAppends droppedAppends = new DroppedAppends();
 
   /** The bytes of batches that the core has sent and the client loop has not encoded yet. */
@@ -90,7 +87,9 @@ final class ClientChannel implements ClientConnection {
         && loop.getTransitBudget().hasCapacity();
   }
 
-  ClientSession getSession() { return session; }
+  ClientSession getSession() {
+    return session;
+  }
 
   Channel getChannel() {
     return channel;
@@ -124,7 +123,8 @@ final class ClientChannel implements ClientConnection {
       Response response = deferredResponses.remove();
       int batchBytes = countBatchBytes(response);
       if (channel.isActive()) {
-        ResponseCodec.encodeResponse(response, session.options(), reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
+        ResponseCodec.encodeResponse(
+            response, session.options(), reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
       }
       sentBytes += batchBytes;
     }

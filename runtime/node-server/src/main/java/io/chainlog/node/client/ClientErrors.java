@@ -1,11 +1,12 @@
 package io.chainlog.node.client;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import org.slf4j.Logger;
-import io.netty.channel.Channel;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
+
 /** Handles the exceptions of client connections, before and after their handshake. */
 final class ClientErrors {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientErrors.class);

@@ -1,25 +1,26 @@
 package io.chainlog.node.client;
 
+import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
-import java.util.function.BiConsumer;
+import io.chainlog.protocol.FrameFormat;
+import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Request;
-import io.chainlog.transport.security.AuthenticationException;
-import io.chainlog.protocol.MalformedDataException;
-import java.util.List;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.channel.ChannelHandlerContext;
-import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.protocol.RequestCodec;
-import io.netty.buffer.ByteBuf;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.chainlog.protocol.FrameFormat;
-import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.Response;
+import io.chainlog.protocol.ResponseCodec;
+import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.SecurityContext;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Authenticates a new connection by its Hello. It runs on a handshake thread, as the TLS handshake
  * before it does, so that a reconnect storm delays no append on an established connection.
@@ -38,7 +39,10 @@ final class ClientHandshake extends ByteToMessageDecoder {
    * because closing a socket with unread input resets it, and under TLS nothing can be sent before
    * the handshake. {@code successHandler} replaces this handler, which passes on any further input.
    */
-  ClientHandshake(NodeRuntime runtime, @Nullable String limitMessage, BiConsumer<ClientSession, Response.Welcome> successHandler) {
+  ClientHandshake(
+      NodeRuntime runtime,
+      @Nullable String limitMessage,
+      BiConsumer<ClientSession, Response.Welcome> successHandler) {
     this.runtime = runtime;
     this.limitMessage = limitMessage;
     this.successHandler = successHandler;
@@ -46,8 +50,14 @@ final class ClientHandshake extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    timeout = context.executor().schedule(
-        () -> refuseConnection(context, ErrorCode.UNAVAILABLE, "timed out waiting for Hello"), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    timeout =
+        context
+            .executor()
+            .schedule(
+                () ->
+                    refuseConnection(context, ErrorCode.UNAVAILABLE, "timed out waiting for Hello"),
+                TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
   }
 
   @Override
@@ -64,7 +74,8 @@ final class ClientHandshake extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
-      int frameBytes = finished ? -1 : FrameFormat.findFrameBytes(input, RequestDecoder.MAX_REQUEST_BYTES);
+      int frameBytes =
+          finished ? -1 : FrameFormat.findFrameBytes(input, RequestDecoder.MAX_REQUEST_BYTES);
       if (frameBytes < 0) {
         return;
       }
@@ -79,25 +90,38 @@ final class ClientHandshake extends ByteToMessageDecoder {
     }
   }
 
-  private void handleHello(ChannelHandlerContext context, Request.Hello hello) throws AuthenticationException {
+  private void handleHello(ChannelHandlerContext context, Request.Hello hello)
+      throws AuthenticationException {
     if (limitMessage != null) {
       refuseConnection(context, ErrorCode.TOO_MANY_CONNECTIONS, limitMessage);
       return;
     }
     if (hello.protocolVersion() != FrameFormat.PROTOCOL_VERSION || !hello.options().isSupported()) {
-      refuseConnection(context,
+      refuseConnection(
+          context,
           ErrorCode.UNSUPPORTED_VERSION,
           "protocolVersion=%d with options=%#x, expected %d with a subset of %#x"
-              .formatted(hello.protocolVersion(), hello.options().bits(), FrameFormat.PROTOCOL_VERSION, ProtocolOptions.ALL.bits()));
+              .formatted(
+                  hello.protocolVersion(),
+                  hello.options().bits(),
+                  FrameFormat.PROTOCOL_VERSION,
+                  ProtocolOptions.ALL.bits()));
       return;
     }
     SecurityContext security = runtime.sockets().getSecurity();
     // Read first, so that a concurrent reload causes another verification.
     int keyGeneration = security.getKeyGeneration();
-    var session = new ClientSession(hello.credential(), security.authenticateClient(hello.credential()), keyGeneration,
-        runtime.topicGeneration().get(), hello.options(), runtime.config().maxPayloadBytes());
+    var session =
+        new ClientSession(
+            hello.credential(),
+            security.authenticateClient(hello.credential()),
+            keyGeneration,
+            runtime.topicGeneration().get(),
+            hello.options(),
+            runtime.config().maxPayloadBytes());
     finishHandshake();
-    successHandler.accept(session,
+    successHandler.accept(
+        session,
         new Response.Welcome(
             hello.correlationId(),
             runtime.clusterId().get(),
@@ -109,7 +133,8 @@ final class ClientHandshake extends ByteToMessageDecoder {
   private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
     finishHandshake();
     ByteBuf frame = context.alloc().directBuffer();
-    ResponseCodec.encodeResponse(new Response.Refused(0, code, message, null), ProtocolOptions.NONE, frame);
+    ResponseCodec.encodeResponse(
+        new Response.Refused(0, code, message, null), ProtocolOptions.NONE, frame);
     var _ = context.writeAndFlush(frame);
     var _ = context.close();
   }

@@ -1,30 +1,22 @@
 package io.chainlog.node.client;
 
-import io.chainlog.transport.InputBudget;
-import io.netty.channel.ChannelFutureListener;
-import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.cluster.memory.MemoryBudget;
-import io.chainlog.protocol.Response;
-import io.netty.channel.DefaultChannelPromise;
 import io.chainlog.linux.DescriptorTable;
+import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
+import io.chainlog.protocol.Response;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.transport.ConnectionLimits;
+import io.chainlog.transport.InputBudget;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultithreadEventLoopGroup;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The client port. It refuses clients before they take the descriptors of peers and storage. */
@@ -37,7 +29,7 @@ public final class ClientListener {
 
   private final NodeRuntime runtime;
   private final List<ClientLoop> loops;
- private final AtomicInteger nextLoopIndex = new AtomicInteger();
+  private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ClientDrainer drainer = new ClientDrainer();
   private final int connectionLimit;
@@ -51,7 +43,13 @@ public final class ClientListener {
     var dispatcher = new RequestDispatcher(runtime, core);
     var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
-    loops = nodeLoops.stream().map(loop -> new ClientLoop(runtime, loop, dispatcher, transitBudget, new InputBudget(inputBytes))).toList();
+    loops =
+        nodeLoops.stream()
+            .map(
+                loop ->
+                    new ClientLoop(
+                        runtime, loop, dispatcher, transitBudget, new InputBudget(inputBytes)))
+            .toList();
   }
 
   public void startListening() throws IOException {
@@ -61,7 +59,8 @@ public final class ClientListener {
         .sockets()
         .listenForClients(
             runtime.config().clientAddress(),
-            runtime.handshakeGroup(), runtime.handshakeGroup(),
+            runtime.handshakeGroup(),
+            runtime.handshakeGroup(),
             this::initializeChannel)
         .pipeline()
         .addFirst(new ConnectionLimiter());
@@ -82,21 +81,41 @@ public final class ClientListener {
 
   private void initializeChannel(Channel channel) {
     ClientLoop loop = loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
-    String limitMessage = channel.hasAttr(REFUSED) ? "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n" : null;
+    String limitMessage =
+        channel.hasAttr(REFUSED)
+            ? "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n"
+            : null;
     // Netty keeps the allocator of a channel's first read.
     channel.config().setRecvByteBufAllocator(loop.getReadQuantum());
-    channel.pipeline().addLast(new ClientHandshake(runtime, limitMessage, (session, welcome) -> moveToLoop(channel, loop, session, welcome)));
+    channel
+        .pipeline()
+        .addLast(
+            new ClientHandshake(
+                runtime,
+                limitMessage,
+                (session, welcome) -> moveToLoop(channel, loop, session, welcome)));
     runtime.instrumentation().initializeChannel(channel, NodeInstrumentation.RemoteKind.CLIENT);
   }
 
-  private void moveToLoop(Channel channel, ClientLoop loop, ClientSession session, Response.Welcome welcome) {
+  private void moveToLoop(
+      Channel channel, ClientLoop loop, ClientSession session, Response.Welcome welcome) {
     ChannelFutureListener addClient =
         registration -> {
           if (registration.isSuccess() && channel.isActive()) {
             drainer.addClient(loop.addClient(channel, session, welcome));
           }
         };
-    var _ = channel.deregister().addListener(_ -> { var _ = loop.getEventLoop().register(new DefaultChannelPromise(channel, loop.getEventLoop()).addListener(addClient)); });
+    var _ =
+        channel
+            .deregister()
+            .addListener(
+                _ -> {
+                  var _ =
+                      loop.getEventLoop()
+                          .register(
+                              new DefaultChannelPromise(channel, loop.getEventLoop())
+                                  .addListener(addClient));
+                });
   }
 
   /** Counts on the accepting thread, which may run ahead of the client loops. */

@@ -1,25 +1,19 @@
 package io.chainlog.node.client;
 
-import io.chainlog.transport.InputBudget;
-import io.chainlog.replication.AppendRefusals;
-import io.chainlog.protocol.Request;
-import io.netty.channel.EventLoop;
-import io.chainlog.protocol.Response;
-import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
-import io.chainlog.replication.ByteBudget;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.chainlog.transport.InputBudget;
 import io.netty.channel.Channel;
-import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,7 +36,6 @@ final class ClientLoop {
 
   private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  
   private final NodeLoop coreLoop;
   private final NodeLoop loop;
   private final RequestDispatcher dispatcher;
@@ -59,14 +52,14 @@ final class ClientLoop {
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final InputBudget inputBudget;
   private final ReadQuantum readQuantum = new ReadQuantum();
- private final ReaderOutput readerOutput = new ReaderOutput();
+  private final ReaderOutput readerOutput = new ReaderOutput();
   private @Nullable RequestChunk requests;
   private int chunkCountSinceFlush;
 
- /** The time of this iteration's first request, if {@code hasRequests}. */
- private long firstRequestNanos;
+  /** The time of this iteration's first request, if {@code hasRequests}. */
+  private long firstRequestNanos;
 
- private boolean hasRequests;
+  private boolean hasRequests;
 
   // Confined to the core loop.
   private final AppendView appendView = new AppendView();
@@ -76,20 +69,21 @@ final class ClientLoop {
       NodeRuntime runtime,
       NodeLoop loop,
       RequestDispatcher dispatcher,
-      TransitBudget transitBudget, InputBudget inputBudget) {
-    
+      TransitBudget transitBudget,
+      InputBudget inputBudget) {
+
     this.coreLoop = runtime.coreLoop();
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.transitBudget = transitBudget;
- this.inputBudget = inputBudget;
- this.sessionChecker = new SessionChecker(runtime, loop);
+    this.inputBudget = inputBudget;
+    this.sessionChecker = new SessionChecker(runtime, loop);
   }
 
   void startLoop() {
-sessionChecker.startChecks();
- loop.execute(this::closeStalledConnections);
- loop.startLoop(this::finishIteration);
+    sessionChecker.startChecks();
+    loop.execute(this::closeStalledConnections);
+    loop.startLoop(this::finishIteration);
   }
 
   /** Returns the chunk that collects responses. Runs on the core loop. */
@@ -119,7 +113,9 @@ sessionChecker.startChecks();
     var client = new ClientChannel(channel, this, session);
     sessionChecker.addClient(client);
     client.sendLocalResponse(welcome);
-    channel.pipeline().replace(ClientHandshake.class, "requests", new RequestDecoder(this, client, inputBudget));
+    channel
+        .pipeline()
+        .replace(ClientHandshake.class, "requests", new RequestDecoder(this, client, inputBudget));
     return client;
   }
 
@@ -132,12 +128,14 @@ sessionChecker.startChecks();
   }
 
   void submitRequest(ClientChannel client, Request request, int frameBytes) {
-    reserveChunk(frameBytes).addEvent(() -> dispatcher.dispatchRequest(client, request), frameBytes);
+    reserveChunk(frameBytes)
+        .addEvent(() -> dispatcher.dispatchRequest(client, request), frameBytes);
   }
 
   /** Refuses an append through the core, so that the appends behind it are refused too (P7). */
   void submitRefusal(ClientChannel client, int logId, String clientId, Response.Refused refusal) {
-    reserveChunk(0).addEvent(() -> AppendRefusals.refuseInvalidAppend(client, logId, clientId, refusal), 0);
+    reserveChunk(0)
+        .addEvent(() -> AppendRefusals.refuseInvalidAppend(client, logId, clientId, refusal), 0);
   }
 
   /** Returns a chunk that is empty or has room, which goes to the core after this iteration. */
@@ -150,9 +148,9 @@ sessionChecker.startChecks();
       }
     }
     if (requests == null) {
-firstRequestNanos = hasRequests ? firstRequestNanos : System.nanoTime();
- hasRequests = true;
- requests = takeFreeChunk(frameBytes);
+      firstRequestNanos = hasRequests ? firstRequestNanos : System.nanoTime();
+      hasRequests = true;
+      requests = takeFreeChunk(frameBytes);
     }
     loop.recordEntries(1, frameBytes);
     return requests;
@@ -170,9 +168,13 @@ firstRequestNanos = hasRequests ? firstRequestNanos : System.nanoTime();
     return transitBudget;
   }
 
-  ReaderOutput getReaderOutput() { return readerOutput; }
+  ReaderOutput getReaderOutput() {
+    return readerOutput;
+  }
 
-  ReadQuantum getReadQuantum() { return readQuantum; }
+  ReadQuantum getReadQuantum() {
+    return readQuantum;
+  }
 
   /**
    * Encodes all that the core has sent so far. A loop limits the time of its tasks and not that of

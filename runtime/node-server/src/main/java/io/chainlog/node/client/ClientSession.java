@@ -1,16 +1,24 @@
 package io.chainlog.node.client;
 
-import io.chainlog.transport.security.Credential;
 import io.chainlog.protocol.ProtocolOptions;
+import io.chainlog.transport.security.Credential;
+
 /**
  * What a client's handshake has established.
  *
  * @param keyGeneration that of the credential keys before {@code token} was verified
  * @param topicGeneration the generation in which the client resolves its log ids
  */
-record ClientSession(String token, Credential credential, int keyGeneration, long topicGeneration, ProtocolOptions options, int maxPayloadBytes) {
+record ClientSession(
+    String token,
+    Credential credential,
+    int keyGeneration,
+    long topicGeneration,
+    ProtocolOptions options,
+    int maxPayloadBytes) {
   String formatGenerationChange() {
-    return "topicGeneration=%d has ended; reconnect and resolve each topic again".formatted(topicGeneration);
+    return "topicGeneration=%d has ended; reconnect and resolve each topic again"
+        .formatted(topicGeneration);
   }
 
   /** Omits the secret token. */

@@ -1,14 +1,15 @@
 package io.chainlog.node.client;
 
-import io.netty.buffer.ByteBufUtil;
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.transport.security.Permissions;
-import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ErrorCode;
-import java.nio.charset.StandardCharsets;
+import io.chainlog.protocol.Response;
+import io.chainlog.transport.security.Permissions;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import org.jspecify.annotations.Nullable;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** The checks of one connection's well-formed entries that need no replica state. */
 final class EntryValidator {
   private final Permissions permissions;
@@ -23,8 +24,11 @@ final class EntryValidator {
   /** Returns the refusal of the entry at {@code index}, or null if it is valid. */
   Response.@Nullable Refused findRefusal(int correlationId, byte[] buffer, int index) {
     if (!EntryFormat.hasValidChecksum(buffer, index)) {
-      return new Response.Refused(correlationId, ErrorCode.CHECKSUM_MISMATCH,
-          "payload does not match its CRC32C, requestId=" + EntryFormat.getRequestId(buffer, index), null);
+      return new Response.Refused(
+          correlationId,
+          ErrorCode.CHECKSUM_MISMATCH,
+          "payload does not match its CRC32C, requestId=" + EntryFormat.getRequestId(buffer, index),
+          null);
     }
     int idIndex = index + EntryFormat.HEADER_BYTES;
     int idLimit = EntryFormat.getPayloadIndex(buffer, index);
@@ -33,11 +37,16 @@ final class EntryValidator {
     }
     byte[] clientId = Arrays.copyOfRange(buffer, idIndex, idLimit);
     if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(clientId), StandardCharsets.UTF_8)) {
-      return new Response.Refused(correlationId, ErrorCode.INVALID_ARGUMENT, "client id is not UTF-8", null);
+      return new Response.Refused(
+          correlationId, ErrorCode.INVALID_ARGUMENT, "client id is not UTF-8", null);
     }
     String text = new String(clientId, StandardCharsets.UTF_8);
     if (!permissions.coversClientId(text)) {
-      return new Response.Refused(correlationId, ErrorCode.PERMISSION_DENIED, "credential does not allow appends with clientId=" + text, null);
+      return new Response.Refused(
+          correlationId,
+          ErrorCode.PERMISSION_DENIED,
+          "credential does not allow appends with clientId=" + text,
+          null);
     }
     acceptedClientId = clientId;
     return null;

@@ -23,7 +23,8 @@ final class ReadQuantum extends DefaultMaxMessagesRecvByteBufAllocator {
   /** Returns whether any socket may have input left. */
   boolean finishIteration() {
     boolean hasBacklog = fullReadCount > 0;
-    quantumBytes = Math.clamp(ITERATION_BYTES / Math.max(1, fullReadCount), MIN_READ_BYTES, MAX_READ_BYTES);
+    quantumBytes =
+        Math.clamp(ITERATION_BYTES / Math.max(1, fullReadCount), MIN_READ_BYTES, MAX_READ_BYTES);
     fullReadCount = 0;
     return hasBacklog;
   }

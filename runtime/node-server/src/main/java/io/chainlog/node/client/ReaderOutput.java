@@ -2,6 +2,7 @@ package io.chainlog.node.client;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Schedules the responses with entries of one client loop. They are encoded after an iteration's
  * acknowledgements and for a bounded time, tailing readers before replays.

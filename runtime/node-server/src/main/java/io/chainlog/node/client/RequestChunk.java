@@ -1,13 +1,12 @@
 package io.chainlog.node.client;
 
-import java.util.Objects;
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.FrameFormat;
-import io.chainlog.protocol.Request;
 import io.chainlog.protocol.RequestCodec;
 import io.chainlog.replication.AppendView;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,8 +77,10 @@ final class RequestChunk {
             frames,
             frameIndex + RequestCodec.APPEND_ENTRY_INDEX);
         dispatcher.dispatchAppend(channels[index], view);
-} else { Objects.requireNonNull(actions[index]).run(); }
- }
+      } else {
+        Objects.requireNonNull(actions[index]).run();
+      }
+    }
     Arrays.fill(channels, 0, eventCount, null);
     Arrays.fill(actions, 0, eventCount, null);
     int dispatchedCount = eventCount;

@@ -1,21 +1,22 @@
 package io.chainlog.node.client;
 
-import io.chainlog.transport.InputBudget;
-import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.Request;
 import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;
-import java.util.List;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.channel.ChannelHandlerContext;
-import java.nio.charset.StandardCharsets;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.RequestCodec;
+import io.chainlog.protocol.Response;
+import io.chainlog.transport.InputBudget;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.chainlog.protocol.FrameFormat;
-import io.chainlog.protocol.EntryFormat;
-import io.chainlog.protocol.Response;
+
 /** The incoming side of an authenticated connection: its framing and flow control. */
 final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.Receiver {
   /** The limit of every frame but an append. */
@@ -26,7 +27,10 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
    * be the retry of an entry that was stored under a higher limit.
    */
   private static final int MAX_RETRY_PAYLOAD_BYTES =
-      (int) Math.min(EntryFormat.MAX_PAYLOAD_BYTES, MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HELD_APPENDS) / 5);
+      (int)
+          Math.min(
+              EntryFormat.MAX_PAYLOAD_BYTES,
+              MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HELD_APPENDS) / 5);
 
   private final ClientLoop loop;
   private final ClientChannel client;
@@ -44,7 +48,9 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     this.client = client;
     this.validator = new EntryValidator(client.getSession().credential().permissions());
     this.inputAccount = inputBudget.openAccount(this);
-    this.maxFrameBytes = Math.max(client.getMaxPayloadBytes(), MAX_RETRY_PAYLOAD_BYTES) + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
+    this.maxFrameBytes =
+        Math.max(client.getMaxPayloadBytes(), MAX_RETRY_PAYLOAD_BYTES)
+            + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
   }
 
   @Override
@@ -170,11 +176,16 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     if (clientId == null) {
       return false;
     }
-    loop.submitRefusal(client, input.getInt(input.readerIndex() + RequestCodec.APPEND_LOG_ID_INDEX), clientId,
+    loop.submitRefusal(
+        client,
+        input.getInt(input.readerIndex() + RequestCodec.APPEND_LOG_ID_INDEX),
+        clientId,
         new Response.Refused(
             input.getInt(input.readerIndex() + FrameFormat.CORRELATION_ID_INDEX),
             ErrorCode.PAYLOAD_TOO_LARGE,
-            "append of frameBytes=%d exceeds maxPayloadBytes=%d".formatted(frameBytes, client.getMaxPayloadBytes()), null));
+            "append of frameBytes=%d exceeds maxPayloadBytes=%d"
+                .formatted(frameBytes, client.getMaxPayloadBytes()),
+            null));
     skipBytes = frameBytes;
     return true;
   }
@@ -186,12 +197,15 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
       return null;
     }
     int idLength = input.getUnsignedByte(idIndex - 1);
-    return input.writerIndex() < idIndex + idLength ? null : input.toString(idIndex, idLength, StandardCharsets.UTF_8);
+    return input.writerIndex() < idIndex + idLength
+        ? null
+        : input.toString(idIndex, idLength, StandardCharsets.UTF_8);
   }
 
   /** A paused connection resumes when its responses have drained to Netty's low water mark. */
   private void updateReadInterest() {
-    boolean reading = !inputAccount.isWaiting() && client.getUnsentBytes() < ClientChannel.UNSENT_LIMIT_BYTES;
+    boolean reading =
+        !inputAccount.isWaiting() && client.getUnsentBytes() < ClientChannel.UNSENT_LIMIT_BYTES;
     if (reading == paused) {
       paused = !reading;
       client.getChannel().config().setAutoRead(reading);

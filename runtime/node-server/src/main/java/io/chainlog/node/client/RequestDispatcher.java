@@ -12,7 +12,6 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Passes requests to the core once the chain table shows that their topic is allowed. */

@@ -1,14 +1,15 @@
 package io.chainlog.node.client;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayDeque;
-import io.chainlog.protocol.ErrorCode;
-import io.chainlog.transport.security.SecurityContext;
-import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.node.NodeLoop;
-import java.util.concurrent.TimeUnit;
 import io.chainlog.node.NodeRuntime;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.AuthenticationException;
+import io.chainlog.transport.security.SecurityContext;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
 /** Closes the connections of one loop whose credential or log ids are no longer valid. */
 final class SessionChecker {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -50,7 +51,9 @@ final class SessionChecker {
     for (int count = 0; count < CONNECTIONS_PER_TASK && !uncheckedClients.isEmpty(); count++) {
       checkConnection(uncheckedClients.remove());
     }
-    loop.schedule(uncheckedClients.isEmpty() ? INTERVAL_NANOS : TASK_INTERVAL_NANOS, this::checkNextConnections);
+    loop.schedule(
+        uncheckedClients.isEmpty() ? INTERVAL_NANOS : TASK_INTERVAL_NANOS,
+        this::checkNextConnections);
   }
 
   private void checkConnection(ClientChannel client) {

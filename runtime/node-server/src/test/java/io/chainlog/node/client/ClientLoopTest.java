@@ -1,18 +1,18 @@
 package io.chainlog.node.client;
 
-import io.chainlog.transport.InputBudget;
-import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.ProtocolOptions;
-import io.chainlog.transport.security.Credential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.node.TestLoops;
 import io.chainlog.platform.EventLoops;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
+import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.WriteBufferWaterMark;
@@ -37,7 +37,8 @@ class ClientLoopTest {
   private static final int SOCKET_BUFFER_BYTES = 4096;
   private static final int READ_TIMEOUT_MS = 60_000;
 
-  private static final ClientSession SESSION = new ClientSession("", Credential.UNRESTRICTED, 0, 0, ProtocolOptions.ALL, 1 << 20);
+  private static final ClientSession SESSION =
+      new ClientSession("", Credential.UNRESTRICTED, 0, 0, ProtocolOptions.ALL, 1 << 20);
 
   private final NodeLoop nodeLoop = TestLoops.createLoop();
   private final TransitBudget transitBudget = new TransitBudget(1);
@@ -46,7 +47,8 @@ class ClientLoopTest {
           new NodeRuntime(null, null, null, null, null, null, nodeLoop, null, null),
           nodeLoop,
           null,
-transitBudget, new InputBudget(1));
+          transitBudget,
+          new InputBudget(1));
   private final SocketChannel channel = EventLoops.createSocketChannel();
   private final ClientChannel client = new ClientChannel(channel, loop, SESSION);
   private Socket socket;

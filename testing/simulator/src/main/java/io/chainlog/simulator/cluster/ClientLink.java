@@ -1,9 +1,9 @@
 package io.chainlog.simulator.cluster;
 
-import io.chainlog.replication.AppendLoad;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends;

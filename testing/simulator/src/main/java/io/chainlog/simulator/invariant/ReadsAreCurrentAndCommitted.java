@@ -83,8 +83,7 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
       return false;
     }
     boolean skipsNone =
-        offset <= log.getTrimOffset()
-            || log.getEntry(offset - 1).batch().getTimestampMs() < timestampMs;
+        offset == 0 || log.getEntry(offset - 1).batch().getTimestampMs() < timestampMs;
     return skipsNone
         && (offset >= sent.committedAtSend()
             || log.getEntry(offset).batch().getTimestampMs() >= timestampMs);
