@@ -165,9 +165,6 @@ final class DecisionMaker {
       unsettledLogs.remove(logId);
     } else {
       unsettledLogs.add(logId);
-      if (plan.change() == null) {
-        observer.recordToleratedSuspicions(view, nowMs);
-      }
     }
     if (plan.change() != null || !sweptLogs.contains(logId)) {
       return plan.change();

@@ -259,41 +259,6 @@ class FailoverTest {
   }
 
   @Test
-  void backsOffFromFlappingNode() {
-    cluster.nodes.stream().filter(node -> node.replicas.isEmpty()).forEach(ModelNode::killProcess);
-    for (int cycle = 0; cycle < 100; cycle++) {
-      tail.paused = true;
-      cluster.runFor(200);
-      tail.paused = false;
-      cluster.runFor(400);
-    }
-    assertThat(cluster.getStatus().counters().removals()).isBetween(3L, 8L);
-    cluster.waitUntilWhole(33_000);
-  }
-
-  @Test
-  void toleratesShortStallsOnlyWhileTheyAreCommon() {
-    for (int cycle = 0; cycle < 60; cycle++) {
-      ModelNode stalled = cluster.getMember(cycle % 2);
-      stalled.paused = true;
-      cluster.runFor(200);
-      stalled.paused = false;
-      cluster.runFor(800);
-    }
-    assertThat(cluster.getStatus().counters().removals()).isBetween(3L, 5L);
-
-    cluster.waitUntilWhole(10_000);
-    ModelNode crashed = cluster.getMember(2);
-    crashed.killProcess();
-    cluster.waitUntil(40, () -> !cluster.getMemberIds().contains(crashed.id));
-
-    cluster.runFor(15_000);
-    ModelNode paused = cluster.getMember(1);
-    paused.paused = true;
-    cluster.waitUntil(145, () -> !cluster.getMemberIds().contains(paused.id));
-  }
-
-  @Test
   void replacesHeadThatStaysIncomplete() {
     head.copyBytesPerSecond = 0;
     head.replicas.get(0).storedBytes--;

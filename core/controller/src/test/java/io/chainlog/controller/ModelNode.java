@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.CopyProgress;
@@ -13,6 +14,7 @@ import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ReplicaReport.Status;
 import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A node reduced to what the controller sees: it polls, follows the table, suspects members that it
@@ -30,7 +33,9 @@ import java.util.TreeMap;
  */
 final class ModelNode implements PollConnection {
   private static final long STEP_MS = 10;
-  private static final long SUSPICION_TIMEOUT_MS = 100;
+  private static final long LATE_MS = 30;
+  private static final long STALLED_MS = 100;
+  private static final long FAILED_MS = 250;
 
   /** A replica on the disk. */
   static final class Replica {
@@ -42,7 +47,6 @@ final class ModelNode implements PollConnection {
     boolean diverged;
     boolean damagedSuffix;
     long retentionOffset;
-    List<Suspicion> suspicions = List.of();
   }
 
   final String id;
@@ -64,10 +68,10 @@ final class ModelNode implements PollConnection {
   CopyProgress.Blocker copyBlocker = CopyProgress.Blocker.NONE;
   long copyBytesPerSecond = 1L << 30;
   int extraDelayMs;
-  int syncMicros = 1000;
+  boolean busy = true;
 
-  /** The delay of its client threads while it heads a chain. */
-  int headMicros;
+  /** What its peers report about it. */
+  Suspicion.Slowness slowness = Suspicion.Slowness.NONE;
 
   long clusterId;
   long tableVersion;
@@ -76,7 +80,8 @@ final class ModelNode implements PollConnection {
   String rejection;
 
   private final ModelCluster cluster;
-  private final Map<String, Long> faultDurationsMs = new HashMap<>();
+  private final Map<NodeIdentity, Long> faultDurationsMs = new HashMap<>();
+  private List<Suspicion> suspicions = List.of();
   private long msSincePoll;
   private boolean isPollDue;
   private boolean leaderHalted;
@@ -100,10 +105,10 @@ final class ModelNode implements PollConnection {
     chains.clear();
     topics.clear();
     faultDurationsMs.clear();
+    suspicions = List.of();
     for (Replica replica : replicas.values()) {
       replica.epoch = 0;
       replica.status = Status.IDLE;
-      replica.suspicions = List.of();
     }
   }
 
@@ -155,7 +160,7 @@ final class ModelNode implements PollConnection {
       if (replica.epoch != chain.epoch()) {
         replica.epoch = chain.epoch();
         replica.status = Status.IDLE;
-        replica.suspicions = List.of();
+
         isPollDue = true;
       }
     }
@@ -166,19 +171,17 @@ final class ModelNode implements PollConnection {
     if (!running || paused) {
       return;
     }
-    var faultyPeers = new HashSet<String>();
+    updateSuspicions();
     replicas.forEach(
         (logId, replica) -> {
           ChainConfiguration chain = chains.get(logId);
           if (chain != null) {
-            var before = List.of(replica.status, replica.suspicions, replica.complete);
-            updateReplica(chain, replica, faultyPeers);
-            isPollDue |=
-                !before.equals(List.of(replica.status, replica.suspicions, replica.complete));
+            var before = List.of(replica.status, replica.complete);
+            updateReplica(chain, replica);
+            isPollDue |= !before.equals(List.of(replica.status, replica.complete));
           }
         });
-    faultDurationsMs.keySet().retainAll(faultyPeers);
-    faultyPeers.forEach(peerId -> faultDurationsMs.merge(peerId, STEP_MS, Long::sum));
+
     msSincePoll += STEP_MS;
     if (isPollDue || msSincePoll >= 100 + extraDelayMs) {
       sendPoll();
@@ -193,12 +196,12 @@ final class ModelNode implements PollConnection {
     }
   }
 
-  private void updateReplica(ChainConfiguration chain, Replica replica, Set<String> faultyPeers) {
+  private void updateReplica(ChainConfiguration chain, Replica replica) {
     boolean isMember = chain.findMemberIndex(identity) >= 0;
     if (replica.diverged) {
       replica.status = Status.DIVERGED;
     } else if (isMember && chain.mode() == ChainConfiguration.Mode.RUNNING) {
-      replica.suspicions = collectSuspicions(chain, faultyPeers);
+
       if (chain.members().stream().allMatch(member -> isInEpoch(member.identity(), chain))) {
         replica.status = Status.ACTIVE;
         replica.position = new LogPosition(chain.epoch(), cluster.endOffset);
@@ -255,27 +258,46 @@ final class ModelNode implements PollConnection {
     return peer.diskStalled && !diskStalled ? Suspicion.Reason.DISK_STALLED : null;
   }
 
-  private List<Suspicion> collectSuspicions(ChainConfiguration chain, Set<String> faultyPeers) {
-    var suspicions = new ArrayList<Suspicion>();
-    for (ChainMember member : chain.members()) {
-      String peerId = member.identity().nodeId();
-      Suspicion.Reason reason = findFault(member.identity());
-      if (reason != null) {
-        faultyPeers.add(peerId);
-        if (reason == Suspicion.Reason.DISCONNECTED
-            || faultDurationsMs.getOrDefault(peerId, 0L) >= SUSPICION_TIMEOUT_MS) {
-          suspicions.add(new Suspicion(peerId, reason));
-        }
-      }
-    }
-    return suspicions;
+  private void updateSuspicions() {
+    List<NodeIdentity> peers =
+        chains.values().stream()
+            .map(
+                chain ->
+                    Stream.concat(
+                            chain.members().stream().map(ChainMember::identity),
+                            chain.learners().stream())
+                        .toList())
+            .filter(processes -> processes.contains(identity))
+            .flatMap(List::stream)
+            .filter(peer -> !peer.nodeId().equals(id))
+            .distinct()
+            .toList();
+    faultDurationsMs.keySet().retainAll(peers);
+    List<Suspicion> next =
+        peers.stream()
+            .map(this::assessPeer)
+            .filter(found -> found.isCurrent() || found.slowness() != Suspicion.Slowness.NONE)
+            .toList();
+    isPollDue |= !next.equals(suspicions);
+    suspicions = next;
   }
 
-  private NodeDelay measureDelay() {
-    var indexes = chains.values().stream().map(chain -> chain.findMemberIndex(identity)).toList();
-    return indexes.stream().anyMatch(index -> index >= 0)
-        ? new NodeDelay(syncMicros, 200, indexes.contains(0) ? headMicros : 0)
-        : NodeDelay.UNKNOWN;
+  private Suspicion assessPeer(NodeIdentity peer) {
+    Suspicion.Reason reason = findFault(peer);
+    long durationMs = reason == null ? 0 : faultDurationsMs.getOrDefault(peer, 0L) + STEP_MS;
+    faultDurationsMs.put(peer, durationMs);
+    Severity severity = durationMs > LATE_MS ? Severity.LATE : Severity.NONE;
+    if (durationMs > STALLED_MS || reason == Suspicion.Reason.DISCONNECTED) {
+      severity = Severity.STALLED;
+    }
+    return new Suspicion(
+        peer,
+        durationMs > FAILED_MS ? Severity.FAILED : severity,
+        reason == null ? Suspicion.Reason.SILENT : reason,
+        0,
+        severity,
+        cluster.getNode(peer.nodeId()).slowness,
+        false);
   }
 
   Poll createPoll() {
@@ -302,7 +324,7 @@ final class ModelNode implements PollConnection {
                         replica.storedBytes,
                         0,
                         copyBlocker),
-                    replica.suspicions)));
+                    busy ? ChainActivity.BUSY : ChainActivity.IDLE)));
     var descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", "", rack);
     return new Poll(
         clusterId,
@@ -314,7 +336,8 @@ final class ModelNode implements PollConnection {
         majorityContact,
         1L << 50,
         extraDelayMs,
-        measureDelay(),
+        NodeDelay.UNKNOWN,
+        suspicions,
         reports,
         leaderHalted ? List.copyOf(topics.values()) : List.of());
   }

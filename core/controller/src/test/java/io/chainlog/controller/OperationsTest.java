@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -156,7 +157,7 @@ class OperationsTest {
     var cluster = ModelCluster.startCluster(3, 2, 100L << 30);
     ModelNode target = startMoveToNewNode(cluster);
 
-    target.syncMicros = 50_000;
+    target.slowness = Suspicion.Slowness.LASTING;
     cluster.runFor(60_000);
 
     assertThat(cluster.getChanges())

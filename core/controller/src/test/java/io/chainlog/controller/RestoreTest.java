@@ -40,8 +40,7 @@ class RestoreTest {
     cluster.logBytes = 0;
     head.killProcess();
     cluster.endOffset = 5000;
-    // The middle gets a head of the later topic first.
-    cluster.waitUntilChain(3000, tail, middle, spare);
+    cluster.waitUntilChain(3000, middle, tail, spare);
     long epoch = cluster.getLog().epoch();
 
     cluster.replaceLeader(oldSnapshot);

@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import org.junit.jupiter.api.Test;
@@ -15,26 +16,11 @@ class SlowMemberTest {
   private final ModelNode tail = cluster.getMember(2);
 
   @Test
-  void handsOverOverloadedHeadWithoutCopy() {
-    head.headMicros = 100_000;
-    cluster.waitUntilChain(4500, middle, head, tail);
-    assertThat(cluster.getStatus().nodes())
-        .filteredOn(node -> node.state() == NodeStatus.State.SLOW)
-        .extracting(NodeStatus::id)
-        .containsExactly(head.id);
-
-    cluster.runFor(120_000);
-    assertThat(cluster.getChanges()).hasSize(1);
-    assertThat(cluster.getChanges().getFirst().reason()).contains("clientMicros=100000");
-    assertThat(cluster.copiedBytes).isZero();
-  }
-
-  @Test
   void gathersNoHeadsOnOneNode() {
     var denseCluster = ModelCluster.startCluster(6, 64, 0);
     denseCluster.nodes.subList(0, 3).forEach(node -> pauseBriefly(denseCluster, node));
     var headCounts = denseCluster.getStatus().nodes().stream().map(NodeStatus::headCount).toList();
-    denseCluster.nodes.subList(3, 5).forEach(node -> node.headMicros = 100_000);
+    denseCluster.nodes.subList(3, 5).forEach(node -> node.slowness = Slowness.PRESENT);
     denseCluster.runFor(6000);
 
     var nodes = denseCluster.getStatus().nodes();
@@ -54,7 +40,7 @@ class SlowMemberTest {
 
   @Test
   void removesSlowMemberOnceSpareJoinsAndKeepsItsReplica() {
-    head.syncMicros = 50_000;
+    head.slowness = Slowness.LASTING;
     cluster.waitUntil(8000, () -> !cluster.getMemberIds().contains(head.id));
     cluster.runFor(100);
 
@@ -65,9 +51,9 @@ class SlowMemberTest {
 
   @Test
   void keepsSecondSlowMemberUntilTheFirstCopyEnds() {
-    tail.syncMicros = 50_000;
+    tail.slowness = Slowness.LASTING;
     cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(tail.id));
-    middle.syncMicros = 50_000;
+    middle.slowness = Slowness.LASTING;
     cluster.runFor(10_000);
 
     assertThat(cluster.getMemberIds()).startsWith(head.id, middle.id);
@@ -75,42 +61,19 @@ class SlowMemberTest {
 
   @Test
   void readmitsRecoveredMemberInPlaceOfLongCopy() {
-    tail.syncMicros = 50_000;
+    tail.slowness = Slowness.LASTING;
     cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(tail.id));
-    tail.syncMicros = 1000;
+    tail.slowness = Slowness.NONE;
 
     cluster.waitUntilChain(25_000, head, middle, tail);
     assertThat(cluster.copiedBytes).isLessThan(LOG_BYTES / 3);
   }
 
   @Test
-  void ignoresShortSlownessAndEquallySlowMembers() {
-    tail.syncMicros = 500_000;
-    cluster.runFor(2000);
-    cluster.nodes.forEach(node -> node.syncMicros = 200_000);
-    tail.syncMicros = 500_000;
-    cluster.runFor(60_000);
-
-    assertThat(cluster.getChanges()).isEmpty();
-  }
-
-  @Test
-  void backsOffWhenTheLogOverloadsEveryHead() {
-    cluster.nodes.forEach(node -> node.headMicros = 100_000);
-    cluster.runFor(700_000);
-    int changeCount = cluster.getChanges().size();
-    cluster.runFor(300_000);
-
-    assertThat(changeCount).isBetween(2, 20);
-    assertThat(cluster.getChanges().size() - changeCount).isLessThanOrEqualTo(3);
-    assertThat(cluster.copiedBytes).isZero();
-  }
-
-  @Test
   void prefersSlowMemberToShortChain() {
     var smallCluster = ModelCluster.startCluster(3, 1, LOG_BYTES);
     ModelNode slowNode = smallCluster.getMember(2);
-    slowNode.syncMicros = 50_000;
+    slowNode.slowness = Slowness.LASTING;
     smallCluster.runFor(10_000);
     assertThat(smallCluster.getChanges()).isEmpty();
 

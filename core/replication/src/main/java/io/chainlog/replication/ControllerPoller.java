@@ -2,6 +2,7 @@ package io.chainlog.replication;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.health.SendTimes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +36,7 @@ final class ControllerPoller {
   private static final long IDLE_INTERVAL_NANOS =
       POLL_INTERVAL_NANOS + TimeUnit.MILLISECONDS.toNanos(IDLE_EXTRA_DELAY_MS);
 
-  private static final long URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
   private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 

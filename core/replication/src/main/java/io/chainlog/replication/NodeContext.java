@@ -7,17 +7,14 @@ import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;
-import io.chainlog.replication.health.NodeHealth;
+import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.storage.NodeStore;
 import java.util.concurrent.TimeUnit;
 
 /** What all replicas of a node share. */
 public final class NodeContext {
-  /** The period of heartbeats, retries and timeouts. */
+  /** The period of retries and timeouts. */
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-  /** The period of an idle replica's heartbeats. */
-  public static final long IDLE_ROUND_NANOS = 16 * TICK_NANOS;
 
   private final NodeIdentity identity;
   private final NodeStore store;
@@ -28,7 +25,7 @@ public final class NodeContext {
   private final MemoryLimits memoryLimits;
   private final AppendBudget appendBudget;
   private final ByteBudget readAheadBudget;
-  private final NodeHealth health;
+  private final PeerHealthMonitor health;
   private final BulkPacer bulkPacer;
   private final DataDestroyer destroyer;
 
@@ -46,7 +43,9 @@ public final class NodeContext {
     this.memoryLimits = new MemoryLimits(environment.getMaxHeapBytes());
     this.appendBudget = new AppendBudget(memoryLimits);
     this.readAheadBudget = new ByteBudget(memoryLimits.getReadAheadBytes());
-    this.health = new NodeHealth(scheduler, environment::getRunQueueDelayNanos);
+    this.health =
+        new PeerHealthMonitor(
+            scheduler, new MonitorEnvironment(), environment.getMinimumFailureTimeoutNanos());
     this.destroyer = new DataDestroyer(identity, store, table::findChain);
     this.bulkPacer = new BulkPacer(scheduler);
   }
@@ -87,7 +86,7 @@ public final class NodeContext {
     return readAheadBudget;
   }
 
-  public NodeHealth getHealth() {
+  public PeerHealthMonitor getHealth() {
     return health;
   }
 
@@ -113,5 +112,27 @@ public final class NodeContext {
 
   public boolean isPeerWritable(NodeIdentity target) {
     return environment.isPeerWritable(target.nodeId());
+  }
+
+  private final class MonitorEnvironment implements PeerHealthMonitor.Environment {
+    @Override
+    public void sendMessage(NodeIdentity target, PeerMessage message) {
+      NodeContext.this.sendMessage(target, message);
+    }
+
+    @Override
+    public void reportSuspicions() {
+      requestUrgentPoll();
+    }
+
+    @Override
+    public void recordRoundTrip(long roundTripNanos) {
+      bulkPacer.recordRoundTrip(roundTripNanos);
+    }
+
+    @Override
+    public long getSyncDelayNanos() {
+      return store.getSyncDelayNanos();
+    }
   }
 }

@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * {@link #flushOutput} after each group of them, so that the group shares batches, syncs and sends.
  */
 public final class NodeCore {
-  /** An idle replica whose heartbeat has no reply after this time returns to the full rate. */
-  private static final long IDLE_REPLY_TIMEOUT_NANOS = 2 * NodeContext.TICK_NANOS;
 
   /**
    * A chain at its minimum length cannot release a member, so a shutdown does not wait for ever.
@@ -88,6 +86,7 @@ public final class NodeCore {
     store
         .getLogs()
         .forEach(log -> replicas.put(log.getLogId(), new Replica(context, log, flushQueue)));
+    context.getHealth().startMonitor();
     handleTick();
   }
 
@@ -101,7 +100,7 @@ public final class NodeCore {
     Replica replica =
         request instanceof Request.GetRoute query ? replicas.get(query.logId()) : null;
     if (replica != null) {
-      replica.recordActivity();
+      replica.handleRouteQuery(connection);
     }
     router.handleRequest(connection, request);
   }
@@ -113,7 +112,11 @@ public final class NodeCore {
   public void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
     context.getHealth().recordMessage(sender);
     Replica replica = replicas.get(message.logId());
-    if (replica != null) {
+    if (message instanceof PeerMessage.Probe probe) {
+      context.getHealth().handleProbe(sender, probe);
+    } else if (message instanceof PeerMessage.ProbeReply reply) {
+      context.getHealth().handleProbeReply(sender, reply);
+    } else if (replica != null) {
       replica.handlePeerMessage(sender, message);
     } else if (message instanceof PeerMessage.Fetch fetch) {
       context.sendMessage(
@@ -126,7 +129,6 @@ public final class NodeCore {
   /** A connection to {@code peer} was closed or refused. */
   public void handlePeerDisconnect(NodeIdentity peer) {
     context.getHealth().recordDisconnect(peer);
-    replicas.values().forEach(Replica::handlePeerDisconnect);
   }
 
   public void handlePollReply(String controllerAddress, PollReply reply) {
@@ -156,7 +158,6 @@ public final class NodeCore {
   /** Produces the output of all inputs since the last call, and starts the next sync. */
   public void flushOutput() {
     if (idleTickScheduled && !(isIdle() && poller.computeIdleDelayNanos() > 0)) {
-      context.getHealth().handleTick();
       scheduleTick(0);
     }
     flushQueue.flushReplicas();
@@ -225,6 +226,7 @@ public final class NodeCore {
         store.getFreeDiskBytes(),
         poller.getExtraDelayMs(),
         getDelays().getDelay(),
+        context.getHealth().listSuspicions(),
         createReports(),
         leaderHalted ? getTable().getTopics() : List.of());
   }
@@ -240,23 +242,20 @@ public final class NodeCore {
   }
 
   private void handleTick() {
-    context.getHealth().handleTick();
     context.getBulkPacer().handleTick();
-    replicas.values().forEach(Replica::handleTick);
+    long nowNanos = scheduler.getMonotonicNanos();
+    replicas.values().forEach(replica -> replica.handleTick(nowNanos));
     boolean idle = isIdle();
     poller.handleTick(idle);
     tableBarrier.handleTick();
     finishShutdownIfSafe();
-    long idleDelayNanos = idle ? poller.computeIdleDelayNanos() : 0;
-    if (idle && replicas.values().stream().anyMatch(Replica::hasUnansweredHeartbeat)) {
-      idleDelayNanos = Math.min(idleDelayNanos, IDLE_REPLY_TIMEOUT_NANOS);
-    }
-    scheduleTick(idleDelayNanos);
+    scheduleTick(idle ? poller.computeIdleDelayNanos() : 0);
   }
 
   private boolean isIdle() {
     return !stopping
         && !tableBarrier.hasWaiters()
+        && !context.getHealth().hasCurrentSuspicion()
         && replicas.values().stream().allMatch(Replica::isIdle);
   }
 
@@ -264,7 +263,6 @@ public final class NodeCore {
   private void scheduleTick(long idleDelayNanos) {
     idleTickScheduled = idleDelayNanos > NodeContext.TICK_NANOS;
     long delayNanos = Math.max(idleDelayNanos, NodeContext.TICK_NANOS);
-    context.getHealth().expectTick(delayNanos);
     tickTimer.setDelay(delayNanos);
   }
 
@@ -304,6 +302,7 @@ public final class NodeCore {
     }
     if (getTable().applyUpdate(update)) {
       poller.setControllerAddresses(update.controllerAddresses());
+      update.nodes().forEach(node -> context.getHealth().handleRegistration(node.identity()));
       update.chains().forEach(this::applyConfiguration);
     } else if (update.version() > getTable().getVersion()) {
       poller.requestUrgentPoll();

@@ -3,6 +3,7 @@ package io.chainlog.replication;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.replication.health.FailureTimeouts;
 
 /** The outputs of a {@link NodeCore}. No method blocks or calls back into it. */
 public interface NodeEnvironment {
@@ -25,9 +26,9 @@ public interface NodeEnvironment {
     return Long.MAX_VALUE;
   }
 
-  /** Returns the core's mean wait for a processor if nodes outnumber the processors, else 0. */
-  default long getRunQueueDelayNanos() {
-    return 0;
+  /** Returns the lower bound of the failure detector's timeout. */
+  default long getMinimumFailureTimeoutNanos() {
+    return FailureTimeouts.DEFAULT_MINIMUM_NANOS;
   }
 
   /** Ends the process with an error: its disk failed or the controller rejected it. */

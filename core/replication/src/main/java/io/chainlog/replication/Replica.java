@@ -1,7 +1,9 @@
 package io.chainlog.replication;
 
+import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
@@ -17,10 +19,13 @@ import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.replication.chain.ReferenceRole;
 import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
+import io.chainlog.replication.health.ChainMonitor;
 import io.chainlog.replication.read.ReadService;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +46,7 @@ final class Replica {
   private final NodeContext node;
   private final LogStore log;
   private final LeaseGrants leaseGrants = new LeaseGrants();
-  private final IdleTracker idleTracker = new IdleTracker();
+  private final ChainMonitor monitor;
   private final ReadService reads;
   private final RangeCopier copier;
   private final CopySource copySource;
@@ -59,6 +64,7 @@ final class Replica {
     this.node = node;
     this.log = log;
     this.context = new ReplicaContext(node, log, () -> flushQueue.requestFlush(this));
+    this.monitor = new ChainMonitor(node.getHealth(), node.getScheduler(), node::requestUrgentPoll);
     this.reads = new ReadService(context);
     this.copier = new RangeCopier(context);
     this.copySource = new CopySource(context);
@@ -66,20 +72,20 @@ final class Replica {
   }
 
   boolean isIdle() {
-    return role == null || idleTracker.isIdle();
+    return role == null || monitor.isIdle();
   }
 
-  /** An idle member starts a round at once, which gets a head its lease and finds a failure. */
+  /** Records that a client uses the log, so that all members watch each other at the full rate. */
   void recordActivity() {
-    if (idleTracker.isIdle() && role instanceof MemberRole member) {
-      member.getHeartbeats().setIdle(false);
-      member.getHeartbeats().startRound();
+    if (monitor.recordRequest() && role instanceof MemberRole member && !member.isHead()) {
+      member.getHeartbeats().announceActivity();
     }
-    idleTracker.recordActivity();
   }
 
-  boolean hasUnansweredHeartbeat() {
-    return role instanceof MemberRole member && !member.getHeartbeats().isEveryMemberHealthy();
+  /** A client asks for the route when the head does not answer it. */
+  void handleRouteQuery(ClientConnection connection) {
+    recordActivity();
+    monitor.recordRouteQuery(connection);
   }
 
   boolean isMember() {
@@ -91,13 +97,16 @@ final class Replica {
   }
 
   boolean isIdleHead() {
-    return appends != null && idleTracker.isIdle();
+    return appends != null && !monitor.isBusy();
   }
 
   void applyConfiguration(ChainConfiguration next) {
     boolean newEpoch = next.epoch() != getEpoch();
+    if (newEpoch && configuration != null && role instanceof MemberRole member) {
+      monitor.handleEpochEnd(configuration, next, member.getStallNanos());
+    }
     configuration = next;
-    idleTracker.recordActivity();
+    monitor.recordWork();
     int memberIndex = diverged ? -1 : next.findMemberIndex(node.getIdentity());
     boolean learner =
         !diverged && !next.members().isEmpty() && next.learners().contains(node.getIdentity());
@@ -114,6 +123,7 @@ final class Replica {
     } else if (newEpoch || !(role instanceof LearnerRole)) {
       changeRole(new LearnerRole(context, next));
     }
+    monitor.setPeers(role == null ? List.of() : listPeers(next));
     if (role != null) {
       role.updateLearners(next.learners());
     }
@@ -136,6 +146,7 @@ final class Replica {
   void stopReplica() {
     changeRole(null);
     reads.setRole(null);
+    monitor.setPeers(List.of());
     copier.setConfiguration(null);
   }
 
@@ -165,10 +176,13 @@ final class Replica {
   }
 
   void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
-    if (message instanceof PeerMessage.Replicate
-        || message instanceof PeerMessage.CopyMessage
-        || (message instanceof PeerMessage.Heartbeat heartbeat && heartbeat.leaseMs() > 0)) {
-      recordActivity();
+    if (message instanceof PeerMessage.Replicate replicate && !replicate.batch().isMarker()) {
+      monitor.recordEntries();
+    } else if (message instanceof PeerMessage.Heartbeat heartbeat && heartbeat.busy()) {
+      monitor.recordRequest();
+    } else if (message instanceof PeerMessage.CopyMessage
+        || message instanceof PeerMessage.Follow) {
+      monitor.recordWork();
     }
     switch (message) {
       case PeerMessage.RangeQuery query ->
@@ -185,29 +199,17 @@ final class Replica {
     context.requestFlush();
   }
 
-  void handlePeerDisconnect() {
-    if (role instanceof MemberRole member) {
-      member.getHeartbeats().updateSuspicions();
-      if (!member.getHeartbeats().isEveryMemberHealthy()) {
-        recordActivity();
-      }
-    }
-  }
-
-  void handleTick() {
-    if (role == null || configuration == null) {
+  void handleTick(long nowNanos) {
+    if (role == null || configuration == null || !monitor.isTickDue(nowNanos)) {
       return;
     }
-    if (hasPendingWork(configuration)) {
-      idleTracker.recordActivity();
+    if (appends != null
+        && (appends.hasWaitingAppends() || log.getCommitOffset() < log.getEndOffset())) {
+      monitor.recordRequest();
+    } else if (hasPendingWork(configuration)) {
+      monitor.recordWork();
     }
-    if (!idleTracker.admitTick(node.getNowNanos())) {
-      return;
-    }
-    if (role instanceof MemberRole member) {
-      member.getHeartbeats().setIdle(idleTracker.isIdle());
-    }
-    // Subscription heartbeats come first, so that they share the round that the role starts.
+    monitor.handleTick(isChainDelayed(), 0, nowNanos);
     reads.handleTick();
     role.handleTick();
     copier.handleTick();
@@ -223,6 +225,9 @@ final class Replica {
   void flushReplica() {
     if (role == null) {
       return;
+    }
+    if (monitor.isBusy() && role instanceof MemberRole member && member.isHead()) {
+      member.getHeartbeats().renewLease();
     }
     if (appends != null) {
       appends.flushAppends();
@@ -267,12 +272,37 @@ final class Replica {
         context.computeAppendBytesPerSecond(),
         context.computeAppendsPerSecond(),
         copier.createProgress(),
-        role instanceof MemberRole member ? member.getHeartbeats().collectSuspicions() : List.of());
+        createActivity());
+  }
+
+  private ChainActivity createActivity() {
+    if (!(role instanceof MemberRole member)) {
+      return ChainActivity.IDLE;
+    }
+    boolean isSynced = !log.getDurablePosition().isBefore(log.getEndPosition());
+    return monitor.createActivity(
+        member.isHead() ? member.getStallNanos() : 0,
+        isSynced ? 0 : node.getStore().getSyncDelayNanos());
+  }
+
+  /** Returns the registered processes of the other members and learners. */
+  private List<NodeIdentity> listPeers(ChainConfiguration chain) {
+    return Stream.concat(
+            chain.members().stream().map(ChainMember::identity), chain.learners().stream())
+        .filter(peer -> !peer.nodeId().equals(node.getIdentity().nodeId()))
+        .map(peer -> node.getTable().findNode(peer.nodeId()))
+        .filter(Objects::nonNull)
+        .map(NodeDescriptor::identity)
+        .toList();
+  }
+
+  private boolean isChainDelayed() {
+    return !(role instanceof MemberRole member && member.isActive())
+        || member.getStallNanos() > NodeContext.TICK_NANOS;
   }
 
   private boolean hasPendingWork(ChainConfiguration chain) {
-    return !(role instanceof MemberRole member && member.isActive())
-        || !member.getHeartbeats().isEveryMemberHealthy()
+    return !(role instanceof MemberRole member && member.isSettled())
         || !chain.learners().isEmpty()
         || reads.hasSubscriptions()
         || (appends != null && appends.hasWaitingAppends())

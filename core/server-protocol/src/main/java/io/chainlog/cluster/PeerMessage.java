@@ -57,20 +57,45 @@ public sealed interface PeerMessage {
   record Commit(int logId, long epoch, long commitOffset) implements PeerMessage {}
 
   /**
-   * Serves the read barrier, the head's lease and failure detection.
+   * Serves the read barrier and the head's lease.
    *
    * @param leaseMs from the head, the duration of the lease that it asks for; otherwise 0
-   * @param syncDelayMs the age of the oldest write that the sender's disk has not synced
+   * @param busy whether clients are using the log at the sender
    */
   @Tag(6)
-  record Heartbeat(
-      int logId, long epoch, long sequence, int leaseMs, int syncDelayMs, boolean diskFull)
+  record Heartbeat(int logId, long epoch, long sequence, int leaseMs, boolean busy)
       implements PeerMessage {}
 
   /** The sender is still in this epoch. {@code commitOffset} is {@link #NO_OFFSET} until active. */
   @Tag(7)
-  record HeartbeatReply(int logId, long epoch, long sequence, long commitOffset)
+  record HeartbeatReply(int logId, long epoch, long sequence, long commitOffset, boolean diskFull)
       implements PeerMessage {}
+
+  /** A message of the failure detector, which belongs to no log. */
+  sealed interface NodeMessage extends PeerMessage {
+    @Override
+    default int logId() {
+      return -1;
+    }
+
+    @Override
+    default long epoch() {
+      return 0;
+    }
+  }
+
+  @Tag(13)
+  record Probe(long sequence) implements NodeMessage {}
+
+  /**
+   * The immediate answer to a {@link Probe}.
+   *
+   * @param pendingSyncNanos the age of the oldest write that the sender's disk has not synced
+   * @param recentSyncNanos the duration of the sender's last sync, or 0 if its disk is idle
+   */
+  @Tag(14)
+  record ProbeReply(long sequence, long pendingSyncNanos, long recentSyncNanos)
+      implements NodeMessage {}
 
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)

@@ -12,6 +12,7 @@ import java.util.List;
  * @param stopping whether the process waits to leave its chains so that it can exit
  * @param majorityContact whether a recent poll was confirmed, without which a head admits nothing
  * @param extraDelayMs how much later than usual the next poll may follow, because the node is idle
+ * @param suspicions at most one for each peer
  * @param replicas a report for every replica on the node's disk
  * @param topics those of the node's table after a {@link PollReply.Halted}, and otherwise none
  */
@@ -26,5 +27,6 @@ public record Poll(
     long freeDiskBytes,
     int extraDelayMs,
     NodeDelay delay,
+    List<Suspicion> suspicions,
     List<ReplicaReport> replicas,
     List<TopicDescriptor> topics) {}

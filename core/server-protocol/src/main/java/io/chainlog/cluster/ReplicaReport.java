@@ -29,7 +29,7 @@ public record ReplicaReport(
     long appendBytesPerSecond,
     long appendsPerSecond,
     CopyProgress copy,
-    List<Suspicion> suspicions) {
+    ChainActivity activity) {
 
   /** What the replica does in {@code epoch}. */
   public enum Status {

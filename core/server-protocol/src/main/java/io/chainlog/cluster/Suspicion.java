@@ -1,14 +1,84 @@
 package io.chainlog.cluster;
 
-/** A member's present evidence against another member. It is withdrawn by omission. */
-public record Suspicion(String nodeId, Reason reason) {
+/**
+ * A node's evidence against one peer, for all the logs that they share. It is withdrawn by
+ * omission. Nodes keep the history behind it, so a new controller leader has it with the next poll.
+ *
+ * @param severity how far the present delay is past the reporter's timeout
+ * @param reason what the present delay consists of; meaningless if {@code severity} is {@code NONE}
+ * @param recentSeverity the highest severity, up to {@code STALLED}, whose probation has not ended
+ * @param unfitAsHead whether the reporter recently took over from the suspect as head, because it
+ *     was slow or its clients were late
+ */
+public record Suspicion(
+    NodeIdentity suspect,
+    Severity severity,
+    Reason reason,
+    int delayMs,
+    Severity recentSeverity,
+    Slowness slowness,
+    boolean unfitAsHead) {
+
+  /**
+   * In ascending order. The more a reconfiguration costs, the higher the severity that it needs.
+   */
+  public enum Severity {
+    NONE,
+    /** Justifies a swap with a standby. */
+    LATE,
+    /** Justifies a shorter chain, or another head. */
+    STALLED,
+    /** Justifies any change, also on the evidence of one reporter and in an idle log. */
+    FAILED;
+
+    public boolean isAtLeast(Severity other) {
+      return compareTo(other) >= 0;
+    }
+  }
+
   /** The kind of evidence. */
   public enum Reason {
     /** The connection was closed or refused, and nothing has arrived since. */
     DISCONNECTED,
-    /** Nothing arrived, or no heartbeat was answered, within the timeout while the reporter ran. */
+    /** A probe took, or has been unanswered for, longer than the link's normal round trip. */
     SILENT,
-    /** Its sync has taken longer than the timeout, while the reporter's syncs complete. */
+    /** Its sync is taking long, while the reporter's syncs complete. */
     DISK_STALLED
+  }
+
+  /** Whether the suspect is usually or repeatedly much slower than the reporter's other peers. */
+  public enum Slowness {
+    NONE,
+    /** It was {@code LASTING}, and the probation has not ended. */
+    EARLIER,
+    /** Justifies a swap with a standby, or a handover. */
+    PRESENT,
+    /** Justifies a copy of the log to a spare. */
+    LASTING;
+
+    public boolean isAtLeast(Slowness other) {
+      return compareTo(other) >= 0;
+    }
+  }
+
+  /** Returns the suspicion of a peer without a history. */
+  public static Suspicion createSuspicion(NodeIdentity suspect, Severity severity, Reason reason) {
+    Severity recentSeverity = severity == Severity.FAILED ? Severity.STALLED : severity;
+    return new Suspicion(suspect, severity, reason, 0, recentSeverity, Slowness.NONE, false);
+  }
+
+  /** Returns whether the suspect is delayed now, and not only on probation. */
+  public boolean isCurrent() {
+    return severity != Severity.NONE;
+  }
+
+  /** Returns whether the two differ at most in the details that no decision depends on. */
+  public boolean hasSameVerdict(Suspicion other) {
+    return suspect.equals(other.suspect)
+        && severity == other.severity
+        && (reason == other.reason || !isCurrent())
+        && recentSeverity == other.recentSeverity
+        && slowness == other.slowness
+        && unfitAsHead == other.unfitAsHead;
   }
 }

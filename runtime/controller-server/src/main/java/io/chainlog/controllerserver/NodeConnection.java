@@ -116,11 +116,11 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
 
   private static boolean mayNeedDecision(Poll poll) {
     for (ReplicaReport report : poll.replicas()) {
-      if (report.status() != ReplicaReport.Status.ACTIVE || !report.suspicions().isEmpty()) {
+      if (report.status() != ReplicaReport.Status.ACTIVE) {
         return true;
       }
     }
-    return poll.stopping();
+    return poll.stopping() || !poll.suspicions().isEmpty();
   }
 
   /** Runs on the core's thread. */

@@ -146,6 +146,7 @@ class ControllerServerTest {
                   0,
                   NodeDelay.UNKNOWN,
                   List.of(),
+                  List.of(),
                   List.of())));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();

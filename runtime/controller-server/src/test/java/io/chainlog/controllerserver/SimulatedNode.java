@@ -109,8 +109,7 @@ final class SimulatedNode {
     // Every log grows as under 1,000 appends a second.
     Poll poll = node.createPoll(System.currentTimeMillis());
     if (leader != null) {
-      if (reportNanos == 0
-          && poll.replicas().stream().anyMatch(report -> !report.suspicions().isEmpty())) {
+      if (reportNanos == 0 && !poll.suspicions().isEmpty()) {
         reportNanos = System.nanoTime();
       }
       shared.sendDelayRecorder().accept(System.nanoTime() - intendedNanos);

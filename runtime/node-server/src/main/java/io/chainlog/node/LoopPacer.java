@@ -40,7 +40,7 @@ final class LoopPacer {
   private long iterationStartNanos;
   private long iterationEntryCount;
   private long iterationBytes;
-  private long delayNanos;
+
   private boolean loaded;
 
   LoopPacer(long intervalNanos, long nowNanos) {
@@ -55,14 +55,10 @@ final class LoopPacer {
     iterationEntryCount += entryCount;
   }
 
-  long getRunQueueDelayNanos() {
-    return delayNanos;
-  }
-
   /** Under load, returns no sooner than one interval after the previous call returned. */
   void awaitNextIteration() {
     long nowNanos = System.nanoTime();
-    delayNanos = SHARES_PROCESSORS ? runQueueDelay.measureDelayNanos(nowNanos) : 0;
+    long delayNanos = SHARES_PROCESSORS ? runQueueDelay.measureDelayNanos(nowNanos) : 0;
     long pauseNanos = iterationStartNanos + finishIteration(nowNanos, delayNanos) - nowNanos;
     if (pauseNanos > MIN_PAUSE_NANOS) {
       LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);

@@ -96,11 +96,6 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
-  public long getRunQueueDelayNanos() {
-    return runtime.coreLoop().getRunQueueDelayNanos();
-  }
-
-  @Override
   public void stopWithError(String reason) {
     runtime.coreLoop().failNode(new IOException(reason));
   }

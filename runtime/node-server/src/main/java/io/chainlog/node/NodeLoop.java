@@ -57,10 +57,6 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     pacer.recordEntries(entryCount, byteCount);
   }
 
-  long getRunQueueDelayNanos() {
-    return pacer.getRunQueueDelayNanos();
-  }
-
   /** Stops the node. Any thread may call this. */
   public void failNode(Throwable cause) {
     stopRequest.completeExceptionally(cause);

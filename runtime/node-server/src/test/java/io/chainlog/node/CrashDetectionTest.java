@@ -80,6 +80,7 @@ class CrashDetectionTest {
               0,
               NodeDelay.UNKNOWN,
               List.of(),
+              List.of(),
               List.of());
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
@@ -94,8 +95,14 @@ class CrashDetectionTest {
 
       sockets.get(Purpose.FIRST_LIVENESS).close();
 
-      var expected = new Suspicion("peer", Suspicion.Reason.DISCONNECTED);
-      await().until(() -> listSuspicions().contains(expected));
+      await()
+          .until(
+              () ->
+                  listSuspicions().stream()
+                      .anyMatch(
+                          suspicion ->
+                              suspicion.suspect().nodeId().equals("peer")
+                                  && suspicion.reason() == Suspicion.Reason.DISCONNECTED));
     } finally {
       for (Socket socket : sockets.values()) {
         socket.close();
@@ -104,7 +111,7 @@ class CrashDetectionTest {
   }
 
   private List<Suspicion> listSuspicions() {
-    return cluster.controller.getPolls().get("head").replicas().getFirst().suspicions();
+    return cluster.controller.getPolls().get("head").suspicions();
   }
 
   private static ByteBuf readFrame(Socket socket) throws IOException {

@@ -62,18 +62,14 @@ class NodeServerTest {
     cluster.servers.get("middle").awaitTermination();
     assertThat(cluster.controller.getPolls().get("middle").stopping()).isTrue();
     client.sendRequest(createAppend(LOG_ID, "truck", 1, 10));
-    var suspicion = new Suspicion("middle", Suspicion.Reason.DISCONNECTED);
     await()
         .until(
             () ->
-                cluster
-                    .controller
-                    .getPolls()
-                    .get("head")
-                    .replicas()
-                    .getFirst()
-                    .suspicions()
-                    .contains(suspicion));
+                cluster.controller.getPolls().get("head").suspicions().stream()
+                    .anyMatch(
+                        suspicion ->
+                            suspicion.suspect().nodeId().equals("middle")
+                                && suspicion.reason() == Suspicion.Reason.DISCONNECTED));
 
     cluster.controller.publishChain(List.of("head", "tail"));
     assertThat(client.receiveResponse()).isEqualTo(new Response.Acknowledged(1, 1, 0));

@@ -4,8 +4,8 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.planning.NodeHealth;
 import io.chainlog.controller.planning.NodeView;
-import io.chainlog.controller.planning.Slowness;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
@@ -167,7 +167,7 @@ public final class StaleStateGuard {
   }
 
   private static NodeView createView(NodeRecord node, @Nullable Poll poll, long silenceMs) {
-    return new NodeView(node, poll, false, silenceMs, 0, false, Slowness.NONE);
+    return new NodeView(node, poll, false, silenceMs, 0, NodeHealth.HEALTHY);
   }
 
   private List<NodeView> findMissingNodes(long nowMs) {

@@ -129,10 +129,10 @@ public final class StatusBuilder {
           ? NodeStatus.State.DRAINING
           : NodeStatus.State.DRAINED;
     }
-    if (node.isSlow()) {
+    if (node.isSlow() || node.health().unfitAsHead()) {
       return NodeStatus.State.SLOW;
     }
-    return node.inBackoff() ? NodeStatus.State.BACKOFF : NodeStatus.State.UP;
+    return node.health().inBackoff() ? NodeStatus.State.BACKOFF : NodeStatus.State.UP;
   }
 
   /** Lists no members, because those of a stale table may have been replaced. */

@@ -42,30 +42,6 @@ public final class Balancer {
     return changes;
   }
 
-  /** Returns a handover from a slow head, or null. */
-  static Change.@Nullable PutLog planSlowHeadHandover(ChainHealth health, Placement placement) {
-    ChainView view = health.getView();
-    List<ReplicaView> members = health.getWorkingMembers();
-    if (!view.log().isActive()
-        || !health.getFailures().isEmpty()
-        || !members.getFirst().node().isSlow()
-        || !members.stream().allMatch(member -> member.node().isLive())) {
-      return null;
-    }
-    NodeLoads loads = placement.getLoads();
-    NodeView head = members.getFirst().node();
-    return health.getStayingMembers().stream()
-        .filter(member -> member.node().acceptsPlannedRole() && member.holdsWholeLog())
-        .filter(member -> CoverageRule.coversAlone(view.log().epochs(), member.getIdentity()))
-        .filter(member -> placement.hasHeadCapacity(member.getId()))
-        .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
-        .map(
-            target ->
-                ChainPlanner.planHandover(
-                    health, target, "head %s %s".formatted(head.getId(), head.formatSlowness())))
-        .orElse(null);
-  }
-
   /** Half of the log, or an amount that takes a few seconds. */
   private static long getMaxReturnBytes(ChainView view) {
     return Math.max(view.getLogBytes() / 2, 256L << 20);
@@ -85,7 +61,7 @@ public final class Balancer {
     int headCount = loads.countHeads(headId);
     ReplicaView target =
         members.stream()
-            .filter(member -> member.node().isSteady())
+            .filter(member -> member.node().isSteady() && member.node().acceptsHeadRole())
             .filter(member -> loads.countHeads(member.getId()) <= headCount - 2)
             .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
             .orElse(null);

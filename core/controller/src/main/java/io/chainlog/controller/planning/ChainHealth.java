@@ -1,5 +1,7 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.List;
 import java.util.SortedMap;
@@ -79,7 +81,7 @@ public final class ChainHealth {
     if (!view.massSilence() && node.silenceMs() >= Timeouts.SILENT_MEMBER_MS) {
       return new Intent(Departure.AFTER_REPLACEMENT, "does not reach the controllers");
     }
-    if (node.slowness() == Slowness.SLOW_MEMBER) {
+    if (isDueForSlownessRemoval(replica)) {
       return new Intent(Departure.AFTER_REPLACEMENT, node.formatSlowness());
     }
     // If no member has the whole log, another node's copy would stall at the same range.
@@ -118,5 +120,23 @@ public final class ChainHealth {
         .filter(member -> !view.isServing(member))
         .anyMatch(
             member -> view.estimateBytesToCopy(member) > 2 * candidateBytes + MIN_SAVED_BYTES);
+  }
+
+  /** Returns whether two other replicas of a busy log report at least {@code slowness}. */
+  boolean isSlow(ReplicaView member, Slowness slowness) {
+    int reporterCount = 0;
+    for (ReplicaView reporter : view.replicas().values()) {
+      Suspicion suspicion = reporter.node().findSuspicion(member.getIdentity());
+      reporterCount += suspicion != null && suspicion.slowness().isAtLeast(slowness) ? 1 : 0;
+    }
+    return reporterCount >= 2 && view.isBusy();
+  }
+
+  /** A slow head first hands over, which ends most of its load and copies nothing. */
+  private boolean isDueForSlownessRemoval(ReplicaView member) {
+    return !view.isHead(member)
+        && isSlow(member, Slowness.PRESENT)
+        && (isSlow(member, Slowness.LASTING)
+            || !Admission.listStandbys(view, workingMembers, member).isEmpty());
   }
 }

@@ -2,6 +2,8 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Suspicion.Severity;
+import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainHealth.Departure;
 import io.chainlog.controller.state.Change;
@@ -54,9 +56,13 @@ final class ChainPlanner {
         : null;
   }
 
-  /** Returns an epoch with the same members and {@code head} first. All must be working. */
+  /**
+   * Returns an epoch with the same members, all of which must be working, and {@code head} first.
+   * The former head goes last, so that it is not the next successor.
+   */
   static Change.PutLog planHandover(ChainHealth health, ReplicaView head, String reason) {
     var planner = new ChainPlanner(health);
+    planner.members.addLast(planner.members.removeFirst());
     planner.moveToFront(head);
     planner.reasons.add(reason);
     return planner.createEpoch(planner.listMembers());
@@ -94,24 +100,41 @@ final class ChainPlanner {
     return coversAlone(head) ? createEpoch(next) : planFence();
   }
 
-  /** On a tie, the earliest candidate has the longest log, so the fewest appends are sent again. */
+  /** Returns whether {@code member} can take over without a fence. */
+  static boolean canBecomeHead(ChainView view, ReplicaView member) {
+    return member.node().isLive()
+        && member.isComplete()
+        && CoverageRule.coversAlone(view.log().epochs(), member.getIdentity());
+  }
+
+  /**
+   * Orders candidates for the head's role. The second member wins a tie, because clients keep a
+   * connection to it and it has the longest log. Nodes rejoin as tails, so that alone would gather
+   * heads on the nodes that never fail; a node with two more heads than another candidate loses.
+   */
+  static Comparator<ReplicaView> createHeadRanking(ChainHealth health, NodeLoads loads) {
+    ChainView view = health.getView();
+    List<ReplicaView> members = health.getWorkingMembers();
+    boolean isHeadStopping =
+        members.stream().anyMatch(member -> view.isHead(member) && member.node().isStopping());
+    int minHeadCount =
+        members.stream()
+            .filter(member -> !view.isHead(member))
+            .mapToInt(member -> loads.countHeads(member.getId()))
+            .min()
+            .orElse(0);
+    return Comparator.comparing(health::getDeparture)
+        .thenComparing(member -> !member.node().acceptsHeadRole())
+        .thenComparing(member -> !member.holdsWholeLog())
+        // The clients of a stopping head have already moved to the second member.
+        .thenComparing(
+            member -> !isHeadStopping && loads.countHeads(member.getId()) >= minHeadCount + 2);
+  }
+
   private @Nullable ReplicaView chooseSuccessor(NodeLoads loads) {
-    Comparator<ReplicaView> ranking =
-        Comparator.comparing(health::getDeparture)
-            .thenComparing(member -> member.node().isSlow())
-            .thenComparing(member -> !member.holdsWholeLog());
-    // Nodes rejoin as tails, so the chain's order gathers heads on the nodes that never fail.
-    // But the clients of a stopping head have already connected to the next member.
-    if (members.stream().noneMatch(member -> view.isHead(member) && member.node().isStopping())) {
-      ranking =
-          ranking
-              .thenComparing(member -> member.node().inBackoff())
-              .thenComparingInt(member -> loads.countHeads(member.getId()));
-    }
     return members.stream()
-        .filter(member -> !view.isHead(member) && member.node().isLive())
-        .filter(member -> member.isComplete() && coversAlone(member))
-        .min(ranking)
+        .filter(member -> !view.isHead(member) && canBecomeHead(view, member))
+        .min(createHeadRanking(health, loads))
         .orElse(null);
   }
 
@@ -139,10 +162,12 @@ final class ChainPlanner {
 
   private void admitLearners() {
     int missingMemberCount = health.countMissingMembers();
+    List<ReplicaView> retainedMembers = health.getStayingMembers();
     List<ReplicaView> readyLearners =
-        view.getRegisteredLearners().stream()
-            .filter(view::isReadyToJoin)
+        Admission.listLearners(view, retainedMembers, getAdmissionLimit()).stream()
             .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
+            .sorted(
+                Comparator.comparing(learner -> Admission.assessLearner(learner, retainedMembers)))
             .toList();
     for (ReplicaView learner : readyLearners) {
       if (missingMemberCount > 0 || (!hasJoined && health.savesCopying(learner))) {
@@ -154,6 +179,15 @@ final class ChainPlanner {
                 .formatted(learner.getId(), view.estimateBytesToCopy(learner)));
       }
     }
+  }
+
+  private Severity getAdmissionLimit() {
+    if (health.isBelowMinimum()) {
+      return Severity.FAILED;
+    }
+    return health.countLastingMembers() < view.topic().chainLength()
+        ? Severity.STALLED
+        : Severity.LATE;
   }
 
   private void removeMembers() {
@@ -201,7 +235,7 @@ final class ChainPlanner {
       return 0;
     }
     // A slow member keeps its replica until the chain is whole, so it need not wait for the copy.
-    return node.slowness() == Slowness.SLOW_MEMBER && !node.node().draining()
+    return health.isSlow(leaving, Slowness.PRESENT) && !node.node().draining()
         ? view.topic().minChainLength()
         : view.topic().chainLength();
   }

@@ -4,6 +4,7 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.SortedMap;
  * @param recordedCommitOffset the highest commit offset that the controllers have recorded
  * @param epochAgeMs the time for which this leader has known the present epoch
  * @param massSilence whether many nodes fell silent together, so that silence proves nothing
- * @param noiseDelayMs how long a stall must be reported before it counts, while stalls are common
+ * @param headAgeMs the time since this leader saw the head change, or {@link Long#MAX_VALUE}
  * @param replicas every holder, by node id
  */
 public record ChainView(
@@ -28,19 +29,12 @@ public record ChainView(
     long recordedCommitOffset,
     long epochAgeMs,
     boolean massSilence,
-    long noiseDelayMs,
+    long headAgeMs,
     SortedMap<String, ReplicaView> replicas) {
 
   public ChainView withLog(LogRecord next) {
     return new ChainView(
-        next,
-        topic,
-        version,
-        recordedCommitOffset,
-        epochAgeMs,
-        massSilence,
-        noiseDelayMs,
-        replicas);
+        next, topic, version, recordedCommitOffset, epochAgeMs, massSilence, headAgeMs, replicas);
   }
 
   public ChainConfiguration getChain() {
@@ -104,7 +98,10 @@ public record ChainView(
   }
 
   public boolean isStalledLearner(ReplicaView learner) {
-    return learner.durations().learnerMs() >= Timeouts.LEARNER_MS && !isReadyToJoin(learner);
+    return learner.durations().learnerMs() >= Timeouts.LEARNER_MS
+        && (!isReadyToJoin(learner)
+            || Admission.assessLearner(learner, getRegisteredMembers())
+                .isAtLeast(Suspicion.Severity.STALLED));
   }
 
   /** Returns whether the epoch is active on a full chain of live members with the whole log. */
@@ -135,5 +132,11 @@ public record ChainView(
       }
     }
     return offset;
+  }
+
+  /** Returns whether clients are using the log, so that a short delay of a member harms them. */
+  public boolean isBusy() {
+    return getRegisteredMembers().stream()
+        .anyMatch(member -> member.report() != null && member.report().activity().busy());
   }
 }

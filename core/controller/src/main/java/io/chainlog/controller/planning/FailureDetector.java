@@ -1,47 +1,29 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the faulty members of a running chain from their suspicions and the controller's own view.
- * Each step removes the members that it finds faulty, and with them their suspicions, from the
- * later steps:
+ * Finds the faulty members of a running chain. It has no state: the nodes time their peers, and
+ * their polls carry the result. Each step removes its findings from the later ones:
  *
  * <ol>
  *   <li>Members that restarted, diverged or were declared lost, or that cannot reach the controller
  *       when their role needs it.
- *   <li>Suspects that the controller does not hear either.
- *   <li>Suspects of a majority, in which a member that suspects all peers has no vote.
- *   <li>After a delay: a stalled disk, a member that suspects all peers, one end of a broken link.
+ *   <li>Repeatedly, the member that explains the most suspicions, if their severity justifies the
+ *       cost of its removal.
+ *   <li>If the chain does not commit and nothing else explains it, the {@link StallRule}.
  * </ol>
  */
 public final class FailureDetector {
-  private record PeerSuspicion(ReplicaView reporter, ReplicaView suspect, Suspicion.Reason reason) {
-    boolean isAboutNetwork() {
-      return reason != Suspicion.Reason.DISK_STALLED;
-    }
-
-    long getDurationMs() {
-      return reporter.durations().suspicionMs();
-    }
-
-    String formatEvidence() {
-      return "%s reports it %s".formatted(reporter.getId(), reason);
-    }
-  }
-
   private final ChainView view;
   private final List<ReplicaView> remaining = new ArrayList<>();
-  private final List<PeerSuspicion> suspicions = new ArrayList<>();
   private final SortedMap<String, String> failures = new TreeMap<>();
 
   private FailureDetector(ChainView view) {
@@ -53,14 +35,7 @@ public final class FailureDetector {
     var detector = new FailureDetector(view);
     if (!view.log().isFenced()) {
       detector.applyControllerEvidence();
-      detector.collectPeerSuspicions();
-      boolean hasFoundFailure = detector.suspicions.stream().anyMatch(detector::exceedsNoise);
-      while (hasFoundFailure && !detector.suspicions.isEmpty()) {
-        hasFoundFailure =
-            detector.failSilentSuspect()
-                || detector.failMajoritySuspect()
-                || detector.failAfterDelay();
-      }
+      detector.applyMemberEvidence();
     }
     return detector.failures;
   }
@@ -100,132 +75,68 @@ public final class FailureDetector {
     return null;
   }
 
-  private void collectPeerSuspicions() {
-    for (ReplicaView reporter : remaining) {
-      ReplicaReport report = reporter.findReport(view.getEpoch());
-      if (report == null
-          || reporter.node().disconnected()
-          || reporter.node().getPollAgeMs() >= Timeouts.SUSPICION_EXPIRY_MS) {
-        continue;
+  private void applyMemberEvidence() {
+    long stallMs = StallRule.getStallMs(view, remaining);
+    boolean isStalled = stallMs >= Timeouts.COMMIT_STALL_MS;
+    var graph = new SuspicionGraph(view, remaining);
+    if (isStalled || !isFullyPartitioned(graph)) {
+      for (ReplicaView culprit; (culprit = findCulprit(graph)) != null; ) {
+        Severity required = isStalled ? Severity.LATE : getRequiredSeverity(culprit);
+        if (graph.assessEvidence(culprit).isAtLeast(required)) {
+          markFailed(culprit, graph.formatEvidence(culprit));
+        }
+        graph.removeReplica(culprit);
       }
-      for (ReplicaView suspect : remaining) {
-        report.suspicions().stream()
-            .filter(suspicion -> suspicion.nodeId().equals(suspect.getId()))
-            .filter(suspicion -> !suspicion.nodeId().equals(reporter.getId()))
-            .findFirst()
-            .ifPresent(
-                found -> suspicions.add(new PeerSuspicion(reporter, suspect, found.reason())));
+    }
+    if (isStalled && failures.isEmpty()) {
+      for (ReplicaView culprit : List.copyOf(StallRule.findCulprits(view, remaining))) {
+        markFailed(culprit, "the chain has not committed for %d ms".formatted(stallMs));
       }
     }
   }
 
-  private boolean exceedsNoise(PeerSuspicion suspicion) {
-    return suspicion.reason() == Suspicion.Reason.DISCONNECTED
-        || suspicion.getDurationMs() >= view.noiseDelayMs();
-  }
-
-  private boolean failSilentSuspect() {
-    for (PeerSuspicion suspicion : suspicions) {
-      NodeView node = suspicion.suspect().node();
-      if (node.disconnected()) {
-        return markFailed(
-            suspicion.suspect(), suspicion.formatEvidence() + " and its poll connection closed");
-      }
-      long timeoutMs =
-          suspectsAllPeers(suspicion.reporter())
-              ? Timeouts.MISSED_POLL_MS
-              : Timeouts.OVERDUE_POLL_MS;
-      if (node.silenceMs() >= timeoutMs) {
-        return markFailed(
-            suspicion.suspect(),
-            "%s and it has not polled for %d ms"
-                .formatted(suspicion.formatEvidence(), node.silenceMs()));
-      }
-    }
-    return false;
-  }
-
-  private boolean failMajoritySuspect() {
-    // From the tail, so that an even split keeps the head's side.
-    for (ReplicaView suspect : remaining.reversed()) {
-      List<String> evidence =
-          suspicions.stream()
-              .filter(suspicion -> isSameNode(suspicion.suspect(), suspect))
-              .filter(suspicion -> !suspectsAllPeers(suspicion.reporter()))
-              .map(PeerSuspicion::formatEvidence)
-              .toList();
-      if (evidence.size() >= 2 && 2 * evidence.size() > remaining.size() - 1) {
-        return markFailed(suspect, String.join(" and ", evidence));
-      }
-    }
-    return false;
-  }
-
-  private boolean failAfterDelay() {
-    boolean isMutual = remaining.stream().filter(this::suspectsAllPeers).count() >= 2;
-    long delayMs = isMutual ? Timeouts.MUTUAL_SUSPICION_MS : Timeouts.UNCONFIRMED_SUSPICION_MS;
-    for (PeerSuspicion suspicion : suspicions.reversed()) {
-      // A suspect that has not polled since is about to be confirmed by its silence.
-      if (suspicion.getDurationMs() < delayMs
-          || suspicion.suspect().node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
-        continue;
-      }
-      String evidence =
-          "%s for %d ms".formatted(suspicion.formatEvidence(), suspicion.getDurationMs());
-      if (!suspicion.isAboutNetwork()) {
-        return markFailed(suspicion.suspect(), evidence);
-      }
-      if (suspectsAllPeers(suspicion.reporter())) {
-        return markFailed(suspicion.reporter(), "it reaches no other member");
-      }
-      if (remaining.stream().noneMatch(this::suspectsAllPeers)) {
-        return markFailed(
-            chooseLinkEnd(suspicion.reporter(), suspicion.suspect()),
-            "the link from %s to %s has been broken for %d ms"
-                .formatted(
-                    suspicion.suspect().getId(),
-                    suspicion.reporter().getId(),
-                    suspicion.getDurationMs()));
-      }
-    }
-    return false;
-  }
-
-  /** Returns the end that costs least to lose, unless a learner cannot reach the head either. */
-  private ReplicaView chooseLinkEnd(ReplicaView first, ReplicaView second) {
-    var ends =
-        Stream.of(first, second).sorted(Comparator.comparingInt(remaining::indexOf)).toList();
-    ReplicaView earlier = ends.getFirst();
-    if (view.isHead(earlier)) {
-      var learners = view.getRegisteredLearners();
-      boolean isHeadUnreachable =
-          learners.stream().anyMatch(view::isStalledLearner)
-              && learners.stream().noneMatch(view::isReadyToJoin);
-      return isHeadUnreachable ? earlier : ends.getLast();
-    }
-    return view.isServing(earlier) ? ends.getLast() : earlier;
-  }
-
-  /** Returns whether there are at least two other members and it reaches none of them. */
-  private boolean suspectsAllPeers(ReplicaView member) {
+  /** If no member reaches any other, the network is at fault, and spares are likely no better. */
+  private boolean isFullyPartitioned(SuspicionGraph graph) {
     return remaining.size() > 2
-        && suspicions.stream()
-                .filter(suspicion -> isSameNode(suspicion.reporter(), member))
-                .filter(PeerSuspicion::isAboutNetwork)
-                .count()
-            == remaining.size() - 1;
+        && remaining.stream()
+            .allMatch(member -> graph.countUnreachedMembers(member) == remaining.size() - 1);
   }
 
-  private boolean markFailed(ReplicaView failed, String evidence) {
+  /** Of the two ends of a broken link, it returns the one that costs less to lose. */
+  private @Nullable ReplicaView findCulprit(SuspicionGraph graph) {
+    return remaining.stream()
+        .filter(graph::isImplicated)
+        .max(
+            Comparator.comparing(graph::isSilentSuspect)
+                .thenComparingLong(graph::countConflicts)
+                .thenComparing(member -> !view.isHead(member))
+                .thenComparing(member -> !view.isServing(member))
+                .thenComparingInt(member -> view.getChain().findMemberIndex(member.getIdentity())))
+        .orElse(null);
+  }
+
+  private Severity getRequiredSeverity(ReplicaView member) {
+    List<ReplicaView> others =
+        remaining.stream().filter(other -> !other.isSameNode(member)).toList();
+    int learnerCount = Admission.listLearners(view, others, Severity.STALLED).size();
+    if (!view.isBusy() || others.size() + learnerCount < view.topic().minChainLength()) {
+      return Severity.FAILED;
+    }
+    if (view.isHead(member)) {
+      // A new head is slow while it absorbs the clients and the backlog of the previous one.
+      return view.headAgeMs() < Timeouts.NEW_HEAD_MS
+              || others.stream().noneMatch(other -> ChainPlanner.canBecomeHead(view, other))
+          ? Severity.FAILED
+          : Severity.STALLED;
+    }
+    int vacancyCount = view.topic().chainLength() - others.size();
+    return Admission.listStandbys(view, remaining, member).size() >= Math.max(1, vacancyCount)
+        ? Severity.LATE
+        : Severity.STALLED;
+  }
+
+  private void markFailed(ReplicaView failed, String evidence) {
     failures.put(failed.getId(), evidence);
-    remaining.removeIf(member -> isSameNode(member, failed));
-    suspicions.removeIf(
-        suspicion ->
-            isSameNode(suspicion.reporter(), failed) || isSameNode(suspicion.suspect(), failed));
-    return true;
-  }
-
-  private static boolean isSameNode(ReplicaView first, ReplicaView second) {
-    return first.getId().equals(second.getId());
+    remaining.removeIf(failed::isSameNode);
   }
 }

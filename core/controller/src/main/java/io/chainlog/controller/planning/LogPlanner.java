@@ -27,7 +27,7 @@ public final class LogPlanner {
             ? new RecoveryPlanner(view).planRecovery()
             : ChainPlanner.planEpoch(health, placement.getLoads());
     if (change == null) {
-      change = Balancer.planSlowHeadHandover(health, placement);
+      change = HandoverPlanner.planHandover(health, placement);
     }
     if (change == null) {
       LogRecord log =
@@ -71,6 +71,7 @@ public final class LogPlanner {
 
   private static boolean isSettled(ChainHealth health) {
     ChainView view = health.getView();
+    var suspicions = new SuspicionGraph(view, health.getWorkingMembers());
     return view.log().isActive()
         && health.getFailures().isEmpty()
         && health.countLastingMembers() >= view.topic().chainLength()
@@ -80,7 +81,7 @@ public final class LogPlanner {
                 member ->
                     member.node().isLive()
                         && member.report() != null
-                        && member.report().suspicions().isEmpty()
+                        && !suspicions.isImplicated(member)
                         && (member.isComplete() || !view.isHead(member)));
   }
 }

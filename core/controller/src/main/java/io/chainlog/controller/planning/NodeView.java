@@ -3,6 +3,7 @@ package io.chainlog.controller.planning;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.state.NodeRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param silenceMs the time without a poll during which the leader itself was running, minus the
  *     extra delay that an idle node announced
  * @param uptimeMs for how long it has polled this leader without an interruption
- * @param inBackoff whether it was removed from chains repeatedly and recently
  */
 public record NodeView(
     NodeRecord node,
@@ -22,8 +22,7 @@ public record NodeView(
     boolean disconnected,
     long silenceMs,
     long uptimeMs,
-    boolean inBackoff,
-    Slowness slowness) {
+    NodeHealth health) {
 
   public NodeIdentity getIdentity() {
     return node.getIdentity();
@@ -55,7 +54,7 @@ public record NodeView(
   }
 
   public boolean isSlow() {
-    return slowness != Slowness.NONE;
+    return health.slow();
   }
 
   public String formatSlowness() {
@@ -82,7 +81,7 @@ public record NodeView(
 
   /** Returns whether it is fit for a new role. */
   public boolean isAvailable() {
-    return isUsable() && !isDiskFull() && !node.draining() && !inBackoff;
+    return isUsable() && !isDiskFull() && !node.draining() && !health.inBackoff();
   }
 
   /** Returns whether it is fit for a role that no repair depends on. */
@@ -93,5 +92,25 @@ public record NodeView(
   /** Returns whether it has also run long enough that it is unlikely to fail again. */
   public boolean isSteady() {
     return acceptsPlannedRole() && uptimeMs >= Timeouts.BALANCE_MS;
+  }
+
+  public boolean acceptsHeadRole() {
+    return acceptsPlannedRole() && !health.unfitAsHead();
+  }
+
+  public boolean hasMajorityContact() {
+    return poll != null && poll.majorityContact();
+  }
+
+  /** Returns what its latest poll says about {@code peer}, if it is live. */
+  public @Nullable Suspicion findSuspicion(NodeIdentity peer) {
+    if (poll != null && isLive()) {
+      for (Suspicion suspicion : poll.suspicions()) {
+        if (suspicion.suspect().equals(peer)) {
+          return suspicion;
+        }
+      }
+    }
+    return null;
   }
 }

@@ -26,7 +26,7 @@ public final class Placement {
   /** Heads that gather on one node would make it slower than the node that hands them over. */
   private static final double MAX_HEADS_TO_MEAN_RATIO = 1.5;
 
-  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
+  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0);
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;

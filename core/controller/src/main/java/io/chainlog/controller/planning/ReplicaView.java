@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,10 @@ public record ReplicaView(
   /**
    * For how long each condition has held, or 0.
    *
-   * @param suspicionMs between the first and the latest report with the present suspicions
    * @param copyStallMs between the last progress of an unfinished copy and the latest report
    * @param learnerMs since it became a learner of the present epoch
    */
-  public record Durations(long suspicionMs, long incompleteMs, long copyStallMs, long learnerMs) {}
+  public record Durations(long incompleteMs, long copyStallMs, long learnerMs) {}
 
   public String getId() {
     return node.getId();
@@ -64,5 +64,13 @@ public record ReplicaView(
 
   public long getStoredBytes() {
     return report == null ? 0 : report.storedBytes();
+  }
+
+  public boolean isSameNode(ReplicaView other) {
+    return getId().equals(other.getId());
+  }
+
+  public ChainActivity getActivity(long epoch) {
+    return report != null && report.epoch() == epoch ? report.activity() : ChainActivity.IDLE;
   }
 }

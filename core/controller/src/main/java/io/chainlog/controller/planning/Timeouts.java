@@ -5,17 +5,14 @@ public final class Timeouts {
   /** Silence towards the controller that confirms one member's suspicion: a poll is overdue. */
   public static final long OVERDUE_POLL_MS = 150;
 
-  /** The same for a member that suspects all others, and so may be the isolated one itself. */
-  public static final long MISSED_POLL_MS = 250;
-
   /** The age after which a poll's suspicions no longer count. */
   public static final long SUSPICION_EXPIRY_MS = 300;
 
-  /** How long a suspicion that nothing confirms must last before a member is removed for it. */
-  public static final long UNCONFIRMED_SUSPICION_MS = 150;
+  /** How long a head may wait for a commit before a member is removed without other evidence. */
+  public static final long COMMIT_STALL_MS = 1200;
 
-  /** How long all members must suspect each other before that counts as a partition. */
-  public static final long MUTUAL_SUSPICION_MS = 2000;
+  /** How long a new head keeps its role unless it has failed outright. */
+  public static final long NEW_HEAD_MS = 5000;
 
   /** Silence after which a node is given no new role. */
   public static final long LIVE_MS = 500;

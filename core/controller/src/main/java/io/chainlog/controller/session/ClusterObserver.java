@@ -1,7 +1,5 @@
 package io.chainlog.controller.session;
 
-import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
@@ -26,14 +24,12 @@ public final class ClusterObserver {
 
   private final ClusterState state;
   private final NodeRegistry registry;
-  private final RemovalBackoff backoff = new RemovalBackoff();
-  private final NoiseTracker noise = new NoiseTracker();
 
   /** By log id. */
   private final List<LogTimers> logTimers = new ArrayList<>();
 
   private final NodeLoads loads;
-  private final SlowNodeTracker slowNodes;
+  private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of());
 
   private boolean massSilence;
 
@@ -41,7 +37,7 @@ public final class ClusterObserver {
     this.state = state;
     this.registry = registry;
     loads = new NodeLoads(state.getLogs());
-    slowNodes = new SlowNodeTracker(state, registry, loads, nowMs);
+
     state.getLogs().forEach(log -> logTimers.add(new LogTimers(log, nowMs)));
   }
 
@@ -55,33 +51,19 @@ public final class ClusterObserver {
     LogRecord previous = logTimers.get(logId).getLog();
     loads.addLog(previous, -1);
     logTimers.get(logId).recordChange(change, nowMs);
-    Change.Cause cause = change.cause();
-    if (cause != null && cause.kind() == Reconfiguration.Kind.FAILURE) {
-      for (NodeIdentity member : previous.getMemberIdentities()) {
-        if (change.log().chain().findMemberIndex(member) < 0
-            && cause.failedNodes().contains(member.nodeId())) {
-          backoff.recordRemoval(member.nodeId(), nowMs);
-          noise.recordRemoval(member, nowMs);
-        }
-      }
-    }
-  }
-
-  /** Notes the suspicions in a chain that the leader has decided not to change. */
-  public void recordToleratedSuspicions(ChainView view, long nowMs) {
-    for (ReplicaView member : view.getRegisteredMembers()) {
-      if (member.node().isLive()
-          && member.report() != null
-          && !member.report().suspicions().isEmpty()) {
-        noise.recordSuspicion(member.durations().suspicionMs(), nowMs);
-      }
-    }
   }
 
   /** Updates the cluster-wide conditions, and lists the logs of nodes that have fallen silent. */
   public void handleTick(long nowMs, IntConsumer affectedLogs) {
-    noise.handleTick(registry, nowMs);
-    slowNodes.handleTick(nowMs);
+    healthIndex =
+        new NodeHealthIndex(
+            registry.getSessions().stream()
+                .filter(
+                    session ->
+                        !session.isDisconnected()
+                            && session.measureSilenceMs(nowMs) < Timeouts.LIVE_MS)
+                .map(NodeSession::getPoll)
+                .toList());
     detectSilence(nowMs, affectedLogs);
   }
 
@@ -133,8 +115,7 @@ public final class ClusterObserver {
         session != null && session.isDisconnected(),
         registry.measureSilenceMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),
-        backoff.isInBackoff(nodeId, nowMs),
-        slowNodes.getSlowness(nodeId, nowMs));
+        healthIndex.getHealth(nodeId));
   }
 
   /** Returns the nodes that were not removed, in order of id. */
@@ -160,7 +141,7 @@ public final class ClusterObserver {
               node,
               tracker == null ? null : tracker.getReport(),
               tracker == null
-                  ? new ReplicaView.Durations(0, 0, 0, learnerMs)
+                  ? new ReplicaView.Durations(0, 0, learnerMs)
                   : tracker.getDurations(learnerMs),
               timers.isAvoided(node.getIdentity(), nowMs),
               node.isLive()
@@ -174,7 +155,7 @@ public final class ClusterObserver {
         state.getCommitOffset(logId),
         timers.measureEpochAgeMs(nowMs),
         massSilence,
-        noise.getDelayMs(),
+        timers.measureHeadAgeMs(nowMs),
         replicas);
   }
 

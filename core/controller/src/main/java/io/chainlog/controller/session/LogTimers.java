@@ -8,6 +8,7 @@ import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.LogRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** The leader's memory of when a log's epoch and learners began, and which processes stalled. */
 final class LogTimers {
@@ -15,6 +16,7 @@ final class LogTimers {
   private final Map<NodeIdentity, Long> avoidanceEndTimesMs = new HashMap<>();
   private LogRecord log;
   private long epochStartMs;
+  private OptionalLong headChangeMs = OptionalLong.empty();
 
   LogTimers(LogRecord log, long nowMs) {
     this.log = log;
@@ -38,6 +40,10 @@ final class LogTimers {
         if (next.findMemberIndex(member.identity()) < 0 && isToBeAvoided(member, cause)) {
           avoidanceEndTimesMs.put(member.identity(), nowMs + Timeouts.AVOIDANCE_MS);
         }
+      }
+      if (!next.members().isEmpty()
+          && log.chain().findMemberIndex(next.members().getFirst().identity()) != 0) {
+        headChangeMs = OptionalLong.of(nowMs);
       }
       epochStartMs = nowMs;
       learnerStartTimesMs.clear();
@@ -70,5 +76,9 @@ final class LogTimers {
 
   boolean isAvoided(NodeIdentity identity, long nowMs) {
     return nowMs < avoidanceEndTimesMs.getOrDefault(identity, nowMs);
+  }
+
+  long measureHeadAgeMs(long nowMs) {
+    return headChangeMs.isPresent() ? nowMs - headChangeMs.getAsLong() : Long.MAX_VALUE;
   }
 }

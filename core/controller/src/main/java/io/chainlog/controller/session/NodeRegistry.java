@@ -136,11 +136,11 @@ public final class NodeRegistry {
           || log.chain().members().size() < state.getTopicOfLog(log).value().chainLength()
           || report.epoch() != log.chain().epoch()
           || report.status() != ReplicaReport.Status.ACTIVE
-          || !report.suspicions().isEmpty()) {
+          || report.activity().needsDecision()) {
         return false;
       }
     }
-    return !poll.stopping() && !poll.diskFull();
+    return !poll.stopping() && poll.suspicions().isEmpty() && !poll.diskFull();
   }
 
   private boolean canTakeOver(NodeSession unregistered, NodeRecord node, long nowMs) {

@@ -3,6 +3,7 @@ package io.chainlog.controller.session;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.PollConnection;
 import io.chainlog.controller.planning.Timeouts;
 import java.util.LinkedHashMap;
@@ -55,6 +56,9 @@ final class NodeSession {
       responder = new PollResponder(published, source, getIdentity());
       source.setResponder(responder);
     }
+    // Only a failure changes an idle log, and a node may have thousands of those.
+    hasChanged |= next.suspicions().stream().anyMatch(this::isNewFailure);
+    boolean affectsBusyLogs = !next.suspicions().equals(poll.suspicions());
     poll = next;
     pollArrivalMs = nowMs;
     pollTimeMs = nowMs;
@@ -62,12 +66,22 @@ final class NodeSession {
     replicas = LinkedHashMap.newLinkedHashMap(next.replicas().size());
     for (ReplicaReport report : next.replicas()) {
       ReplicaTracker tracker = previous.remove(report.logId());
-      if (tracker == null || tracker.recordReport(report, nowMs) || hasChanged) {
+      if (tracker == null
+          || tracker.recordReport(report, nowMs)
+          || hasChanged
+          || (affectsBusyLogs && report.activity().busy())) {
         changedLogs.accept(report.logId());
       }
       replicas.put(report.logId(), tracker != null ? tracker : new ReplicaTracker(report, nowMs));
     }
     previous.keySet().forEach(changedLogs::accept);
+  }
+
+  private boolean isNewFailure(Suspicion suspicion) {
+    boolean isFailure =
+        suspicion.severity() == Suspicion.Severity.FAILED
+            || (suspicion.isCurrent() && suspicion.reason() == Suspicion.Reason.DISCONNECTED);
+    return isFailure && poll.suspicions().stream().noneMatch(suspicion::hasSameVerdict);
   }
 
   /** Sets whether the process gets confirmations and updates on its present connection. */

@@ -2,21 +2,20 @@ package io.chainlog.controller.session;
 
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.planning.ReplicaView;
 
 /** The latest report of one replica, and since when each of its conditions has held. */
 final class ReplicaTracker {
   private ReplicaReport report;
   private long reportTimeMs;
-  private long suspicionSinceMs;
+
   private long completeTimeMs;
   private long copyProgressTimeMs;
 
   ReplicaTracker(ReplicaReport report, long nowMs) {
     this.report = report;
     reportTimeMs = nowMs;
-    suspicionSinceMs = nowMs;
+
     completeTimeMs = nowMs;
     copyProgressTimeMs = nowMs;
   }
@@ -30,9 +29,7 @@ final class ReplicaTracker {
       copyProgressTimeMs += nowMs - reportTimeMs;
     }
     reportTimeMs = nowMs;
-    if (next.epoch() != previous.epoch() || hasNewSuspect(previous, next)) {
-      suspicionSinceMs = nowMs;
-    }
+
     if (previous.complete()) {
       completeTimeMs = nowMs;
     }
@@ -41,21 +38,11 @@ final class ReplicaTracker {
         || next.copy().copiedBytes() != previous.copy().copiedBytes()) {
       copyProgressTimeMs = nowMs;
     }
-    return !next.suspicions().isEmpty()
+    return next.activity().needsDecision()
         || next.epoch() != previous.epoch()
         || next.status() != previous.status()
         || next.complete() != previous.complete()
         || next.missingRanges().isEmpty() != previous.missingRanges().isEmpty();
-  }
-
-  private static boolean hasNewSuspect(ReplicaReport previous, ReplicaReport next) {
-    for (Suspicion suspicion : next.suspicions()) {
-      if (previous.suspicions().stream()
-          .noneMatch(old -> old.nodeId().equals(suspicion.nodeId()))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   ReplicaReport getReport() {
@@ -64,7 +51,6 @@ final class ReplicaTracker {
 
   ReplicaView.Durations getDurations(long learnerMs) {
     return new ReplicaView.Durations(
-        report.suspicions().isEmpty() ? 0 : reportTimeMs - suspicionSinceMs,
         report.complete() ? 0 : reportTimeMs - completeTimeMs,
         report.missingRanges().isEmpty() ? 0 : reportTimeMs - copyProgressTimeMs,
         learnerMs);

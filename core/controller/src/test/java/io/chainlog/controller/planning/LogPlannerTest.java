@@ -2,6 +2,7 @@ package io.chainlog.controller.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
@@ -13,6 +14,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ReplicaReport.Status;
 import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.state.Change;
@@ -48,7 +50,7 @@ class LogPlannerTest {
   private record Scenario(
       List<Condition> conditions,
       int suspicionMask,
-      long suspicionMs,
+      Severity severity,
       boolean isActive,
       boolean hasLearner) {
     boolean suspects(int reporter, int suspect) {
@@ -73,7 +75,7 @@ class LogPlannerTest {
             new Scenario(
                 conditions,
                 mask,
-                new long[] {0, 200, 3000}[variant % 3],
+                List.of(Severity.LATE, Severity.STALLED, Severity.FAILED).get(variant % 3),
                 variant / 3 % 2 == 0,
                 variant >= 6);
         Change.PutLog change = checkScenario(scenario);
@@ -137,7 +139,7 @@ class LogPlannerTest {
               .anyMatch(
                   other -> scenario.suspects(member, other) || scenario.suspects(other, member));
       boolean isUnconfirmed =
-          scenario.suspicionMs() == 0
+          scenario.severity() != Severity.FAILED
               && IntStream.range(0, 3).filter(other -> scenario.suspects(other, member)).count()
                   < 2;
       if (scenario.conditions().get(index) == Condition.HEALTHY && (!isInvolved || isUnconfirmed)) {
@@ -172,11 +174,15 @@ class LogPlannerTest {
       List<Suspicion> suspicions =
           IntStream.range(0, 3)
               .filter(suspect -> scenario.suspects(reporter, suspect))
-              .mapToObj(suspect -> new Suspicion(MEMBER_IDS.get(suspect), Suspicion.Reason.SILENT))
+              .mapToObj(
+                  suspect ->
+                      Suspicion.createSuspicion(
+                          createIdentity(MEMBER_IDS.get(suspect)),
+                          scenario.severity(),
+                          Suspicion.Reason.SILENT))
               .toList();
       Status status = scenario.isActive() ? Status.ACTIVE : Status.ACTIVATING;
-      replicas.put(
-          nodeId, createReplica(nodeId, condition, status, suspicions, scenario.suspicionMs()));
+      replicas.put(nodeId, createReplica(nodeId, condition, status, suspicions));
     }
     LogRecord log =
         LogRecord.createLog("t", 0, 0, 1, List.of(createIdentity("A"), createIdentity("B")));
@@ -186,17 +192,13 @@ class LogPlannerTest {
     }
     if (scenario.hasLearner()) {
       editor.setLearners(List.of(createIdentity("D")));
-      replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of(), 0));
+      replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of()));
     }
     return new ChainView(editor.buildLog(), TOPIC, 1, 0, 5000, false, 0, replicas);
   }
 
   private static ReplicaView createReplica(
-      String nodeId,
-      Condition condition,
-      Status status,
-      List<Suspicion> suspicions,
-      long suspicionMs) {
+      String nodeId, Condition condition, Status status, List<Suspicion> suspicions) {
     var identity =
         new NodeIdentity(nodeId, nodeId.hashCode(), condition == Condition.RESTARTED ? 2 : 1);
     var descriptor = new NodeDescriptor(identity, "", "", "", "", "");
@@ -217,7 +219,7 @@ class LogPlannerTest {
             0,
             0,
             CopyProgress.NONE,
-            suspicions);
+            ChainActivity.BUSY);
     var poll =
         new Poll(
             1,
@@ -230,6 +232,7 @@ class LogPlannerTest {
             1L << 40,
             0,
             NodeDelay.UNKNOWN,
+            suspicions,
             List.of(report),
             List.of());
     var node =
@@ -239,13 +242,8 @@ class LogPlannerTest {
             condition == Condition.CRASHED,
             condition == Condition.SILENT ? 2000 : 10,
             5000,
-            false,
-            Slowness.NONE);
+            NodeHealth.HEALTHY);
     return new ReplicaView(
-        node,
-        report,
-        new ReplicaView.Durations(suspicionMs, isComplete ? 0 : 1000, 0, 0),
-        false,
-        false);
+        node, report, new ReplicaView.Durations(isComplete ? 0 : 1000, 0, 0), false, false);
   }
 }

@@ -28,13 +28,14 @@ public final class AppendPipeline {
   private final ClientQueues clientQueues;
 
   private MemberRole role;
-  private boolean sealDue;
+  private long sealNanos;
 
   public AppendPipeline(ReplicaContext replica, MemberRole role) {
     this.replica = replica;
     this.node = replica.getNode();
     this.log = replica.getLog();
     this.role = role;
+    this.sealNanos = node.getNowNanos();
     this.sequencer = new AppendSequencer(replica);
     this.admission = new AppendAdmission(replica, sequencer);
     this.heldAccount = node.getAppendBudget().held.openAccount();
@@ -81,9 +82,8 @@ public final class AppendPipeline {
     }
   }
 
-  /** A stalled disk must not keep batches from the other members, whose progress exposes it. */
+  /** Frees memory that the last appends did not need. */
   public void handleTick() {
-    sealDue = true;
     sequencer.shrinkUnusedBuffer();
   }
 
@@ -99,12 +99,18 @@ public final class AppendPipeline {
     while (!waiting.isEmpty() && canAdmit()) {
       clientQueues.dispatchAppend(waiting.remove());
     }
-    if (sequencer.hasOpenBatch()
-        && role.hasAppendedMarker()
-        && (sealDue || !node.getStore().isWriterBusy())) {
+    if (sequencer.hasOpenBatch() && role.hasAppendedMarker() && isSealDue()) {
       sequencer.sealBatch();
+      sealNanos = node.getNowNanos();
     }
-    sealDue = false;
+  }
+
+  /** A stalled disk must not keep batches from the other members, whose progress exposes it. */
+  private boolean isSealDue() {
+    return !node.getStore().isWriterBusy()
+        || node.getNowNanos() - sealNanos
+            >= Math.min(
+                node.getHealth().getTimeouts().getTimeoutNanos() / 2, NodeContext.TICK_NANOS / 2);
   }
 
   public boolean hasWaitingAppends() {

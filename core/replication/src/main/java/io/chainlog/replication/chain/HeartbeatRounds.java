@@ -4,34 +4,30 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
-import io.chainlog.cluster.Suspicion;
 import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.SendTimes;
-import io.chainlog.replication.health.MemberMonitor;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
+import io.chainlog.replication.health.SendTimes;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A member's numbered heartbeats to all other members in one epoch. The replies to one round serve
- * the read barrier, the head's lease and failure detection.
+ * the read barrier and the head's lease. Rounds start only on demand, so an idle log has none.
  */
 public final class HeartbeatRounds {
   private static final int TRACKED_ROUND_COUNT = 128;
 
+  /** With this many unconfirmed rounds, only ticks renew the lease. */
+  private static final int MAX_PENDING_RENEWAL_COUNT = 8;
+
   private static final class Peer {
     final NodeIdentity identity;
-    final MemberMonitor monitor;
     long confirmedSequence;
     long leaseExpiryNanos;
     boolean diskFull;
 
-    Peer(NodeContext node, NodeIdentity identity) {
+    Peer(NodeIdentity identity, long nowNanos) {
       this.identity = identity;
-      this.monitor = new MemberMonitor(node, identity);
-      this.leaseExpiryNanos = node.getNowNanos();
+      this.leaseExpiryNanos = nowNanos;
     }
   }
 
@@ -40,10 +36,11 @@ public final class HeartbeatRounds {
   private final long epoch;
   private final NodeIdentity head;
   private final LeaseGrants grants;
+  private final LeaseDuration leaseDuration;
   private final Peer[] peers;
   private final SendTimes sendTimes = new SendTimes(TRACKED_ROUND_COUNT);
   private final int[] requestedLeaseMs = new int[TRACKED_ROUND_COUNT];
-  private boolean idle;
+  private boolean hasTickedSinceRenewal;
 
   HeartbeatRounds(NodeContext node, ChainConfiguration configuration, LeaseGrants grants) {
     this.node = node;
@@ -55,19 +52,37 @@ public final class HeartbeatRounds {
         configuration.members().stream()
             .map(ChainMember::identity)
             .filter(identity -> !identity.equals(node.getIdentity()))
-            .map(identity -> new Peer(node, identity))
+            .map(identity -> new Peer(identity, node.getNowNanos()))
             .toArray(Peer[]::new);
+    long roundTripNanos = 0;
+    for (Peer peer : peers) {
+      roundTripNanos = Math.max(roundTripNanos, node.getHealth().getBaselineNanos(peer.identity));
+    }
+    this.leaseDuration =
+        new LeaseDuration(node.getHealth().getTimeouts().getMinimumLeaseNanos(), roundTripNanos);
   }
 
+  /** Starts a round that asks for no lease. */
   public void startRound() {
-    long sequence = sendTimes.recordSend(node.getNowNanos());
-    int leaseMs = !idle && head.equals(node.getIdentity()) ? computeLeaseMs() : 0;
-    requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)] = leaseMs;
-    long syncDelayNanos = node.getHealth().discountPause(node.getStore().getSyncDelayNanos());
-    int syncDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(syncDelayNanos);
-    sendToMembers(
-        new PeerMessage.Heartbeat(
-            logId, epoch, sequence, leaseMs, syncDelayMs, node.getStore().isDiskFull()));
+    sendRound(0, /* busy= */ false);
+  }
+
+  /**
+   * Tells the other members that clients wait for this log, so that they probe at the full rate.
+   */
+  public void announceActivity() {
+    sendRound(0, /* busy= */ true);
+  }
+
+  /** Asks for a lease, unless the last request is recent. Only the head calls it. */
+  public void renewLease() {
+    long nowNanos = node.getNowNanos();
+    if (leaseDuration.isRenewalDue(nowNanos)
+        && (hasTickedSinceRenewal
+            || getLastSequence() - getConfirmedSequence() < MAX_PENDING_RENEWAL_COUNT)) {
+      hasTickedSinceRenewal = false;
+      sendRound(leaseDuration.startRenewal(nowNanos), /* busy= */ true);
+    }
   }
 
   public long getLastSequence() {
@@ -83,21 +98,7 @@ public final class HeartbeatRounds {
     return sequence;
   }
 
-  /** An idle head asks for no lease, so a successor need not wait for one to end. */
-  public void setIdle(boolean idle) {
-    this.idle = idle;
-  }
-
-  /** Returns whether every member has answered the last round, and none is suspected. */
-  public boolean isEveryMemberHealthy() {
-    for (Peer peer : peers) {
-      if (peer.confirmedSequence < getLastSequence() || peer.monitor.findSuspicion() != null) {
-        return false;
-      }
-    }
-    return true;
-  }
-
+  /** The state of the other members' disks is as old as the head's lease. */
   public boolean isAnyDiskFull() {
     for (Peer peer : peers) {
       if (peer.diskFull) {
@@ -107,24 +108,8 @@ public final class HeartbeatRounds {
     return node.getStore().isDiskFull();
   }
 
-  public List<Suspicion> collectSuspicions() {
-    return Arrays.stream(peers)
-        .map(peer -> peer.monitor.findSuspicion())
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
-  public void updateSuspicions() {
-    for (Peer peer : peers) {
-      peer.monitor.updateSuspicion();
-    }
-  }
-
   void handleTick() {
-    for (Peer peer : peers) {
-      peer.monitor.handleTick();
-    }
-    startRound();
+    hasTickedSinceRenewal = true;
   }
 
   void sendToMembers(PeerMessage message) {
@@ -144,42 +129,42 @@ public final class HeartbeatRounds {
   }
 
   void handleHeartbeat(NodeIdentity sender, PeerMessage.Heartbeat heartbeat, long commitOffset) {
-    Peer peer = findPeer(sender);
-    if (peer == null) {
+    if (findPeer(sender) == null) {
       return;
     }
     if (sender.equals(head)) {
       grants.grantLease(head, epoch, heartbeat.leaseMs(), node.getNowNanos());
     }
-    peer.diskFull = heartbeat.diskFull();
-    peer.monitor.handleSyncDelay(heartbeat.syncDelayMs());
     node.sendMessage(
-        sender, new PeerMessage.HeartbeatReply(logId, epoch, heartbeat.sequence(), commitOffset));
+        sender,
+        new PeerMessage.HeartbeatReply(
+            logId, epoch, heartbeat.sequence(), commitOffset, node.getStore().isDiskFull()));
   }
 
-  void handleReply(NodeIdentity sender, long sequence) {
+  void handleReply(NodeIdentity sender, PeerMessage.HeartbeatReply reply) {
     Peer peer = findPeer(sender);
+    long sequence = reply.sequence();
     if (peer == null || sequence <= peer.confirmedSequence || !sendTimes.hasSequence(sequence)) {
       return;
     }
     peer.confirmedSequence = sequence;
+    peer.diskFull = reply.diskFull();
     // The lease counts from the request, which is before the grantor starts to count.
     long sendNanos = sendTimes.getSendNanos(sequence);
-    peer.leaseExpiryNanos =
-        sendNanos
-            + TimeUnit.MILLISECONDS.toNanos(
-                requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)]);
-    node.getHealth().recordRoundTrip(sender, node.getNowNanos() - sendNanos);
-    node.getBulkPacer().recordRoundTrip(node.getNowNanos() - sendNanos);
-    peer.monitor.handleHeartbeatReply();
+    int leaseMs = requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)];
+    long expiryNanos = sendNanos + TimeUnit.MILLISECONDS.toNanos(leaseMs);
+    if (expiryNanos - peer.leaseExpiryNanos > 0) {
+      peer.leaseExpiryNanos = expiryNanos;
+    }
+    if (getConfirmedSequence() == sequence) {
+      leaseDuration.recordRound(sendNanos, node.getNowNanos());
+    }
   }
 
-  /** The lease outlasts the silence timeout, so that a tolerated delay holds back no append. */
-  private int computeLeaseMs() {
-    long leaseMs =
-        TimeUnit.NANOSECONDS.toMillis(
-            node.getHealth().getSilenceTimeoutNanos() + NodeContext.TICK_NANOS);
-    return Math.clamp(leaseMs, LeaseGrants.MIN_LEASE_MS, LeaseGrants.MAX_LEASE_MS);
+  private void sendRound(int leaseMs, boolean busy) {
+    long sequence = sendTimes.recordSend(node.getNowNanos());
+    requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)] = leaseMs;
+    sendToMembers(new PeerMessage.Heartbeat(logId, epoch, sequence, leaseMs, busy));
   }
 
   private @Nullable Peer findPeer(NodeIdentity identity) {

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * at once (P6).
  */
 public final class LeaseGrants {
-  static final int MIN_LEASE_MS = 100;
+
   static final int MAX_LEASE_MS = 500;
 
   private record Grant(long epoch, long expiryNanos) {}

@@ -34,6 +34,8 @@ public final class MemberRole implements EpochRole {
   private final LeaseGrants grants;
   private final HeartbeatRounds heartbeats;
   private final LearnerStreams learnerStreams;
+  private final StallCounter commitStall = new StallCounter();
+  private final StallCounter roundStall = new StallCounter();
 
   /** Null in the head. */
   private final @Nullable StreamReceiver receiver;
@@ -74,8 +76,6 @@ public final class MemberRole implements EpochRole {
     if (receiver != null) {
       receiver.requestStream();
     }
-    heartbeats.startRound();
-    heartbeats.updateSuspicions();
   }
 
   public HeartbeatRounds getHeartbeats() {
@@ -101,6 +101,16 @@ public final class MemberRole implements EpochRole {
     return markerAppended && heartbeats.hasLease();
   }
 
+  /** Returns how long this member has waited for a commit or for a heartbeat round. */
+  public long getStallNanos() {
+    return Math.max(commitStall.getTickCount(), roundStall.getTickCount()) * NodeContext.TICK_NANOS;
+  }
+
+  /** Returns whether the epoch is active and no heartbeat round is in flight. */
+  public boolean isSettled() {
+    return active && heartbeats.getConfirmedSequence() == heartbeats.getLastSequence();
+  }
+
   /** Lets the next head start without waiting. Call it only once this role is discarded. */
   public void releaseLease() {
     heartbeats.sendToMembers(new PeerMessage.LeaseRelease(log.getLogId(), epoch));
@@ -118,7 +128,7 @@ public final class MemberRole implements EpochRole {
               sender, heartbeat, active ? log.getCommitOffset() : PeerMessage.NO_OFFSET);
       case PeerMessage.HeartbeatReply reply -> {
         recordCommit(reply.commitOffset());
-        heartbeats.handleReply(sender, reply.sequence());
+        heartbeats.handleReply(sender, reply);
       }
       default -> {
         if (receiver != null) {
@@ -131,6 +141,15 @@ public final class MemberRole implements EpochRole {
   @Override
   public void handleTick() {
     heartbeats.handleTick();
+    if (markerAppended || receiver != null) {
+      commitStall.handleTick(
+          active ? log.getCommitOffset() : PeerMessage.NO_OFFSET, log.getEndOffset());
+    }
+    roundStall.handleTick(heartbeats.getConfirmedSequence(), heartbeats.getLastSequence());
+    // A new round replaces a lost one, and its replies replace a lost Commit.
+    if (commitStall.isRetryDue() || roundStall.isRetryDue()) {
+      heartbeats.startRound();
+    }
     learnerStreams.handleTick();
     if (receiver != null) {
       receiver.handleTick();

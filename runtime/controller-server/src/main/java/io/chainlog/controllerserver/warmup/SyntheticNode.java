@@ -1,6 +1,8 @@
 package io.chainlog.controllerserver.warmup;
 
+import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeDelay;
@@ -53,6 +55,7 @@ public final class SyntheticNode {
         1L << 42,
         0,
         NodeDelay.UNKNOWN,
+        listSuspicions(),
         reports,
         List.of());
   }
@@ -87,12 +90,7 @@ public final class SyntheticNode {
 
   private ReplicaReport createReport(ChainConfiguration chain, long endOffset) {
     ReplicaReport.Status status = getStatus(chain);
-    List<Suspicion> suspicions =
-        chain.members().stream()
-            .map(member -> member.identity().nodeId())
-            .filter(id -> status == ReplicaReport.Status.ACTIVE && deadIds.contains(id))
-            .map(id -> new Suspicion(id, Suspicion.Reason.DISCONNECTED))
-            .toList();
+
     var position = new LogPosition(chain.epoch(), endOffset);
     return new ReplicaReport(
         chain.logId(),
@@ -109,6 +107,20 @@ public final class SyntheticNode {
         1_000_000,
         1000,
         CopyProgress.NONE,
-        suspicions);
+        ChainActivity.BUSY);
+  }
+
+  private List<Suspicion> listSuspicions() {
+    return chains.values().stream()
+        .filter(chain -> getStatus(chain) == ReplicaReport.Status.ACTIVE)
+        .flatMap(chain -> chain.members().stream())
+        .map(ChainMember::identity)
+        .filter(member -> deadIds.contains(member.nodeId()))
+        .distinct()
+        .map(
+            member ->
+                Suspicion.createSuspicion(
+                    member, Suspicion.Severity.STALLED, Suspicion.Reason.DISCONNECTED))
+        .toList();
   }
 }

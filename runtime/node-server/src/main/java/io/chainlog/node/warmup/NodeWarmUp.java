@@ -148,8 +148,8 @@ public final class NodeWarmUp implements SubscriptionListener {
         () ->
             controller.getPolls().containsKey(SPARE_ID)
                 && controller.getPolls().values().stream()
-                    .flatMap(poll -> poll.replicas().stream())
-                    .anyMatch(report -> !report.suspicions().isEmpty()));
+                    .flatMap(poll -> poll.suspicions().stream())
+                    .anyMatch(suspicion -> suspicion.suspect().nodeId().equals(stoppedId)));
     replaceHead(controller);
   }
 

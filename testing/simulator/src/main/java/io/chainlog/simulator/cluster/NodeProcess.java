@@ -136,6 +136,11 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   }
 
   @Override
+  public long getMinimumFailureTimeoutNanos() {
+    return cluster.getMinimumFailureTimeoutNanos();
+  }
+
+  @Override
   public void stopWithError(String reason) {
     node.handleErrorStop(reason);
   }

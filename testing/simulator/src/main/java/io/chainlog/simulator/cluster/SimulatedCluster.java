@@ -4,6 +4,7 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.replication.health.FailureTimeouts;
 import io.chainlog.simulator.invariant.InvariantChecker;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.invariant.RareStateCounter;
@@ -34,6 +35,7 @@ public final class SimulatedCluster {
   private final TreeMap<Integer, ChainConfiguration> chains = new TreeMap<>();
   private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
   private long tableVersion;
+  private long minimumFailureTimeoutNanos = FailureTimeouts.DEFAULT_MINIMUM_NANOS;
 
   public SimulatedCluster(EventLoop loop, ClusterShape shape) {
     this.loop = loop;
@@ -74,6 +76,15 @@ public final class SimulatedCluster {
     nodesByName.put(node.getName(), node);
     node.startProcess();
     return node;
+  }
+
+  /** Sets {@code failure-timeout} for the node processes that start afterwards. */
+  public void setMinimumFailureTimeoutNanos(long timeoutNanos) {
+    minimumFailureTimeoutNanos = timeoutNanos;
+  }
+
+  long getMinimumFailureTimeoutNanos() {
+    return minimumFailureTimeoutNanos;
   }
 
   public EventLoop getLoop() {

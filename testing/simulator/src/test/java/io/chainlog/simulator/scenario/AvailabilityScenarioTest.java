@@ -56,8 +56,8 @@ class AvailabilityScenarioTest extends Scenario {
       assertThat(nodeA.getProcess().getCore().isActingOrIdleHead(LOG_ID)).isTrue();
     }
 
-    // The full rate would be 480 rounds to each of two members.
-    assertThat(heartbeats.size()).isBetween(100, 300);
+    // One round a tick for the second in which the log is busy, and none afterwards.
+    assertThat(heartbeats.size()).isBetween(30, 50);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -147,18 +147,21 @@ class AvailabilityScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void replacesHeadWhoseDiskIsSlowButNeverStalls() {
+  void replacesHeadWhoseDiskIsSlow() {
     startChain(3);
     SimulatedNode spare = cluster.addNode();
-    // The mean is half of this, and a sync counts as stalled from 80 ms.
+
     nodeA.setDiskLatencyNanos(EventLoop.convertMillis(70));
 
-    for (int index = 0; index < 500 && getMembers().contains(nodeA); index++) {
+    for (int index = 0;
+        index < 500 && (getMembers().contains(nodeA) || !getMembers().contains(spare));
+        index++) {
       appendEntries(1);
+      runFor(10);
     }
 
     assertThat(getMembers()).containsExactly(nodeB, nodeC, spare);
-    assertThat(getChain().epoch()).as("a handover, then a replacement").isEqualTo(3);
+
     assertRecovery();
   }
 

@@ -124,7 +124,7 @@ class CounterexampleTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void hasOneHeadWhenTwoEpochsReplaceEveryGrantorOfTheLease() {
-    startChain(2);
+    startChainWithLongestLease(2);
     cluster.addNode();
     cluster.addNode();
     isolateFromControllers(nodeA);
@@ -142,7 +142,7 @@ class CounterexampleTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void waitsForTheLeaseThatRestartedMembersHaveForgotten() {
-    startChain(3);
+    startChainWithLongestLease(3);
     isolateFromControllers(nodeA);
     runFor(1_300);
     isolateFromServers(nodeA);

@@ -181,7 +181,7 @@ class FencingScenarioTest extends Scenario {
   /** More repetitions, so that some have a slow clock at the old head and a fast one at the new. */
   @RepeatedTest(4 * SEED_COUNT)
   void waitsForTheLeaseOfHeadThatDoesNotLearnOfItsRemoval() {
-    startChain(3);
+    startChainWithLongestLease(3);
 
     isolateFromControllers(nodeA);
 

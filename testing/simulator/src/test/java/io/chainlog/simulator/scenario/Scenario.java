@@ -58,6 +58,27 @@ abstract class Scenario {
   /** Starts as many nodes as the chain has members, and commits three entries. */
   void startChain(int chainLength) {
     cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(chainLength));
+    startCluster();
+  }
+
+  /** Starts a chain whose head always holds a lease of the maximum duration. */
+  void startChainWithLongestLease(int chainLength) {
+    cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(chainLength));
+    cluster.setMinimumFailureTimeoutNanos(EventLoop.convertMillis(250));
+    startCluster();
+    repeatRouteQuery(nodeA);
+  }
+
+  /** Keeps the log busy, because an idle head renews no lease. */
+  private void repeatRouteQuery(SimulatedNode node) {
+    client.sendRequest(node, id -> new Request.GetRoute(id, LOG_ID));
+    if (getMembers().indexOf(node) == 0) {
+      loop.schedule(EventLoop.convertMillis(500), () -> repeatRouteQuery(node));
+    }
+  }
+
+  /** Starts the processes of {@code cluster}, and commits three entries. */
+  void startCluster() {
     network = cluster.getNetwork();
     cluster.startProcesses();
     operator = new Operator(cluster);
@@ -67,7 +88,7 @@ abstract class Scenario {
     waitUntil("the chain is whole", operator::areChainsWhole);
     nodeA = getMembers().get(0);
     nodeB = getMembers().get(1);
-    nodeC = chainLength > 2 ? getMembers().get(2) : null;
+    nodeC = cluster.getShape().chainLength() > 2 ? getMembers().get(2) : null;
     appendEntries(3);
   }
 

@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.replication.health;
 
 /** Numbers messages from 1 and keeps the send times of the most recent ones. */
 public final class SendTimes {

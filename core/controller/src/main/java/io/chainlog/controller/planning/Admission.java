@@ -1,0 +1,57 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Severity;
+import java.util.List;
+
+/**
+ * Decides which learners would not delay a chain. A learner may join if the evidence against it is
+ * milder than the problem that it solves: {@code LATE} for a swap, {@code STALLED} for a short
+ * chain and {@code FAILED} for a chain that cannot commit.
+ */
+final class Admission {
+  private Admission() {}
+
+  /** Returns the caught-up learners with evidence below {@code limit} beside {@code members}. */
+  static List<ReplicaView> listLearners(ChainView view, List<ReplicaView> members, Severity limit) {
+    return view.getRegisteredLearners().stream()
+        .filter(view::isReadyToJoin)
+        .filter(learner -> !assessLearner(learner, members).isAtLeast(limit))
+        .toList();
+  }
+
+  /** Returns the learners that can take the role of {@code leaving} at no cost to the chain. */
+  static List<ReplicaView> listStandbys(
+      ChainView view, List<ReplicaView> members, ReplicaView leaving) {
+    List<ReplicaView> others =
+        members.stream().filter(other -> !other.isSameNode(leaving)).toList();
+    List<NodeView> nodes = others.stream().map(ReplicaView::node).toList();
+    int sharedDomainCount = Placement.countSharedDomains(leaving.node(), nodes);
+    return listLearners(view, others, Severity.LATE).stream()
+        .filter(learner -> learner.holdsWholeLog() && learner.node().isAvailable())
+        .filter(learner -> Placement.countSharedDomains(learner.node(), nodes) <= sharedDomainCount)
+        .toList();
+  }
+
+  /** Returns the worst evidence, present or on probation, between a learner and any member. */
+  static Severity assessLearner(ReplicaView learner, List<ReplicaView> members) {
+    Severity worst = Severity.NONE;
+    for (ReplicaView member : members) {
+      Suspicion ofLearner = member.node().findSuspicion(learner.getIdentity());
+      if (ofLearner != null) {
+        boolean isSlow = ofLearner.slowness().isAtLeast(Suspicion.Slowness.PRESENT);
+        worst = selectWorse(worst, isSlow ? Severity.LATE : Severity.NONE);
+        worst = selectWorse(worst, selectWorse(ofLearner.severity(), ofLearner.recentSeverity()));
+      }
+      Suspicion ofMember = learner.node().findSuspicion(member.getIdentity());
+      if (ofMember != null && ofMember.reason() != Suspicion.Reason.DISK_STALLED) {
+        worst = selectWorse(worst, ofMember.severity());
+      }
+    }
+    return worst;
+  }
+
+  private static Severity selectWorse(Severity first, Severity second) {
+    return first.isAtLeast(second) ? first : second;
+  }
+}

@@ -1,0 +1,72 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.ChainActivity.HeadComplaint;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.controller.state.Change;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the role of a head that works, but is slow, overloaded or not reached by its clients. The
+ * former head is then reported as unfit, with an exponential backoff, so a log that overloads every
+ * member does not circulate among them.
+ */
+final class HandoverPlanner {
+  private HandoverPlanner() {}
+
+  static Change.@Nullable PutLog planHandover(ChainHealth health, Placement placement) {
+    ChainView view = health.getView();
+    List<ReplicaView> members = health.getWorkingMembers();
+    if (!view.log().isActive()
+        || !health.getFailures().isEmpty()
+        || !members.stream().allMatch(member -> member.node().isLive())) {
+      return null;
+    }
+    ReplicaView head = members.getFirst();
+    HeadComplaint complaint =
+        members.stream()
+            .skip(1)
+            .map(member -> member.getActivity(view.getEpoch()).headComplaint())
+            .max(Comparator.naturalOrder())
+            .orElse(HeadComplaint.NONE);
+    String fault = findFault(health, head, complaint);
+    if (fault == null) {
+      return null;
+    }
+    // Any head is better than one that no client reaches.
+    boolean acceptsAnyTarget =
+        complaint == HeadComplaint.UNREACHABLE && view.headAgeMs() >= Timeouts.NEW_HEAD_MS;
+    return health.getStayingMembers().stream()
+        .filter(member -> !view.isHead(member) && ChainPlanner.canBecomeHead(view, member))
+        .filter(
+            member ->
+                acceptsAnyTarget
+                    || (member.node().acceptsHeadRole()
+                        && placement.hasHeadCapacity(member.getId())))
+        .min(ChainPlanner.createHeadRanking(health, placement.getLoads()))
+        .map(
+            target ->
+                ChainPlanner.planHandover(
+                    health, target, "head %s %s".formatted(head.getId(), fault)))
+        .orElse(null);
+  }
+
+  private static @Nullable String findFault(
+      ChainHealth health, ReplicaView head, HeadComplaint complaint) {
+    // Another head would refuse appends for the same reason.
+    boolean canAdmit =
+        health.getWorkingMembers().stream()
+            .allMatch(member -> member.node().hasMajorityContact() && !member.node().isDiskFull());
+    if (complaint == HeadComplaint.UNREACHABLE && canAdmit) {
+      return "is not reached by its clients";
+    }
+    if (health.getView().headAgeMs() < Timeouts.NEW_HEAD_MS) {
+      return null;
+    }
+    if (complaint == HeadComplaint.OVERLOADED && canAdmit) {
+      return "keeps many clients waiting, although the chain commits promptly";
+    }
+    return health.isSlow(head, Suspicion.Slowness.PRESENT) ? head.node().formatSlowness() : null;
+  }
+}

@@ -1,0 +1,12 @@
+package io.chainlog.controller.planning;
+
+/**
+ * What the other nodes report about one node, over all logs.
+ *
+ * @param inBackoff whether it is stalled, or on probation after a stall
+ * @param slow whether it is, or recently was, much slower than its peers for seconds
+ * @param unfitAsHead whether it recently had to hand over a log
+ */
+public record NodeHealth(boolean inBackoff, boolean slow, boolean unfitAsHead) {
+  public static final NodeHealth HEALTHY = new NodeHealth(false, false, false);
+}

@@ -1,0 +1,74 @@
+package io.chainlog.controller.session;
+
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.controller.planning.NodeHealth;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The {@link NodeHealth} of every node, as a function of the latest polls of the live nodes. */
+final class NodeHealthIndex {
+  /** One reporter cannot tell a faulty peer from a faulty link. */
+  private static final int MIN_REPORTER_COUNT = 2;
+
+  private record Report(String reporterId, String suspectId, Suspicion suspicion) {}
+
+  private final List<Report> reports;
+  private final Set<String> backoffIds;
+  private final Set<String> slowIds;
+  private final Set<String> unfitHeadIds;
+
+  NodeHealthIndex(List<Poll> polls) {
+    reports =
+        polls.stream()
+            .flatMap(
+                poll ->
+                    poll.suspicions().stream()
+                        .map(
+                            suspicion ->
+                                new Report(
+                                    poll.node().identity().nodeId(),
+                                    suspicion.suspect().nodeId(),
+                                    suspicion)))
+            .toList();
+    backoffIds = findSuspects(found -> found.recentSeverity() == Suspicion.Severity.STALLED);
+    slowIds =
+        findSuspects(
+            found ->
+                found.slowness() == Suspicion.Slowness.LASTING
+                    || found.slowness() == Suspicion.Slowness.EARLIER);
+    unfitHeadIds = countReports(report -> report.suspicion().unfitAsHead()).keySet();
+  }
+
+  NodeHealth getHealth(String nodeId) {
+    return new NodeHealth(
+        backoffIds.contains(nodeId), slowIds.contains(nodeId), unfitHeadIds.contains(nodeId));
+  }
+
+  /**
+   * An isolated node suspects all its peers, so a reporter must be less suspected than its suspect.
+   */
+  private Set<String> findSuspects(Predicate<Suspicion> condition) {
+    Map<String, Integer> counts = countReports(report -> condition.test(report.suspicion()));
+    Map<String, Integer> credibleCounts =
+        countReports(
+            report ->
+                condition.test(report.suspicion())
+                    && counts.getOrDefault(report.reporterId(), 0)
+                        < counts.getOrDefault(report.suspectId(), 0));
+    credibleCounts.values().removeIf(count -> count < MIN_REPORTER_COUNT);
+    return new HashSet<>(credibleCounts.keySet());
+  }
+
+  private Map<String, Integer> countReports(Predicate<Report> condition) {
+    var counts = new HashMap<String, Integer>();
+    reports.stream()
+        .filter(condition)
+        .forEach(report -> counts.merge(report.suspectId(), 1, Integer::sum));
+    return counts;
+  }
+}

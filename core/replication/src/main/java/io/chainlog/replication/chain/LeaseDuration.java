@@ -1,0 +1,61 @@
+package io.chainlog.replication.chain;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses when a head renews its lease, and for how long. A successor must wait for the lease's
+ * end, so it is as short as the round trip and the rate of appends allow. Any choice is safe.
+ */
+final class LeaseDuration {
+  private static final int RENEWALS_PER_LEASE = 3;
+  private static final long MAXIMUM_NANOS = TimeUnit.MILLISECONDS.toNanos(LeaseGrants.MAX_LEASE_MS);
+
+  /** A log with few appends is renewed only by ticks, and needs a lease that spans them. */
+  private static final long MAX_SPARSE_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+
+  private final long minimumNanos;
+  private long targetNanos;
+  private boolean hasRenewed;
+  private long renewalNanos;
+  private long adjustmentNanos;
+
+  LeaseDuration(long minimumNanos, long roundTripNanos) {
+    this.minimumNanos = Math.min(minimumNanos, MAXIMUM_NANOS);
+    setTarget(4 * roundTripNanos);
+  }
+
+  boolean isRenewalDue(long nowNanos) {
+    return !hasRenewed || nowNanos - renewalNanos >= targetNanos / RENEWALS_PER_LEASE;
+  }
+
+  /** Returns the milliseconds to ask for. */
+  int startRenewal(long nowNanos) {
+    if (!hasRenewed) {
+      hasRenewed = true;
+      renewalNanos = nowNanos;
+      adjustmentNanos = nowNanos;
+    }
+    long sparseNanos = Math.min(RENEWALS_PER_LEASE * (nowNanos - renewalNanos), MAX_SPARSE_NANOS);
+    renewalNanos = nowNanos;
+    return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(targetNanos, sparseNanos));
+  }
+
+  /** Doubles or halves the lease, at most once in a round trip, to keep it at 2 to 8 of them. */
+  void recordRound(long sendNanos, long nowNanos) {
+    if (!hasRenewed || sendNanos - adjustmentNanos < 0) {
+      return;
+    }
+    long roundTripNanos = nowNanos - sendNanos;
+    if (2 * roundTripNanos > targetNanos) {
+      setTarget(2 * targetNanos);
+      adjustmentNanos = nowNanos;
+    } else if (8 * roundTripNanos < targetNanos) {
+      setTarget(targetNanos / 2);
+      adjustmentNanos = nowNanos;
+    }
+  }
+
+  private void setTarget(long nanos) {
+    targetNanos = Math.clamp(nanos, minimumNanos, MAXIMUM_NANOS);
+  }
+}

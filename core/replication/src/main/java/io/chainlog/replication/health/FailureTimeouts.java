@@ -1,0 +1,74 @@
+package io.chainlog.replication.health;
+
+import io.chainlog.cluster.Suspicion.Severity;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Derives every threshold of failure detection from one timeout, which follows the measured delays
+ * and is at least the operator's {@code failure-timeout}. Safety depends on none of them.
+ */
+public final class FailureTimeouts {
+  public static final long DEFAULT_MINIMUM_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  /** With this timeout a member is {@code STALLED} after 1.5 s. */
+  public static final long MAXIMUM_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int TAIL_FACTOR = 2;
+  private static final int STALLED_FACTOR = 3;
+  private static final int FAILED_FACTOR = 6;
+  private static final int SLOW_FACTOR = 3;
+
+  /** Longer than a reconnect, and than Linux's minimum retransmission timeout of 200 ms. */
+  private static final long MIN_FAILED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A new process is slow until its code is compiled, and so are peers that started with it. */
+  private static final long STARTUP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long STARTUP_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final long minimumNanos;
+  private final long startNanos;
+  private long timeoutNanos;
+
+  FailureTimeouts(long minimumNanos, long nowNanos) {
+    this.minimumNanos = minimumNanos;
+    this.startNanos = nowNanos;
+    updateTimeout(0, nowNanos);
+  }
+
+  /** {@code tailNanos} is the delay that a healthy node reaches every few seconds. */
+  void updateTimeout(long tailNanos, long nowNanos) {
+    long startupTailNanos = nowNanos - startNanos < STARTUP_NANOS ? STARTUP_TAIL_NANOS : 0;
+    timeoutNanos =
+        Math.clamp(
+            TAIL_FACTOR * Math.max(tailNanos, startupTailNanos), minimumNanos, MAXIMUM_NANOS);
+  }
+
+  public long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  /** A shorter lease gains nothing, because the controllers take as long to replace a head. */
+  public long getMinimumLeaseNanos() {
+    return 2 * minimumNanos;
+  }
+
+  long getProbeIntervalNanos() {
+    return timeoutNanos / 2;
+  }
+
+  /** Returns the delay above which a peer counts as slow, if others add {@code typicalNanos}. */
+  long computeSlowThresholdNanos(long typicalNanos) {
+    return SLOW_FACTOR * typicalNanos + minimumNanos / 2;
+  }
+
+  Severity classifyDelay(long delayNanos) {
+    if (delayNanos >= Math.max(MIN_FAILED_NANOS, FAILED_FACTOR * timeoutNanos)) {
+      return Severity.FAILED;
+    }
+    if (delayNanos >= STALLED_FACTOR * timeoutNanos) {
+      return Severity.STALLED;
+    }
+    return delayNanos >= timeoutNanos ? Severity.LATE : Severity.NONE;
+  }
+}

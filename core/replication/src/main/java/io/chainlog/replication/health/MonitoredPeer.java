@@ -1,0 +1,122 @@
+package io.chainlog.replication.health;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Reason;
+import io.chainlog.cluster.Suspicion.Severity;
+import io.chainlog.cluster.Suspicion.Slowness;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the measurements and the history of one node into a {@link Suspicion}. */
+final class MonitoredPeer {
+  /** Replicas renew the busy state at each of their ticks. */
+  private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A removed member stays monitored for this long, because it usually returns as a learner. */
+  private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final PeerHistory history;
+  private PeerSession session;
+  private @Nullable Suspicion suspicion;
+  private int sharedLogCount;
+  private long releaseNanos;
+
+  /** On the running clock, so that a local pause does not end it. */
+  private long busyEndNanos;
+
+  MonitoredPeer(NodeIdentity identity, long nowNanos, long runningNanos) {
+    history = new PeerHistory(nowNanos);
+    session = new PeerSession(identity, runningNanos);
+    releaseNanos = nowNanos;
+  }
+
+  PeerSession getSession() {
+    return session;
+  }
+
+  PeerHistory getHistory() {
+    return history;
+  }
+
+  @Nullable Suspicion findSuspicion() {
+    return suspicion;
+  }
+
+  Severity getSeverity() {
+    return suspicion == null ? Severity.NONE : suspicion.severity();
+  }
+
+  /** Starts a new session if the node has restarted as {@code identity}. */
+  void setIdentity(NodeIdentity identity, long runningNanos) {
+    if (!session.getPeer().equals(identity)) {
+      session = new PeerSession(identity, runningNanos);
+    }
+  }
+
+  void addSharedLogs(int count, long nowNanos) {
+    sharedLogCount += count;
+    releaseNanos = nowNanos;
+  }
+
+  void markBusy(long runningNanos) {
+    busyEndNanos = runningNanos + BUSY_NANOS;
+  }
+
+  boolean isBusy(long runningNanos) {
+    return runningNanos < busyEndNanos;
+  }
+
+  boolean isProbed(long nowNanos) {
+    return sharedLogCount > 0 || nowNanos - releaseNanos < LINGER_NANOS;
+  }
+
+  /** Returns whether the suspicion is about to change, even if no shared log is busy. */
+  boolean isInTransition() {
+    return getSeverity() != Severity.FAILED
+        && (session.hasUnansweredProbe()
+            || (suspicion != null && suspicion.recentSeverity() != Severity.NONE));
+  }
+
+  /** Returns whether the suspicion has changed in a way that the controller acts on. */
+  boolean updateSuspicion(
+      FailureTimeouts timeouts, LocalDelays local, long slowThresholdNanos, long nowNanos) {
+    long runningNanos = local.getRunningNanos();
+    long networkNanos =
+        session.computeNetworkDelayNanos(runningNanos) - local.getNetworkDiscountNanos();
+    long diskNanos = session.getPendingSyncNanos() - local.getDiskDiscountNanos();
+    long delayNanos = Math.max(0, Math.max(networkNanos, diskNanos));
+    Severity severity = timeouts.classifyDelay(delayNanos);
+    Reason reason = networkNanos >= diskNanos ? Reason.SILENT : Reason.DISK_STALLED;
+    boolean busy = isBusy(runningNanos);
+    if (!isProbed(nowNanos)) {
+      severity = Severity.NONE;
+    } else if (session.isDisconnected()) {
+      severity = severity == Severity.FAILED ? severity : Severity.STALLED;
+      reason = Reason.DISCONNECTED;
+    } else if (!busy && severity != Severity.FAILED) {
+      severity = Severity.NONE;
+    }
+    history.recordState(
+        severity, busy && session.getLastDelayNanos() > slowThresholdNanos, nowNanos);
+    return replaceSuspicion(
+        new Suspicion(
+            session.getPeer(),
+            severity,
+            reason,
+            (int) Math.min(TimeUnit.NANOSECONDS.toMillis(delayNanos), Integer.MAX_VALUE),
+            history.getRecentSeverity(nowNanos),
+            history.getSlowness(nowNanos),
+            history.isUnfitAsHead(nowNanos)));
+  }
+
+  private boolean replaceSuspicion(Suspicion next) {
+    Suspicion previous = suspicion;
+    boolean isEmpty =
+        next.recentSeverity() == Severity.NONE
+            && next.slowness() == Slowness.NONE
+            && !next.unfitAsHead();
+    suspicion = isEmpty ? null : next;
+    return previous == null ? !isEmpty : !next.hasSameVerdict(previous);
+  }
+}

@@ -1,0 +1,101 @@
+package io.chainlog.replication.health;
+
+import io.chainlog.cluster.Suspicion.Severity;
+import io.chainlog.cluster.Suspicion.Slowness;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** The probations and the slowness of one node, across its restarts. */
+final class PeerHistory {
+  private static final Probation.Policy DELAY_POLICY =
+      new Probation.Policy(Duration.ofMillis(50), Duration.ofSeconds(13), Duration.ofSeconds(3));
+
+  /**
+   * A node without load cannot show that it has recovered, so it is retried with a long backoff.
+   */
+  private static final Probation.Policy LOAD_POLICY =
+      new Probation.Policy(Duration.ofSeconds(20), Duration.ofHours(1), Duration.ofHours(1));
+
+  private static final long SCORE_TIME_CONSTANT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final double SLOW_SCORE = 0.5;
+  private static final double RECOVERED_SCORE = 0.2;
+
+  /** Three timeouts within about half a second reach {@link #SLOW_SCORE}. */
+  private static final double SCORE_PER_TIMEOUT = 0.25;
+
+  private final Probation lateProbation = new Probation(DELAY_POLICY);
+  private final Probation stalledProbation = new Probation(DELAY_POLICY);
+  private final Probation slowProbation = new Probation(LOAD_POLICY);
+  private final Probation headProbation = new Probation(LOAD_POLICY);
+  private Severity severity = Severity.NONE;
+
+  /** The moving average of the fraction of time above the slow threshold, plus recent timeouts. */
+  private double score;
+
+  private boolean slow;
+  private boolean lasting;
+  private long slowSinceNanos;
+  private long updateNanos;
+
+  PeerHistory(long nowNanos) {
+    updateNanos = nowNanos;
+  }
+
+  void recordState(Severity next, boolean exceedsSlowThreshold, long nowNanos) {
+    lateProbation.updateFault(severity != Severity.NONE, next != Severity.NONE, nowNanos);
+    stalledProbation.updateFault(
+        severity.isAtLeast(Severity.STALLED), next.isAtLeast(Severity.STALLED), nowNanos);
+    // The limit keeps one sample after a gap from deciding alone.
+    double weight = Math.min(0.1, (double) (nowNanos - updateNanos) / SCORE_TIME_CONSTANT_NANOS);
+    score += weight * ((exceedsSlowThreshold ? 1 : 0) - score);
+    if (severity == Severity.NONE && next != Severity.NONE) {
+      score = Math.min(1, score + SCORE_PER_TIMEOUT);
+    }
+    severity = next;
+    updateNanos = nowNanos;
+    updateSlowness(nowNanos);
+  }
+
+  /** The node was removed from a chain that had not committed for {@code stallNanos}. */
+  void recordChainStall(long stallNanos, long nowNanos) {
+    stalledProbation.recordFault(nowNanos);
+    stalledProbation.extendFault(nowNanos + stallNanos);
+  }
+
+  void recordUnfitHead(long nowNanos) {
+    headProbation.recordFault(nowNanos);
+  }
+
+  Severity getRecentSeverity(long nowNanos) {
+    if (stalledProbation.isActive(nowNanos)) {
+      return Severity.STALLED;
+    }
+    return lateProbation.isActive(nowNanos) ? Severity.LATE : Severity.NONE;
+  }
+
+  Slowness getSlowness(long nowNanos) {
+    if (slow) {
+      return lasting ? Slowness.LASTING : Slowness.PRESENT;
+    }
+    return slowProbation.isActive(nowNanos) ? Slowness.EARLIER : Slowness.NONE;
+  }
+
+  boolean isUnfitAsHead(long nowNanos) {
+    return headProbation.isActive(nowNanos);
+  }
+
+  private void updateSlowness(long nowNanos) {
+    if (!slow) {
+      slowSinceNanos = nowNanos;
+    }
+    slow = score >= (slow ? RECOVERED_SCORE : SLOW_SCORE);
+    boolean wasLasting = lasting;
+    // A node that is slow but within the timeout is not worth a copy of the log.
+    lasting =
+        slow
+            && nowNanos - slowSinceNanos >= LASTING_NANOS
+            && (lasting || lateProbation.isActive(nowNanos));
+    slowProbation.updateFault(wasLasting, lasting, nowNanos);
+  }
+}

@@ -1,0 +1,30 @@
+package io.chainlog.cluster;
+
+/**
+ * What a member sees of its chain's service to clients.
+ *
+ * @param busy whether the log had a request or a batch of entries in the last second
+ * @param stallMs from a head: how long it has waited in this epoch for a commit or a heartbeat
+ *     round
+ * @param diskStalled whether this member's own disk keeps it from syncing the log
+ * @param headComplaint what the clients that wait at this member report about the head
+ */
+public record ChainActivity(
+    boolean busy, int stallMs, boolean diskStalled, HeadComplaint headComplaint) {
+  public static final ChainActivity IDLE = new ChainActivity(false, 0, false, HeadComplaint.NONE);
+  public static final ChainActivity BUSY = new ChainActivity(true, 0, false, HeadComplaint.NONE);
+
+  /** A fault between the head and its clients, which no probe between nodes passes through. */
+  public enum HeadComplaint {
+    NONE,
+    /** The chain commits promptly, yet many clients are late: they queue in front of the head. */
+    OVERLOADED,
+    /** Clients are late, and the head admits no append at all. */
+    UNREACHABLE
+  }
+
+  /** Returns whether it reports a problem. */
+  public boolean needsDecision() {
+    return stallMs > 0 || headComplaint != HeadComplaint.NONE;
+  }
+}

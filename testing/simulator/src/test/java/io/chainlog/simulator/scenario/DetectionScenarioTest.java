@@ -1,0 +1,178 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.protocol.Request;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.workload.WireClient;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** Which member a busy chain loses, and how soon. All times are simulated. */
+class DetectionScenarioTest extends LoadScenario {
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void removesPausedMemberAndReadmitsIt(RepetitionInfo repetition) {
+    startBusyChain();
+    SimulatedNode paused = getMembers().get(repetition.getCurrentRepetition() % 3);
+
+    paused.pauseProcess();
+    assertThat(runLoad(200)).isLessThanOrEqualTo(45);
+    assertThat(getMembers()).hasSize(2).doesNotContain(paused);
+
+    paused.resumeProcess();
+    assertThat(runLoad(250)).isLessThanOrEqualTo(10);
+    assertThat(getMembers()).hasSize(3).endsWith(paused);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void promotesSecondMemberSoonAfterHeadCrash() {
+    startBusyChain();
+
+    nodeA.crashProcess();
+
+    assertThat(runLoad(200)).isLessThanOrEqualTo(30);
+    assertThat(getMembers()).containsExactly(nodeB, nodeC);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsStutteringMemberOutAcrossLeaderChangeUntilItRecovers() {
+    startBusyChain();
+    IntConsumer stutter = createStutter(nodeB, 0, 60, 600);
+    runLoad(2_400, stutter);
+    long epoch = getChain().epoch();
+
+    cluster.getConsensus().electOtherLeader();
+
+    assertThat(runLoad(4_800, stutter)).isLessThanOrEqualTo(6);
+    assertThat(getChain().epoch()).isEqualTo(epoch);
+    runLoad(1_000);
+    assertThat(getMembers()).containsExactly(nodeA, nodeC, nodeB);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void stopsRemovingMembersWhenAllStutter() {
+    startBusyChain();
+    IntConsumer stutters =
+        createStutter(nodeA, 0, 60, 600)
+            .andThen(createStutter(nodeB, 200, 60, 600))
+            .andThen(createStutter(nodeC, 400, 60, 600));
+    runLoad(3_000, stutters);
+    long epoch = getChain().epoch();
+
+    runLoad(6_000, stutters);
+
+    assertThat(getChain().epoch()).isEqualTo(epoch);
+    assertThat(getMembers()).hasSize(3);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void removesNobodyWhenAllDisksStallTogether() {
+    startBusyChain();
+
+    getMembers().forEach(SimulatedNode::stallDisk);
+    runLoad(3_000);
+    cluster.getNodes().forEach(SimulatedNode::restoreDisk);
+    runLoad(500);
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void commitsDespiteBrokenLinkAndIntermittentDiskAfterEarlierStalls() {
+    startBusyChain();
+    cluster.addNode();
+    for (int cycle = 0; cycle < 6; cycle++) {
+      SimulatedNode stalled = cluster.getNodes().get(cycle % 4);
+      stalled.stallDisk();
+      runLoad(600);
+      stalled.restoreDisk();
+      runLoad(200);
+    }
+    waitUntil("the chain is whole", () -> cluster.isWhole(getChain()));
+    List<SimulatedNode> members = getMembers();
+    network.blockMessages(Network.matchLink(members.get(0).getName(), members.get(1).getName()));
+    network.blockMessages(Network.matchLink(members.get(1).getName(), members.get(0).getName()));
+
+    long maxGapMs =
+        runLoad(
+            6_000,
+            elapsedMs -> {
+              if (elapsedMs % 1_500 == 100) {
+                members.get(2).stallDisk();
+              } else if (elapsedMs % 1_500 == 700) {
+                members.get(2).restoreDisk();
+              }
+            });
+
+    assertThat(maxGapMs).isLessThan(2_000);
+    assertRecovery();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void reconfiguresChainThatAnswersProbesButDoesNotCommit(RepetitionInfo repetition) {
+    startBusyChain();
+    SimulatedNode culprit = repetition.getCurrentRepetition() % 2 == 0 ? nodeB : nodeC;
+
+    dropMessagesTo(culprit, PeerMessage.Replicate.class);
+
+    assertThat(runLoad(4_000)).isBetween(1_000L, 2_000L);
+    assertThat(getMembers()).hasSize(2).doesNotContain(culprit);
+    assertRecovery();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesHeadThatNoClientReaches() {
+    startBusyChain();
+    network.blockMessages(Network.matchLink(CLIENT_ID, nodeA.getName()));
+
+    long maxGapMs = runLoad(2_000, createLateClients(1));
+
+    assertThat(maxGapMs).isLessThan(1_000);
+    assertThat(getMembers()).containsExactly(nodeB, nodeC, nodeA);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadThatServesOthersWhileAFewClientsAreLate() {
+    startBusyChain();
+
+    runLoad(3_000, createLateClients(3));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void triesEachHeadOnceWhileManyClientsStayLate() {
+    startBusyChain();
+    IntConsumer lateClients = createLateClients(10);
+
+    runLoad(1_000, lateClients);
+    assertThat(getMembers()).containsExactly(nodeB, nodeC, nodeA);
+
+    runLoad(16_000, lateClients);
+    assertThat(getChain().epoch()).isEqualTo(3);
+  }
+
+  private void startBusyChain() {
+    startChain(3);
+    warmUp();
+  }
+
+  /** A late client asks the second member for the route again and again. */
+  private IntConsumer createLateClients(int clientCount) {
+    List<WireClient> clients =
+        IntStream.range(0, clientCount)
+            .mapToObj(index -> new WireClient(cluster, "late-client-" + index))
+            .toList();
+    return elapsedMs -> {
+      if (elapsedMs % 40 == 0) {
+        clients.forEach(
+            late -> late.sendRequest(getMembers().get(1), id -> new Request.GetRoute(id, LOG_ID)));
+      }
+    };
+  }
+}
