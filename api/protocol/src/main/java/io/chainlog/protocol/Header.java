@@ -21,6 +21,14 @@ public record Header(String name, byte @Nullable [] value) {
     return new Header(name, value.getBytes(UTF_8));
   }
 
+  /** Parses {@code NAME=VALUE}, or {@code NAME} for a header without a value. */
+  public static Header parseHeader(String text) {
+    int index = text.indexOf('=');
+    return index < 0
+        ? new Header(text, null)
+        : ofText(text.substring(0, index), text.substring(index + 1));
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Header header

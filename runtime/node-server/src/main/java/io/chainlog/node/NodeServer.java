@@ -2,7 +2,9 @@ package io.chainlog.node;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
+import io.chainlog.http.api.ClientGateway;
 import io.chainlog.linux.BatchScheduling;
+import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;
@@ -162,6 +164,15 @@ public final class NodeServer implements AutoCloseable {
           NodeHttpServer.startServer(
               httpAddress, config.clientAddress().advertised(), security, probe));
     }
+    var compactorGateway =
+        new ClientGateway(config.clientAddress().advertised().toString(), security);
+    resources.push(compactorGateway);
+    resources.push(
+        CheckpointCompactor.startCompactor(
+            compactorGateway::getClient,
+            () ->
+                CompletableFuture.supplyAsync(
+                    () -> CheckpointCompactor.findHeadedLogs(driver.getCore()), coreLoop)));
     driver.startDriver();
     coreLoop.startLoop(driver::flushOutput);
     LOGGER.info(

@@ -50,6 +50,30 @@ class HttpApiTest {
   }
 
   @Test
+  void storesKeysAndHeadersAndChecksPositions() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    assertThat(http.sendPost(APPEND.replace("log=0", "key=k&header=a%3D1&header=b") + 1, "x"))
+        .startsWith("200");
+    String fields =
+        "\"key_base64\":\"/w==\",\"headers\":[{\"name\":\"c\",\"value_base64\":\"/g==\"}],\"payload\":\"y\"";
+    assertThat(http.sendPost(BATCH, "{\"request_id\":2," + fields + "}")).startsWith("200");
+
+    String page = http.sendGet(LOG + "entries?count=1");
+    String position = page.replaceAll(".*\"next_position\":\"([^\"]+)\".*", "$1");
+
+    assertThat(page)
+        .contains("\"key\":\"k\",\"headers\":[{\"name\":\"a\",\"value\":\"1\"},{\"name\":\"b\"}]");
+    assertThat(http.sendGet(LOG + "entries?position=" + position))
+        .contains(fields)
+        .doesNotContain("\"offset\":0");
+    assertThat(http.sendGet(LOG + "entries?position=1-0000000000000001"))
+        .startsWith("409")
+        .contains("HISTORY_CHANGED");
+    assertThat(http.sendGet(LOG + "follow?position=9-0000000000000001"))
+        .contains("HISTORY_CHANGED");
+  }
+
+  @Test
   void appendsOnceAndReadsEveryByteBack() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a", "b");
     String acknowledged =

@@ -132,6 +132,68 @@ final class OperationsIT {
     assertThat(cli.runCommand("read --log 1 --checkpoint billing").getLines())
         .containsExactly("event-2");
     cli.runCommand("checkpoint set billing --log 1 --offset 4").assertFailure("offset 4", "3");
+
+    assertThat(cli.runCommand("read --log 1 --checkpoint biling").error())
+        .contains("no checkpoint 'biling'");
+    cli.runCommand("log trim --topic checkpoints --log 1 --before 1 --yes")
+        .assertFailure("would delete");
+    cli.runCommand("checkpoint set billing --log 1 --offset 1").assertSuccess();
+    assertThat(cli.runCommand("topic set-retention default --retention-age 1ms").getLines())
+        .anyMatch(line -> line.contains("Reader billing") && line.contains("about 2 unread"));
+    assertThat(cli.runCommand("log trim --log 1 --before 3 --yes").getLines())
+        .anyMatch(line -> line.contains("Reader billing") && line.contains("up to 2 unread"));
+    createWait("the trim")
+        .until(
+            () ->
+                cli.runCommand("checkpoint list --json")
+                    .parseJson()
+                    .get("state")
+                    .asString()
+                    .equals("OVERTAKEN"));
+    assertCompactionKeepsCheckpoints();
+  }
+
+  private void assertCompactionKeepsCheckpoints() {
+    cli.runCommand(
+            "append --topic checkpoints --log 1 --client-id busy:default:1:1",
+            "2\n".repeat(10_000) + "3\n")
+        .assertSuccess();
+
+    createWait("the compaction")
+        .untilAsserted(
+            () ->
+                cli.runCommand("read --topic checkpoints --log 1 --from 0 --count 1")
+                    .assertFailure("trimmed"));
+
+    assertThat(cli.runCommand("read --topic checkpoints --log 1").getLines())
+        .containsExactlyInAnyOrder("1", "3");
+    assertThat(cli.runCommand("checkpoint list --json").parseJsonLines())
+        .extracting(saved -> saved.get("offset").asLong())
+        .containsExactly(1L, 3L);
+  }
+
+  @Test
+  void findsEntriesByKey() {
+    cli.runCommand("topic create keyed --logs 1").assertSuccess();
+    cli.runCommand("append --topic keyed --key parcel-1", createInput(2)).assertSuccess();
+    cli.runCommand("append --topic keyed --key parcel-2 --header site=a=b", createInput(2))
+        .assertSuccess();
+
+    JsonNode entry =
+        cli.runCommand("read --topic keyed --key parcel-2 --count 1 --json").parseJson();
+
+    assertThat(entry.get("offset").asLong()).isEqualTo(2);
+    assertThat(entry.get("headers")).hasToString("[{\"name\":\"site\",\"value\":\"a=b\"}]");
+    assertThat(
+            cli.runCommand(
+                    "read --topic keyed --log 0 --position "
+                        + entry.get("next_position").asString())
+                .getLines())
+        .containsExactly("event-1");
+    cli.runCommand("read --topic keyed --log 0 --position 3-0000000000000001")
+        .assertFailure("HISTORY_CHANGED");
+    assertThat(cli.runCommand("log find-request --topic keyed --key parcel-1").getLines())
+        .containsExactly("0", "1");
   }
 
   @Test

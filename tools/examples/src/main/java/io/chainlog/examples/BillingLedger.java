@@ -2,6 +2,7 @@ package io.chainlog.examples;
 
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.ReadPosition;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,8 +16,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Charges and each log's next offset in one SQLite database. They change in the same transaction,
- * so after a crash the reader resumes exactly after the last charge that was kept.
+ * Charges and each log's position in one SQLite database. They change in the same transaction, so
+ * after a crash the reader resumes exactly after the last charge that was kept.
  */
 final class BillingLedger implements AutoCloseable {
   private static final Pattern EVENT = Pattern.compile("([^,]+),\\s*([0-9]{1,15})\\s*");
@@ -33,24 +34,29 @@ final class BillingLedger implements AutoCloseable {
           CREATE TABLE IF NOT EXISTS charges (parcel_id TEXT, cents INTEGER);
           CREATE TABLE IF NOT EXISTS invalid_events (log TEXT, log_offset INTEGER, payload BLOB);
           CREATE TABLE IF NOT EXISTS positions (log TEXT PRIMARY KEY, next_offset INTEGER);
+          CREATE TABLE IF NOT EXISTS fingerprints (log TEXT PRIMARY KEY, fingerprint INTEGER);
           """);
     }
     database.setAutoCommit(false);
   }
 
-  long loadNextOffset(LogName log) throws SQLException {
+  /**
+   * The fingerprint stops the reader if the log has lost billed entries and reused their offsets.
+   */
+  ReadPosition loadPosition(LogName log) throws SQLException {
     executeUpdate("INSERT OR IGNORE INTO positions VALUES (?, 0)", log.toString());
-    long nextOffset;
+    ReadPosition position;
     try (PreparedStatement query =
-        database.prepareStatement("SELECT next_offset FROM positions WHERE log = ?")) {
+        database.prepareStatement(
+            "SELECT next_offset, fingerprint FROM positions LEFT JOIN fingerprints USING (log) WHERE log = ?")) {
       query.setString(1, log.toString());
       try (ResultSet row = query.executeQuery()) {
         row.next();
-        nextOffset = row.getLong(1);
+        position = new ReadPosition(row.getLong(1), row.getLong(2));
       }
     }
     database.commit();
-    return nextOffset;
+    return position;
   }
 
   /** Charges consecutive entries whose payloads are {@code PARCEL_ID,CENTS}, all or none. */
@@ -65,6 +71,10 @@ final class BillingLedger implements AutoCloseable {
     if (updatedRowCount != 1) {
       throw new SQLException("another process has billed log=" + log + " offset=" + firstOffset);
     }
+    executeUpdate(
+        "REPLACE INTO fingerprints VALUES (?, ?)",
+        log.toString(),
+        entries.get(entries.size() - 1).getNextPosition().fingerprint());
     for (LogEntry entry : entries) {
       Matcher event = EVENT.matcher(new String(entry.getPayload(), StandardCharsets.UTF_8));
       if (event.matches()) {

@@ -84,7 +84,7 @@ public final class BillingReader {
     }
 
     void startSubscription() throws SQLException {
-      StartPosition start = StartPosition.atOffset(ledger.loadNextOffset(log));
+      StartPosition start = StartPosition.atPosition(ledger.loadPosition(log));
       synchronized (this) {
         subscription = client.subscribe(log, start, this);
       }

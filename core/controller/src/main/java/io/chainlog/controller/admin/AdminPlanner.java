@@ -12,6 +12,7 @@ import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.ReplicaMove;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +51,14 @@ public final class AdminPlanner {
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());
+      case AdminRequest.TrimLog trim when trim.topic().equals(TopicNames.CHECKPOINTS) ->
+          throw AdminException.rejectArgument(
+              "a trim of topic '%s' would delete current checkpoints; the nodes compact it"
+                  .formatted(trim.topic()));
+      case AdminRequest.TrimCheckpoints(int log, long offset) ->
+          LogOperations.trimLog(
+              new AdminRequest.TrimLog(TopicNames.CHECKPOINTS, log, offset, false),
+              viewLog(TopicNames.CHECKPOINTS, log));
       case AdminRequest.TrimLog trim ->
           LogOperations.trimLog(trim, viewLog(trim.topic(), trim.log()));
       case AdminRequest.AcceptDataLoss accept ->

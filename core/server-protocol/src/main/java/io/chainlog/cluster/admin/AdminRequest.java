@@ -36,6 +36,9 @@ public sealed interface AdminRequest {
   /** Deletes the entries below {@code offset}. */
   record TrimLog(String topic, int log, long offset, boolean preview) implements AdminRequest {}
 
+  /** Ends a node's compaction of a checkpoint log: no current value lies below {@code offset}. */
+  record TrimCheckpoints(int log, long offset) implements AdminRequest {}
+
   /** Caps each replica's copy rate. 0 removes the cap. */
   record SetCopyLimit(long bytesPerSecond) implements AdminRequest {}
 

@@ -5,12 +5,14 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.Json;
 import io.chainlog.http.server.Parameters;
 import io.chainlog.http.server.Route;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Header;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
@@ -36,7 +38,7 @@ public final class AppendEndpoints {
         new Route(
             HttpMethod.POST,
             "/v1/topics/{topic}/append",
-            List.of("client_id", "request_id", "log", "key"),
+            List.of("client_id", "request_id", "log", "key", "header"),
             Route.Access.AUTHENTICATED,
             this::appendEntry),
         new Route(
@@ -54,8 +56,15 @@ public final class AppendEndpoints {
       throw HttpError.createInvalidArgument("parameter 'log' or 'key' is required");
     }
     long requestId = exchange.getParameters().getNumber("request_id", 0, Long.MAX_VALUE);
+    List<Header> headers =
+        exchange.getParameters().getRepeatedText("header").stream()
+            .map(Header::parseHeader)
+            .toList();
     exchange.respondWhenDone(
-        client.append(destination, requestId, exchange.getBody()),
+        client.append(
+            NewEntry.of(destination, exchange.getBody())
+                .withRequestId(requestId)
+                .withHeaders(headers)),
         result ->
             exchange.sendJson(
                 toHttpStatus(result), json -> writeResult(json, client.getClientId(), result)));
@@ -64,7 +73,7 @@ public final class AppendEndpoints {
   private void appendBatch(Exchange exchange) {
     ChainlogClient client = authorizeClient(exchange);
     Parameters parameters = exchange.getParameters();
-    List<BatchParser.Entry> entries =
+    List<NewEntry> entries =
         BatchParser.parseBatch(
             exchange.getBody(), parameters.getText("topic"), findDestination(parameters));
     exchange.respondWhenDone(
@@ -75,13 +84,13 @@ public final class AppendEndpoints {
 
   /** Runs on the client's thread, where a refusal for lack of buffer space is seen at once. */
   private static CompletableFuture<List<AppendResult>> submitEntries(
-      ChainlogClient client, List<BatchParser.Entry> entries) {
+      ChainlogClient client, List<NewEntry> entries) {
     var results = new ArrayList<CompletableFuture<AppendResult>>(entries.size());
     ChainlogException refusal = null;
-    for (BatchParser.Entry entry : entries) {
+    for (NewEntry entry : entries) {
       CompletableFuture<AppendResult> result =
           refusal == null
-              ? client.append(entry.destination(), entry.requestId(), entry.payload())
+              ? client.append(entry)
               : CompletableFuture.completedFuture(
                   AppendResult.createRefusal(entry.requestId(), refusal));
       // The client accepts appends after an immediate refusal. They would precede its retry (P7).

@@ -2,9 +2,11 @@ package io.chainlog.http.api;
 
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.Json;
 import io.chainlog.http.server.Parameters;
+import io.chainlog.protocol.Header;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,15 +19,12 @@ import tools.jackson.core.JsonToken;
 final class BatchParser {
   static final int MAX_ENTRY_COUNT = 10_000;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  record Entry(Destination destination, long requestId, byte[] payload) {}
-
   private BatchParser() {}
 
   /** Returns all entries, or throws {@link HttpError} with the line of the first error. */
-  static List<Entry> parseBatch(
+  static List<NewEntry> parseBatch(
       byte[] body, String topic, @Nullable Destination defaultDestination) {
-    var entries = new ArrayList<Entry>();
+    var entries = new ArrayList<NewEntry>();
     try (JsonParser parser = Json.createParser(body)) {
       try {
         while (parser.nextToken() != null) {
@@ -49,12 +48,13 @@ final class BatchParser {
     return entries;
   }
 
-  private static Entry parseEntry(
+  private static NewEntry parseEntry(
       JsonParser parser, String topic, @Nullable Destination defaultDestination) {
     checkToken(parser, JsonToken.START_OBJECT, "an entry must be a JSON object");
     Destination destination = null;
     long requestId = -1;
     byte[] payload = null;
+    List<Header> headers = List.of();
     for (String field = parser.nextName(); field != null; field = parser.nextName()) {
       parser.nextToken();
       switch (field) {
@@ -66,18 +66,18 @@ final class BatchParser {
           }
           requestId = value;
         }
-        case "log", "key" -> {
+        case "log", "key", "key_base64" -> {
           checkAbsent(destination, "log and key");
           destination =
               field.equals("log")
                   ? new LogName(topic, (int) readNumber(parser, Integer.MAX_VALUE))
-                  : Destination.ofKey(topic, readText(parser));
+                  : Destination.ofKey(topic, readBytes(parser));
         }
         case "payload", "payload_base64" -> {
           checkAbsent(payload, "payload and payload_base64");
-          checkToken(parser, JsonToken.VALUE_STRING, field + " must be a string");
-          payload = field.equals("payload") ? readText(parser) : parser.getBinaryValue();
+          payload = readBytes(parser);
         }
+        case "headers" -> headers = parseHeaders(parser);
         default -> throw HttpError.createInvalidArgument("unknown field '%.40s'".formatted(field));
       }
     }
@@ -86,7 +86,45 @@ final class BatchParser {
       throw HttpError.createInvalidArgument(
           "an entry needs request_id, payload or payload_base64, and log or key");
     }
-    return new Entry(destination, requestId, payload);
+    return NewEntry.of(destination, payload).withRequestId(requestId).withHeaders(headers);
+  }
+
+  private static List<Header> parseHeaders(JsonParser parser) {
+    checkToken(
+        parser, JsonToken.START_ARRAY, "headers must be an array of objects with name and value");
+    var headers = new ArrayList<Header>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      headers.add(parseHeader(parser));
+    }
+    return headers;
+  }
+
+  private static Header parseHeader(JsonParser parser) {
+    checkToken(parser, JsonToken.START_OBJECT, "a header must be a JSON object");
+    String name = null;
+    byte[] value = null;
+    for (String field = parser.nextName(); field != null; field = parser.nextName()) {
+      parser.nextToken();
+      switch (field) {
+        case "name" -> name = new String(readText(parser), StandardCharsets.UTF_8);
+        case "value", "value_base64" -> {
+          checkAbsent(value, "value and value_base64");
+          value = readBytes(parser);
+        }
+        default ->
+            throw HttpError.createInvalidArgument("unknown header field '%.40s'".formatted(field));
+      }
+    }
+    if (name == null) {
+      throw HttpError.createInvalidArgument("a header needs a name");
+    }
+    return new Header(name, value);
+  }
+
+  /** Reads text, or Base64 if the field's name says so. */
+  private static byte[] readBytes(JsonParser parser) {
+    checkToken(parser, JsonToken.VALUE_STRING, parser.currentName() + " must be a string");
+    return parser.currentName().endsWith("_base64") ? parser.getBinaryValue() : readText(parser);
   }
 
   /** A string is accepted because JavaScript cannot write every 64-bit integer as a number. */

@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
@@ -53,7 +54,7 @@ final class FollowStream implements SubscriptionListener {
     channel = exchange.beginStream(Exchange.JSON_LINES_TYPE);
   }
 
-  void startStream(long fromOffset) {
+  void startStream(ReadPosition from) {
     Future<?> keepalive =
         channel
             .eventLoop()
@@ -63,7 +64,7 @@ final class FollowStream implements SubscriptionListener {
                 KEEPALIVE_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> keepalive.cancel(false));
-    client.getEventLoop().execute(() -> subscribeToLog(fromOffset));
+    client.getEventLoop().execute(() -> subscribeToLog(from));
   }
 
   @Override
@@ -87,8 +88,8 @@ final class FollowStream implements SubscriptionListener {
     endStream(error.getErrorCode(), error.getMessage());
   }
 
-  private void subscribeToLog(long fromOffset) {
-    Subscription started = client.subscribe(log, StartPosition.atOffset(fromOffset), this);
+  private void subscribeToLog(ReadPosition from) {
+    Subscription started = client.subscribe(log, StartPosition.atPosition(from), this);
     subscription = started;
     channel
         .pipeline()

@@ -4,10 +4,14 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.Json;
 import io.chainlog.http.server.Parameters;
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.Header;
 import java.util.Base64;
 import tools.jackson.core.JsonGenerator;
 
-/** How an entry's payload is written in JSON. Neither form changes a byte. */
+/**
+ * How an entry's payload, key and header values are written in JSON. Neither form changes a byte.
+ */
 public enum PayloadEncoding {
   /** {@code payload} if it is UTF-8, otherwise {@code payload_base64}. */
   AUTO,
@@ -24,19 +28,40 @@ public enum PayloadEncoding {
     };
   }
 
-  void writeEntryFields(JsonGenerator json, LogEntry entry) {
+  /** {@code json} must write bytes, not characters. */
+  public void writeEntryFields(JsonGenerator json, LogEntry entry) {
     json.writeNumberProperty("offset", entry.getOffset());
     json.writeStringProperty("client_id", entry.getClientId());
     Json.writeRequestId(json, entry.getRequestId());
     json.writeNumberProperty("timestamp", entry.getTimestampMs());
-    writePayload(json, entry.getPayload());
+    json.writeStringProperty("next_position", entry.getNextPosition().toString());
+    EntryExtension extension = entry.getExtension();
+    if (extension.key() != null) {
+      writeBytes(json, "key", extension.key());
+    }
+    if (!extension.headers().isEmpty()) {
+      json.writeArrayPropertyStart("headers");
+      extension.headers().forEach(header -> writeHeader(json, header));
+      json.writeEndArray();
+    }
+    if (extension.hasNullValue()) {
+      json.writeBooleanProperty("null_value", true);
+    }
+    writeBytes(json, "payload", entry.getPayload());
   }
 
-  /** {@code json} must write bytes, not characters. */
-  public void writePayload(JsonGenerator json, byte[] payload) {
-    if (this == BASE64 || !JsonText.tryWriteProperty(json, "payload", payload)) {
-      byte[] encoded = Base64.getEncoder().encode(payload);
-      json.writeName("payload_base64").writeRawUTF8String(encoded, 0, encoded.length);
+  private void writeHeader(JsonGenerator json, Header header) {
+    json.writeStartObject().writeStringProperty("name", header.name());
+    if (header.value() != null) {
+      writeBytes(json, "value", header.value());
+    }
+    json.writeEndObject();
+  }
+
+  private void writeBytes(JsonGenerator json, String name, byte[] bytes) {
+    if (this == BASE64 || !JsonText.tryWriteProperty(json, name, bytes)) {
+      byte[] encoded = Base64.getEncoder().encode(bytes);
+      json.writeName(name + "_base64").writeRawUTF8String(encoded, 0, encoded.length);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.ReadResult;
 import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
@@ -33,10 +34,11 @@ public final class ReadEndpoints {
 
   public List<Route> createRoutes() {
     return List.of(
-        createRoute("entries", this::readEntries, "from", "last", "since", "count", "encoding"),
+        createRoute(
+            "entries", this::readEntries, "from", "position", "last", "since", "count", "encoding"),
         createRoute("entries/{offset}", this::readPayload),
         createRoute("latest", this::getLatestOffset),
-        createRoute("follow", this::followLog, "from", "last", "since", "encoding"));
+        createRoute("follow", this::followLog, "from", "position", "last", "since", "encoding"));
   }
 
   static void checkReadPermission(Permissions permissions, String topic) {
@@ -57,10 +59,10 @@ public final class ReadEndpoints {
             : DEFAULT_ENTRY_COUNT;
     ChainlogClient client = gateway.getClient();
     exchange.respondWhenDone(
-        findStartOffset(client, log, parameters),
+        findStart(client, log, parameters),
         from ->
             exchange.respondWhenDone(
-                client.read(log, from, count),
+                readAtPosition(client, log, from, count),
                 result ->
                     exchange.sendJson(
                         HttpResponseStatus.OK, json -> writePage(json, from, result, encoding))));
@@ -105,8 +107,8 @@ public final class ReadEndpoints {
     PayloadEncoding encoding = PayloadEncoding.getEncoding(exchange.getParameters());
     ChainlogClient client = gateway.getClient();
     exchange.respondWhenDone(
-        findStartOffset(client, log, exchange.getParameters())
-            .thenCompose(from -> client.read(log, from, 1).thenApply(_ -> from)),
+        findStart(client, log, exchange.getParameters())
+            .thenCompose(from -> readAtPosition(client, log, from, 1).thenApply(_ -> from)),
         from -> {
           if (exchange.isHeadRequest()) {
             exchange.sendResponse(
@@ -118,13 +120,37 @@ public final class ReadEndpoints {
         });
   }
 
-  private static CompletableFuture<Long> findStartOffset(
+  /** Checks the position after the read, so that the result belongs to the checked history. */
+  private static CompletableFuture<ReadResult> readAtPosition(
+      ChainlogClient client, LogName log, ReadPosition from, int count) {
+    CompletableFuture<ReadResult> read = client.read(log, from.offset(), count);
+    return from.hasFingerprint()
+        ? read.handle((_, _) -> from)
+            .thenCompose(_ -> client.checkPosition(log, from))
+            .thenCompose(_ -> read)
+        : read;
+  }
+
+  private static CompletableFuture<ReadPosition> findStart(
       ChainlogClient client, LogName log, Parameters parameters) {
     List<String> given =
-        Stream.of("from", "last", "since").filter(parameters::hasParameter).toList();
+        Stream.of("from", "position", "last", "since").filter(parameters::hasParameter).toList();
     if (given.size() > 1) {
       throw HttpError.createInvalidArgument("parameters " + given + " exclude each other");
     }
+    if (!given.contains("position")) {
+      return findStartOffset(client, log, parameters, given).thenApply(ReadPosition::ofOffset);
+    }
+    try {
+      return CompletableFuture.completedFuture(
+          ReadPosition.parsePosition(parameters.getText("position")));
+    } catch (IllegalArgumentException exception) {
+      throw HttpError.createInvalidArgument(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static CompletableFuture<Long> findStartOffset(
+      ChainlogClient client, LogName log, Parameters parameters, List<String> given) {
     if (given.isEmpty()) {
       return client.getOffsetRange(log).thenApply(LogRange::startOffset);
     }
@@ -149,7 +175,7 @@ public final class ReadEndpoints {
   }
 
   private static void writePage(
-      JsonGenerator json, long from, ReadResult result, PayloadEncoding encoding) {
+      JsonGenerator json, ReadPosition from, ReadResult result, PayloadEncoding encoding) {
     json.writeArrayPropertyStart("entries");
     for (LogEntry entry : result.entries()) {
       json.writeStartObject();
@@ -157,7 +183,10 @@ public final class ReadEndpoints {
       json.writeEndObject();
     }
     json.writeEndArray();
-    json.writeNumberProperty("next_offset", from + result.entries().size());
+    ReadPosition next =
+        result.entries().isEmpty() ? from : result.entries().getLast().getNextPosition();
+    json.writeStringProperty("next_position", next.toString());
+    json.writeNumberProperty("next_offset", next.offset());
     if (result.latestOffset() >= 0) {
       json.writeNumberProperty("latest_offset", result.latestOffset());
     }

@@ -12,7 +12,10 @@ import java.util.Optional;
 /** The path and query parameters of a request. Every getter throws {@link HttpError}. */
 public final class Parameters {
   /** One character for each byte, so that a key may be any bytes. */
+  private static final String REPEATABLE_NAME = "header";
+
   private final Map<String, String> values;
+  private Map<String, List<String>> query = Map.of();
 
   private Parameters(Map<String, String> values) {
     this.values = values;
@@ -40,13 +43,14 @@ public final class Parameters {
   }
 
   void addQuery(Map<String, List<String>> query, List<String> allowedNames) {
+    this.query = query;
     query.forEach(
         (name, occurrences) -> {
           if (!allowedNames.contains(name)) {
             throw HttpError.createInvalidArgument(
                 "unknown parameter '%s', expected one of %s".formatted(name, allowedNames));
           }
-          if (occurrences.size() > 1) {
+          if (occurrences.size() > 1 && !name.equals(REPEATABLE_NAME)) {
             throw HttpError.createInvalidArgument("parameter '" + name + "' is repeated");
           }
           values.put(name, occurrences.getFirst());
@@ -66,8 +70,19 @@ public final class Parameters {
   }
 
   public String getText(String name) {
+    return decodeText(name, getBytes(name));
+  }
+
+  /** Returns every value of a query parameter, in order. */
+  public List<String> getRepeatedText(String name) {
+    return query.getOrDefault(name, List.of()).stream()
+        .map(value -> decodeText(name, value.getBytes(StandardCharsets.ISO_8859_1)))
+        .toList();
+  }
+
+  private static String decodeText(String name, byte[] bytes) {
     try {
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(getBytes(name))).toString();
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException _) {
       throw HttpError.createInvalidArgument("parameter '" + name + "' is not UTF-8");
     }

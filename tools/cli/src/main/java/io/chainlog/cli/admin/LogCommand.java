@@ -1,17 +1,26 @@
 package io.chainlog.cli.admin;
 
 import static io.chainlog.launcher.ClientFutures.awaitResult;
+import static java.util.Objects.requireNonNull;
 
 import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
+import io.chainlog.cli.support.KeyFilter;
+import io.chainlog.cli.support.KeyedLogOptions;
 import io.chainlog.cli.support.LogOptions;
+import io.chainlog.cli.support.LogScanner;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.cluster.admin.AdminRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,24 +29,80 @@ import picocli.CommandLine.Option;
 /** {@code chainlog log}. */
 @Command(description = "Inspect, trim and repair one log.")
 public final class LogCommand {
-  record FoundRequest(String topic, int log, String clientId, long requestId, long offset) {}
+  record FoundRequest(
+      String topic, int log, String clientId, long requestId, String requestIdText, long offset) {
+    FoundRequest(String topic, int log, String clientId, long requestId, long offset) {
+      this(topic, log, clientId, requestId, Long.toString(requestId), offset);
+    }
+  }
 
   @Command(
       name = "find-request",
-      description = "Print the offset of a request. Exits 1 if the log lacks it.")
+      description =
+          "Print the offset of a request, or of each one with a key. Exits 1 if there is none.")
   void findRequest(
-      @Mixin LogOptions logOptions,
-      @Option(names = "--client-id", paramLabel = "ID", required = true) String clientId,
+      @Mixin KeyedLogOptions logOptions,
+      @Option(names = "--client-id", paramLabel = "ID", description = "Required without --key.")
+          @Nullable String clientId,
       @Option(
               names = "--request-id",
               paramLabel = "R",
               converter = Converters.NonNegative.class,
-              description = "Default: the client's highest.")
+              description = "Default: the client's highest, or with --key all that have the key.")
           @Nullable Long givenRequestId,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    logOptions.checkSelection();
+    String key = logOptions.getKey();
+    boolean scansLog = key != null && givenRequestId == null;
+    if (clientId == null && !scansLog) {
+      throw new CommandException("missing option: give --client-id");
+    }
     ChainlogClient client = connection.connectClient();
-    LogName log = logOptions.getLogName();
+    LogName log = logOptions.resolveLog(client);
+    List<FoundRequest> requests =
+        scansLog
+            ? scanForKey(client, log, requireNonNull(key), clientId)
+            : List.of(lookUpRequest(client, log, requireNonNull(clientId), givenRequestId));
+    output.printResults(
+        requests, () -> requests.stream().map(request -> Long.toString(request.offset())).toList());
+  }
+
+  private static List<FoundRequest> scanForKey(
+      ChainlogClient client, LogName log, String key, @Nullable String clientId) {
+    var requests = new ArrayList<FoundRequest>();
+    var filter = new KeyFilter(key);
+    LogRange range = awaitResult(client.getOffsetRange(log));
+    Predicate<LogEntry> collector =
+        entry -> {
+          if (filter.matchesEntry(entry)
+              && (clientId == null || clientId.equals(entry.getClientId()))) {
+            requests.add(
+                new FoundRequest(
+                    log.topic(),
+                    log.index(),
+                    entry.getClientId(),
+                    entry.getRequestId(),
+                    entry.getOffset()));
+          }
+          return true;
+        };
+    awaitResult(
+        LogScanner.scanEntries(
+            client,
+            log,
+            ReadPosition.ofOffset(range.startOffset()),
+            range.latestOffset(),
+            collector));
+    filter.printKeylessNotice();
+    if (requests.isEmpty()) {
+      throw new CommandException("%s holds no such request with key '%s'".formatted(log, key));
+    }
+    return requests;
+  }
+
+  private static FoundRequest lookUpRequest(
+      ChainlogClient client, LogName log, String clientId, @Nullable Long givenRequestId) {
     long requestId =
         givenRequestId != null
             ? givenRequestId
@@ -48,9 +113,7 @@ public final class LogCommand {
           "%s/%d holds no request%s of client '%s'"
               .formatted(log.topic(), log.index(), requestId < 0 ? "" : " " + requestId, clientId));
     }
-    output.printResult(
-        new FoundRequest(log.topic(), log.index(), clientId, requestId, offset),
-        () -> List.of(Long.toString(offset)));
+    return new FoundRequest(log.topic(), log.index(), clientId, requestId, offset);
   }
 
   @Command(
@@ -83,7 +146,9 @@ public final class LogCommand {
       @Mixin OutputOptions output) {
     LogName log = logOptions.getLogName();
     connection.sendChange(
-        new AdminRequest.TrimLog(log.topic(), log.index(), offset, change.isPreview()), output);
+        new AdminRequest.TrimLog(log.topic(), log.index(), offset, change.isPreview()),
+        CheckpointEffects.describeTrim(connection.connectClient(), log, offset),
+        output);
   }
 
   @Command(

@@ -144,6 +144,11 @@ public final class TopicCommand {
             retention.getBytes(topic.retentionBytes()),
             retention.getAgeMs(topic.retentionMs()),
             change.isPreview()),
+        CheckpointEffects.describeRetention(
+            connection,
+            name,
+            retention.getBytes(topic.retentionBytes()),
+            retention.getAgeMs(topic.retentionMs())),
         output);
   }
 

@@ -1,6 +1,7 @@
 package io.chainlog.cli.data;
 
 import static io.chainlog.launcher.ClientFutures.awaitResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -12,13 +13,18 @@ import io.chainlog.cli.support.StandardOutput;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.launcher.LocalCluster;
+import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.protocol.KeyHash;
+import io.chainlog.protocol.Header;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -35,7 +41,10 @@ public final class AppendCommand implements Callable<Integer> {
     @Option(names = "--log", paramLabel = "N", description = "The log's index, from 0.")
     int logIndex;
 
-    @Option(names = "--key", paramLabel = "KEY", description = "Select the log by this key's hash.")
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description = "Store this key, and select the log by it.")
     @Nullable String key;
   }
 
@@ -54,6 +63,12 @@ public final class AppendCommand implements Callable<Integer> {
       converter = Converters.NonNegative.class,
       description = "The first line's request id. Default: above all that the client has used.")
   @Nullable Long firstRequestId;
+
+  @Option(
+      names = "--header",
+      paramLabel = "NAME=VALUE",
+      description = "Store this header with each entry. Repeatable.")
+  List<String> headers = new ArrayList<>();
 
   @Option(names = "--raw", description = "Keep carriage returns and a byte order mark.")
   boolean isRaw;
@@ -77,7 +92,9 @@ public final class AppendCommand implements Callable<Integer> {
     LogName log = resolveLog(client, requireNonNull(target));
     var output = new StandardOutput();
     Consumer<AppendResult> printer = format.isJson() ? createJsonPrinter(output, id) : _ -> {};
-    var pipeline = new AppendPipeline(client, log, chooseFirstRequestId(client, log), printer);
+    var pipeline =
+        new AppendPipeline(
+            client, log, chooseFirstRequestId(client, log), createExtension(), printer);
     var lines =
         new LineReader(
             new FileInputStream(FileDescriptor.in), EntryFormat.MAX_PAYLOAD_BYTES, isRaw);
@@ -93,10 +110,21 @@ public final class AppendCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** A producer id keeps two concurrent runs from being merged if their generated ids collide. */
+  private EntryExtension createExtension() {
+    String key = requireNonNull(target).key;
+    boolean mayCollide = clientId != null && firstRequestId == null;
+    return EntryExtension.EMPTY
+        .withKey(key == null ? null : key.getBytes(UTF_8))
+        .withHeaders(headers.stream().map(Header::parseHeader).toList())
+        .withProducerId(mayCollide ? AutomaticRequestIds.chooseProducerId(new SecureRandom()) : 0);
+  }
+
   private LogName resolveLog(ChainlogClient client, Target target) {
-    int logCount = awaitResult(client.getRoutes(topic)).size();
+    TopicLayout layout = awaitResult(client.getTopicLayout(topic));
+    int logCount = layout.logCount();
     if (target.key != null) {
-      return new LogName(topic, KeyHash.selectLogIndex(target.key, logCount));
+      return layout.selectLog(Destination.ofKey(topic, target.key));
     }
     if (target.logIndex < 0 || target.logIndex >= logCount) {
       throw new CommandException(

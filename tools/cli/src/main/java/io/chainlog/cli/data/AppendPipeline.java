@@ -4,6 +4,8 @@ import io.chainlog.cli.support.CommandException;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
+import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,7 @@ final class AppendPipeline {
   private final ChainlogClient client;
   private final LogName log;
   private final long firstRequestId;
+  private final EntryExtension extension;
   private final Consumer<AppendResult> acknowledgementPrinter;
   private final CompletableFuture<String> completion = new CompletableFuture<>();
 
@@ -45,10 +48,12 @@ final class AppendPipeline {
       ChainlogClient client,
       LogName log,
       long firstRequestId,
+      EntryExtension extension,
       Consumer<AppendResult> acknowledgementPrinter) {
     this.client = client;
     this.log = log;
     this.firstRequestId = firstRequestId;
+    this.extension = extension;
     this.acknowledgementPrinter = acknowledgementPrinter;
   }
 
@@ -88,7 +93,8 @@ final class AppendPipeline {
     int byteCount = line.length + LINE_OVERHEAD_BYTES;
     pendingBytes += byteCount;
     submittedCount++;
-    client.append(log, requestId, line, result -> handleResult(result, byteCount));
+    client.append(
+        new NewEntry(log, line, requestId, extension), result -> handleResult(result, byteCount));
     return true;
   }
 

@@ -27,18 +27,35 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = "List, show and set readers' positions, which the topic 'checkpoints' stores.")
 public final class CheckpointCommand {
+  enum State {
+    OK,
+    /** Entries that the reader has not confirmed were trimmed. */
+    OVERTAKEN,
+    /** The log has lost the entry that the reader confirmed last. */
+    HISTORY_CHANGED
+  }
+
   /** {@code offset} is the first one that the reader has not confirmed, or null if it has none. */
   record Checkpoint(
-      String name, String topic, int log, @Nullable Long offset, long latestOffset, long lag) {}
+      String name,
+      String topic,
+      int log,
+      @Nullable Long offset,
+      long latestOffset,
+      long lag,
+      State state,
+      long trimmedCount) {}
 
   @Command(name = "list", description = "List every saved checkpoint with its offset and lag.")
   void listCheckpoints(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
     var store = new CheckpointStore(connection.connectClient());
-    var queries =
-        awaitResult(store.listCheckpoints()).stream()
-            .map(id -> fetchCheckpoint(store, id.name(), id.log()))
-            .toList();
-    printCheckpoints(queries.stream().map(query -> awaitResult(query)).toList(), output);
+    printCheckpoints(
+        awaitResult(store.listStatuses()).entrySet().stream()
+            .map(
+                saved ->
+                    createCheckpoint(saved.getKey().name(), saved.getKey().log(), saved.getValue()))
+            .toList(),
+        output);
   }
 
   @Command(name = "show", description = "Show a reader's offset and lag in each log of a topic.")
@@ -83,7 +100,7 @@ public final class CheckpointCommand {
           "offset %d is past the end of the log, %d".formatted(offset, latestOffset));
     }
     var store = new CheckpointStore(client);
-    awaitResult(store.saveOffset(name, log, offset));
+    awaitResult(store.resetOffset(name, log, offset));
     printCheckpoints(List.of(awaitResult(fetchCheckpoint(store, name, log))), output);
   }
 
@@ -94,19 +111,30 @@ public final class CheckpointCommand {
 
   private static Checkpoint createCheckpoint(String name, LogName log, CheckpointStatus status) {
     Long offset = status.nextOffset().isPresent() ? status.nextOffset().getAsLong() : null;
+    State state = status.getTrimmedCount() > 0 ? State.OVERTAKEN : State.OK;
     return new Checkpoint(
-        name, log.topic(), log.index(), offset, status.range().latestOffset(), status.getLag());
+        name,
+        log.topic(),
+        log.index(),
+        offset,
+        status.range().latestOffset(),
+        status.getLag(),
+        status.hasHistoryChanged() ? State.HISTORY_CHANGED : state,
+        status.getTrimmedCount());
   }
 
   private static void printCheckpoints(List<Checkpoint> checkpoints, OutputOptions output) {
-    var table = new TextTable("NAME", "LOG", "OFFSET", "LATEST", "LAG");
+    var table = new TextTable("NAME", "LOG", "OFFSET", "LATEST", "LAG", "STATE");
     for (Checkpoint checkpoint : checkpoints) {
       table.addRow(
           checkpoint.name(),
           checkpoint.topic() + "/" + checkpoint.log(),
           Objects.toString(checkpoint.offset(), "none"),
           checkpoint.latestOffset(),
-          checkpoint.lag());
+          checkpoint.lag(),
+          checkpoint.state() == State.OVERTAKEN
+              ? "OVERTAKEN: %d unread entries trimmed".formatted(checkpoint.trimmedCount())
+              : checkpoint.state());
     }
     output.printResults(checkpoints, table::formatLines);
   }

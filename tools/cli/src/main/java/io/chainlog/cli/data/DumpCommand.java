@@ -3,13 +3,13 @@ package io.chainlog.cli.data;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.StandardOutput;
+import io.chainlog.client.LogEntry;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.DataFileDump;
 import io.chainlog.storage.format.ScannedRecord;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -102,16 +102,7 @@ public final class DumpCommand implements Callable<Integer> {
     int index = RecordBatch.HEADER_BYTES;
     for (long offset = batch.getFirstOffset(); offset < batch.getEndOffset(); offset++) {
       int endIndex = index + EntryFormat.getEntryLength(bytes, index);
-      var entry =
-          new EntryPrinter.Entry(
-              offset,
-              EntryFormat.getClientId(bytes, index),
-              EntryFormat.getRequestId(bytes, index),
-              batch.getTimestampMs(),
-              Arrays.copyOfRange(
-                  bytes,
-                  EntryFormat.getPayloadIndex(bytes, index),
-                  EntryFormat.getPayloadLimit(bytes, index)));
+      var entry = new LogEntry(batch, index, offset);
       entryPrinter.printEntry(
           entry,
           json ->

@@ -5,22 +5,23 @@ import static io.chainlog.launcher.ClientFutures.awaitResult;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
-import io.chainlog.cli.support.LogOptions;
+import io.chainlog.cli.support.KeyFilter;
+import io.chainlog.cli.support.KeyedLogOptions;
+import io.chainlog.cli.support.LogScanner;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.StandardOutput;
 import io.chainlog.client.ChainlogClient;
-import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
-import io.chainlog.client.StartPosition;
-import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import java.time.Instant;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -37,6 +38,12 @@ public final class ReadCommand implements Callable<Integer> {
         converter = Converters.NonNegative.class,
         description = "The first offset. Default: the oldest entry.")
     @Nullable Long offset;
+
+    @Option(
+        names = "--position",
+        paramLabel = "POSITION",
+        description = "Continue at an entry's next_position, unless the log has lost that entry.")
+    @Nullable String position;
 
     @Option(
         names = "--since",
@@ -58,7 +65,7 @@ public final class ReadCommand implements Callable<Integer> {
     @Nullable String checkpointName;
   }
 
-  @Mixin LogOptions logOptions = new LogOptions();
+  @Mixin KeyedLogOptions logOptions = new KeyedLogOptions();
   @ArgGroup Start start = new Start();
 
   @Option(
@@ -68,46 +75,94 @@ public final class ReadCommand implements Callable<Integer> {
       description = "Print at most this many entries.")
   long maxCount = Long.MAX_VALUE;
 
+  @Option(names = "--until", paramLabel = "TIME", description = "Stop before a time or an age.")
+  @Nullable Instant endTime;
+
   @Option(names = "--follow", description = "Wait for new entries at the end of the log.")
   boolean follows;
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin OutputOptions format = new OutputOptions();
 
+  private long printedCount;
+
   @Override
   public Integer call() throws Exception {
+    logOptions.checkSelection();
     ChainlogClient client = connection.connectClient();
-    LogName log = logOptions.getLogName();
+    LogName log = logOptions.resolveLog(client);
     // Before the range, so that a checkpoint that advances meanwhile stays inside it.
-    OptionalLong checkpoint =
-        start.checkpointName == null
-            ? OptionalLong.empty()
-            : awaitResult(new CheckpointStore(client).loadOffset(start.checkpointName, log));
+    Optional<ReadPosition> storedPosition = loadPosition(client, log);
     LogRange range = awaitResult(client.getOffsetRange(log));
-    long fromOffset = resolveStart(client, log, range, checkpoint);
-    long entryCount = follows ? maxCount : Math.min(maxCount, range.latestOffset() - fromOffset);
-    if (entryCount > 0) {
-      var output = new StandardOutput();
-      Consumer<LogEntry> printer =
-          format.isJson()
-              ? new EntryPrinter(output)::printEntry
-              : entry -> output.writeLine(entry.getPayloadBuffer());
-      var listener = new CountingListener(printer, entryCount);
-      client.subscribe(log, StartPosition.atOffset(fromOffset), listener);
-      Streams.flushUntilComplete(output, listener.completion);
+    long fromOffset =
+        resolveStart(
+            client,
+            log,
+            range,
+            storedPosition.map(ReadPosition::offset).orElse(range.startOffset()));
+    if (maxCount > 0) {
+      printEntries(
+          client,
+          log,
+          storedPosition.orElse(ReadPosition.ofOffset(fromOffset)),
+          follows ? Long.MAX_VALUE : range.latestOffset());
     }
     return 0;
   }
 
+  private void printEntries(ChainlogClient client, LogName log, ReadPosition from, long endOffset)
+      throws InterruptedException, ExecutionException {
+    var output = new StandardOutput();
+    Consumer<LogEntry> printer =
+        format.isJson()
+            ? new EntryPrinter(output)::printEntry
+            : entry -> output.writeLine(entry.getPayloadBuffer());
+    var filter = new KeyFilter(logOptions.getKey());
+    long endTimeMs = endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli();
+    Predicate<LogEntry> visitor =
+        entry -> {
+          if (entry.getTimestampMs() >= endTimeMs) {
+            return false;
+          }
+          if (filter.matchesEntry(entry)) {
+            printer.accept(entry);
+            printedCount++;
+          }
+          return printedCount < maxCount;
+        };
+    Streams.flushUntilComplete(
+        output, LogScanner.scanEntries(client, log, from, endOffset, visitor));
+    filter.printKeylessNotice();
+  }
+
+  private Optional<ReadPosition> loadPosition(ChainlogClient client, LogName log) {
+    if (start.position != null) {
+      ReadPosition position = ReadPosition.parsePosition(start.position);
+      awaitResult(client.checkPosition(log, position));
+      return Optional.of(position);
+    }
+    if (start.checkpointName == null) {
+      return Optional.empty();
+    }
+    Optional<ReadPosition> position =
+        awaitResult(new CheckpointStore(client).loadPosition(start.checkpointName, log));
+    if (position.isEmpty()) {
+      System.err.printf(
+          "Log %s has no checkpoint '%s'; reading from the oldest entry.%n",
+          log, start.checkpointName);
+    }
+    return position;
+  }
+
   private long resolveStart(
-      ChainlogClient client, LogName log, LogRange range, OptionalLong checkpoint) {
+      ChainlogClient client, LogName log, LogRange range, long defaultOffset) {
     if (start.time != null) {
       return awaitResult(client.findOffsetByTime(log, start.time.toEpochMilli()));
     }
     if (start.lastCount != null) {
       return Math.max(range.startOffset(), range.latestOffset() - start.lastCount);
     }
-    long offset = start.offset == null ? checkpoint.orElse(range.startOffset()) : start.offset;
+    long offset = start.offset == null ? defaultOffset : start.offset;
     if (offset < range.startOffset() || offset > range.latestOffset()) {
       throw new CommandException(
           "offset %d is %s; the valid range is %d to %d"
@@ -118,37 +173,5 @@ public final class ReadCommand implements Callable<Integer> {
                   range.latestOffset()));
     }
     return offset;
-  }
-
-  /** Prints a fixed number of entries. A blocked output blocks it, which withholds credit. */
-  private static final class CountingListener implements SubscriptionListener {
-    final CompletableFuture<Boolean> completion = new CompletableFuture<>();
-    private final Consumer<LogEntry> printer;
-    private long remainingCount;
-
-    CountingListener(Consumer<LogEntry> printer, long entryCount) {
-      this.printer = printer;
-      this.remainingCount = entryCount;
-    }
-
-    @Override
-    public void handleEntry(LogEntry entry) {
-      if (completion.isDone()) {
-        return;
-      }
-      try {
-        printer.accept(entry);
-      } catch (RuntimeException e) {
-        completion.completeExceptionally(e);
-      }
-      if (--remainingCount == 0) {
-        completion.complete(true);
-      }
-    }
-
-    @Override
-    public void handleError(ChainlogException error) {
-      completion.completeExceptionally(error);
-    }
   }
 }

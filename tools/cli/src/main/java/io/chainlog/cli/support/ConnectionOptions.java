@@ -10,7 +10,9 @@ import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -74,8 +76,15 @@ public final class ConnectionOptions {
 
   /** Sends a request for a change and prints its effects. */
   public void sendChange(AdminRequest request, OutputOptions output) {
-    ChangeOptions.printEffects(
-        connectAdmin().sendRequest(request, AdminResponse.Result.class), output);
+    sendChange(request, List.of(), output);
+  }
+
+  /** Also prints {@code furtherEffects}, which the controller cannot know. */
+  public void sendChange(AdminRequest request, List<String> furtherEffects, OutputOptions output) {
+    AdminResponse.Result result = connectAdmin().sendRequest(request, AdminResponse.Result.class);
+    List<String> effects =
+        Stream.concat(result.effects().stream(), furtherEffects.stream()).toList();
+    ChangeOptions.printEffects(new AdminResponse.Result(result.applied(), effects), output);
   }
 
   private ClientOptions.Builder createLocalClientOptions() {

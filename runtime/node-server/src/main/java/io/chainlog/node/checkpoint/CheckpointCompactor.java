@@ -1,0 +1,141 @@
+package io.chainlog.node.checkpoint;
+
+import static io.chainlog.client.ChainlogException.awaitResult;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.client.ReadPosition;
+import io.chainlog.client.checkpoint.CheckpointCopier;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.TopicNames;
+import io.chainlog.replication.NodeCore;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the checkpoint logs that this node heads: it copies their current values to the end and
+ * trims the rest. It is an ordinary client on a thread of its own. Being head only divides the
+ * work, so a former head that continues does no harm; see {@link CheckpointCopier}.
+ */
+public final class CheckpointCompactor implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofSeconds(10);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointCompactor.class);
+
+  /** A log is compacted when it exceeds twice its current values by this many entries. */
+  private static final int MIN_OBSOLETE_COUNT = 10_000;
+
+  /** Bounds the memory, whatever the number of checkpoints. */
+  private static final int ENTRIES_PER_STEP = 1000;
+
+  private final Supplier<ChainlogClient> clientSupplier;
+  private final Supplier<CompletableFuture<List<Integer>>> headedLogFinder;
+
+  private final Thread thread =
+      Thread.ofPlatform().name("checkpoint-compactor").daemon().unstarted(this::compactUntilClosed);
+
+  /** By log index, the number of values that the last compaction copied. */
+  private final Map<Integer, Long> copiedCounts = new HashMap<>();
+
+  private CheckpointCompactor(
+      Supplier<ChainlogClient> clientSupplier,
+      Supplier<CompletableFuture<List<Integer>>> headedLogFinder) {
+    this.clientSupplier = clientSupplier;
+    this.headedLogFinder = headedLogFinder;
+  }
+
+  /** {@code headedLogFinder} supplies the indexes of the checkpoint logs that this node heads. */
+  public static CheckpointCompactor startCompactor(
+      Supplier<ChainlogClient> clientSupplier,
+      Supplier<CompletableFuture<List<Integer>>> headedLogFinder) {
+    var compactor = new CheckpointCompactor(clientSupplier, headedLogFinder);
+    compactor.thread.start();
+    return compactor;
+  }
+
+  /**
+   * Runs on the core thread. The registry log has one entry for each checkpoint, and is omitted.
+   */
+  public static List<Integer> findHeadedLogs(NodeCore core) {
+    TopicDescriptor topic = core.getTable().findTopic(TopicNames.CHECKPOINTS);
+    List<Integer> logIds = topic == null ? List.of() : topic.logIds();
+    return IntStream.range(logIds.size() == 1 ? 0 : 1, logIds.size())
+        .filter(index -> core.isActingOrIdleHead(logIds.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void compactUntilClosed() {
+    try {
+      while (true) {
+        Thread.sleep(INTERVAL);
+        for (int logIndex : awaitResult(headedLogFinder.get())) {
+          var log = new LogName(TopicNames.CHECKPOINTS, logIndex);
+          try {
+            compactLog(clientSupplier.get(), log);
+          } catch (ChainlogException e) {
+            LOGGER.warn("Cannot compact log {}: {}", log, e.getMessage());
+          }
+        }
+      }
+    } catch (InterruptedException _) {
+      // The node is stopping.
+    }
+  }
+
+  private void compactLog(ChainlogClient client, LogName log) throws InterruptedException {
+    LogRange range = awaitResult(client.getOffsetRange(log));
+    long endOffset = range.latestOffset();
+    if (endOffset - range.startOffset()
+        < 2 * copiedCounts.getOrDefault(log.index(), 0L) + MIN_OBSOLETE_COUNT) {
+      return;
+    }
+    ReadPosition copiedEnd = awaitResult(client.findPosition(log, endOffset));
+    var copier = new CheckpointCopier(client, log);
+    long copiedCount = 0;
+    for (long offset = range.startOffset(); offset < endOffset; offset += ENTRIES_PER_STEP) {
+      copiedCount +=
+          awaitResult(
+              copier.copyCurrentValues(offset, Math.min(endOffset, offset + ENTRIES_PER_STEP)));
+      copiedEnd = extendPosition(client, log, copiedEnd);
+    }
+    // A client of release 1.0.0 does not repeat a load whose entry is trimmed between its queries.
+    Thread.sleep(INTERVAL);
+    awaitResult(client.checkPosition(log, copiedEnd));
+    String request = AdminJson.encodeJson(new AdminRequest.TrimCheckpoints(log.index(), endOffset));
+    if (AdminJson.decodeResponse(awaitResult(client.sendAdminRequest(request)))
+        instanceof AdminResponse.Failure failure) {
+      throw new ChainlogException(ErrorCode.UNAVAILABLE, failure.message());
+    }
+    copiedCounts.put(log.index(), copiedCount);
+    LOGGER.info("Compacted log {} below offset={}, copiedCount={}", log, endOffset, copiedCount);
+  }
+
+  /** Returns the log's end, and fails if an accepted data loss has removed earlier copies. */
+  private static ReadPosition extendPosition(
+      ChainlogClient client, LogName log, ReadPosition previousEnd) throws InterruptedException {
+    ReadPosition end =
+        awaitResult(
+            client.getLatestOffset(log).thenCompose(offset -> client.findPosition(log, offset)));
+    awaitResult(client.checkPosition(log, previousEnd));
+    return end;
+  }
+}

@@ -1,0 +1,92 @@
+package io.chainlog.cli.admin;
+
+import static io.chainlog.launcher.ClientFutures.awaitResult;
+
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.client.checkpoint.CheckpointStore;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Names the readers that a trim or a retention limit deprives of entries. */
+final class CheckpointEffects {
+  private static final int MAX_LISTED_COUNT = 100;
+
+  private CheckpointEffects() {}
+
+  static List<String> describeTrim(ChainlogClient client, LogName log, long offset) {
+    return describeDeletion(client, log::equals, _ -> offset, "up to");
+  }
+
+  /** A limit of 0 is no limit. The effect of a size is estimated from the log's mean entry size. */
+  static List<String> describeRetention(
+      ConnectionOptions connection, String topic, long retentionBytes, long retentionMs) {
+    ChainlogClient client = connection.connectClient();
+    var sizeOffsets = new HashMap<LogName, Long>();
+    for (LogStatus log :
+        retentionBytes == 0 ? List.<LogStatus>of() : connection.fetchStatus().logs()) {
+      double retainedFraction = Math.min(1, (double) retentionBytes / log.storedBytes());
+      long retainedCount = Math.round((log.commitOffset() - log.startOffset()) * retainedFraction);
+      sizeOffsets.put(new LogName(log.topic(), log.log()), log.commitOffset() - retainedCount);
+    }
+    return describeDeletion(
+        client,
+        log -> log.topic().equals(topic),
+        log ->
+            Math.max(
+                sizeOffsets.getOrDefault(log, 0L),
+                retentionMs == 0 ? 0 : findAgeOffset(client, log, retentionMs)),
+        "about");
+  }
+
+  private static long findAgeOffset(ChainlogClient client, LogName log, long retentionMs) {
+    try {
+      return awaitResult(client.findOffsetByTime(log, System.currentTimeMillis() - retentionMs));
+    } catch (ChainlogException e) {
+      if (e.getErrorCode() == ErrorCode.OFFSET_TRIMMED) {
+        return 0;
+      }
+      throw e;
+    }
+  }
+
+  private static List<String> describeDeletion(
+      ChainlogClient client,
+      Predicate<LogName> isAffected,
+      Function<LogName, Long> findTrimOffset,
+      String qualifier) {
+    var effects = new ArrayList<String>();
+    var trimOffsets = new HashMap<LogName, Long>();
+    try {
+      awaitResult(new CheckpointStore(client).listRecords(id -> isAffected.test(id.log())))
+          .forEach(
+              (id, record) -> {
+                long offset = record.position().offset();
+                long lostCount = trimOffsets.computeIfAbsent(id.log(), findTrimOffset) - offset;
+                if (lostCount > 0) {
+                  effects.add(
+                      "Reader %s, whose checkpoint is at offset %d of log %s, loses %s %d unread entries."
+                          .formatted(id.name(), offset, id.log(), qualifier, lostCount));
+                }
+              });
+    } catch (ChainlogException e) {
+      // A trim must stay possible while the checkpoints are unavailable, as on a full disk.
+      if (e.getErrorCode() != ErrorCode.UNKNOWN_TOPIC) {
+        return List.of("The effect on readers' checkpoints is unknown: " + e.getMessage());
+      }
+    }
+    if (effects.size() > MAX_LISTED_COUNT) {
+      int omittedCount = effects.size() - MAX_LISTED_COUNT;
+      effects.subList(MAX_LISTED_COUNT, effects.size()).clear();
+      effects.add(omittedCount + " more checkpoints lose unread entries.");
+    }
+    return effects;
+  }
+}
