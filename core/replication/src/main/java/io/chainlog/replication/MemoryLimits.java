@@ -31,6 +31,11 @@ public record MemoryLimits(long maxHeapBytes) {
     return Math.min(MAX_LEARNER_UNSYNCED_BYTES, getBytes(Part.FOLLOWER_BATCHES));
   }
 
+  /** The uncommitted bytes of all logs past which middles and tails drop records. */
+  public long getFollowerBytes() {
+    return getBytes(Part.FOLLOWER_BATCHES);
+  }
+
   /** Each lane holds one fetched chunk, which is at least one batch. */
   public int getCopyLaneCount() {
     return Math.clamp(getBytes(Part.COPIES) / LARGE_BATCH_BYTES, 2, MAX_COPY_LANE_COUNT);
