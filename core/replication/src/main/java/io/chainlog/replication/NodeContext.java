@@ -3,11 +3,15 @@ package io.chainlog.replication;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.PeerHealthMonitor;
+import io.chainlog.replication.schedule.FollowerBudget;
+import io.chainlog.replication.schedule.WorkScheduler;
+import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import java.util.concurrent.TimeUnit;
 
@@ -24,9 +28,11 @@ public final class NodeContext {
   private final ChainTable table = new ChainTable();
   private final MemoryLimits memoryLimits;
   private final AppendBudget appendBudget;
+  private final FollowerBudget followerBudget;
   private final ByteBudget readAheadBudget;
   private final PeerHealthMonitor health;
   private final BulkPacer bulkPacer;
+  private final WorkScheduler workScheduler;
   private final DataDestroyer destroyer;
 
   NodeContext(
@@ -41,6 +47,11 @@ public final class NodeContext {
     this.environment = environment;
     this.poller = poller;
     this.memoryLimits = new MemoryLimits(environment.getMaxHeapBytes());
+    this.workScheduler = new WorkScheduler(scheduler, environment::getChainBacklogNanos);
+    this.followerBudget =
+        new FollowerBudget(
+            memoryLimits.getFollowerBytes(),
+            () -> store.getLogs().stream().mapToLong(LogStore::getUncommittedBytes).sum());
     this.appendBudget = new AppendBudget(memoryLimits);
     this.readAheadBudget = new ByteBudget(memoryLimits.getReadAheadBytes());
     this.health =
@@ -76,6 +87,14 @@ public final class NodeContext {
 
   public MemoryLimits getMemoryLimits() {
     return memoryLimits;
+  }
+
+  public WorkScheduler getWorkScheduler() {
+    return workScheduler;
+  }
+
+  public FollowerBudget getFollowerBudget() {
+    return followerBudget;
   }
 
   public AppendBudget getAppendBudget() {

@@ -18,6 +18,14 @@ public interface NodeEnvironment {
    */
   boolean isPeerWritable(String nodeId);
 
+  /**
+   * Returns the longest time for which a connection to a peer, other than for copies, has had
+   * unsent bytes.
+   */
+  default long getChainBacklogNanos() {
+    return 0;
+  }
+
   /** Sends a poll, and connects if needed. It may be dropped. */
   void sendPoll(String controllerAddress, Poll poll);
 

@@ -1,6 +1,7 @@
 package io.chainlog.replication.append;
 
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
@@ -8,14 +9,13 @@ import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.storage.LogStore;
-import java.util.ArrayDeque;
 
 /**
  * The head's handling of appends, from arrival to acknowledgement. It lasts while the replica stays
  * head, across epochs, so clients resend nothing when a middle or tail member changes.
  *
  * <p>An append waits in {@code waiting} while the head cannot admit, and in its client's queue
- * while that client has a lookup in progress. Both keep the order of arrival.
+ * while that client has a lookup in progress. Both keep a connection's order of arrival.
  */
 public final class AppendPipeline {
   private final ReplicaContext replica;
@@ -24,7 +24,7 @@ public final class AppendPipeline {
   private final AppendSequencer sequencer;
   private final AppendAdmission admission;
   private final AppendBudget.Account heldAccount;
-  private final ArrayDeque<HeldAppend> waiting = new ArrayDeque<>();
+  private final AdmissionQueue waiting = new AdmissionQueue();
   private final ClientQueues clientQueues;
 
   private MemberRole role;
@@ -44,27 +44,34 @@ public final class AppendPipeline {
 
   /** Continues in the next epoch, of which this replica is head as well. */
   public void setRole(MemberRole role) {
+    sequencer.getBulkWindow().resetBaseLatency();
     this.role = role;
   }
 
   public void handleAppend(ClientConnection connection, AppendView append) {
     if (connection.getDroppedAppends().checkFollowsDrop(Stage.ARRIVAL, append)) {
-      replica.refuseAppend(
-          connection,
-          append,
-          Stage.ARRIVAL,
-          ErrorCode.PREDECESSOR_MISSING,
-          "an earlier append on this connection was not admitted");
+      // The first refusal had the route and the cause, and thousands can follow it.
+      connection.sendResponse(
+          new Response.Refused(
+              append.getCorrelationId(),
+              ErrorCode.PREDECESSOR_MISSING,
+              "an earlier append was not admitted",
+              null));
       return;
     }
-    boolean admitting = waiting.isEmpty() && canAdmit();
+    boolean bulk = waiting.isBulk(connection, append.getEntryLength());
+    boolean admitting =
+        waiting.isEmpty() && (!bulk || sequencer.getBulkWindow().hasCapacity()) && canAdmit();
     if (admitting
         && !clientQueues.isClientQueued(append)
         && admission.admitAppend(connection, append, null, null, isDiskFull())
             == AppendAdmission.Outcome.FINISHED) {
       return;
     }
-    if (!heldAccount.hasCapacity()) {
+    long nowNanos = node.getNowNanos();
+    if (bulk
+        ? !heldAccount.hasBulkCapacity() || waiting.exceedsBulkDelay(connection, nowNanos)
+        : !heldAccount.hasCapacity()) {
       replica.refuseAppend(
           connection,
           append,
@@ -78,7 +85,7 @@ public final class AppendPipeline {
     if (admitting) {
       clientQueues.dispatchAppend(held);
     } else {
-      waiting.add(held);
+      waiting.addAppend(held, nowNanos);
     }
   }
 
@@ -97,7 +104,11 @@ public final class AppendPipeline {
       clientQueues.resumeReadyClient();
     }
     while (!waiting.isEmpty() && canAdmit()) {
-      clientQueues.dispatchAppend(waiting.remove());
+      HeldAppend held = waiting.pollAppend(sequencer.getBulkWindow().hasCapacity());
+      if (held == null) {
+        break;
+      }
+      clientQueues.dispatchAppend(held);
     }
     if (sequencer.hasOpenBatch() && role.hasAppendedMarker() && isSealDue()) {
       sequencer.sealBatch();
@@ -125,7 +136,9 @@ public final class AppendPipeline {
   public void closePipeline() {
     sequencer.abandonAppends();
     clientQueues.removeAppends(this::redirectAppend);
-    waiting.forEach(this::redirectAppend);
+    for (HeldAppend held; (held = waiting.pollAppend(/* includesBulk= */ true)) != null; ) {
+      redirectAppend(held);
+    }
     heldAccount.releaseAll();
   }
 

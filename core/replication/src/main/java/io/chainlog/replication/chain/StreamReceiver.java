@@ -133,6 +133,7 @@ final class StreamReceiver {
       requestStream();
     } else if (log.getEndPosition().equals(position) && !isBacklogged()) {
       replica.appendBatch(replicate.batch());
+      node.getFollowerBudget().recordBatch(replicate.batch().getByteCount());
     }
   }
 
@@ -147,7 +148,13 @@ final class StreamReceiver {
   }
 
   private boolean isBacklogged() {
-    return learner
-        && node.getStore().getUnsyncedBytes() > node.getMemoryLimits().getLearnerUnsyncedBytes();
+    if (learner) {
+      return node.getStore().getUnsyncedBytes() > node.getMemoryLimits().getLearnerUnsyncedBytes();
+    }
+    // Entries after this epoch's marker commit without any further record. So every log progresses,
+    // and chains that pass through the same nodes in opposite orders cannot deadlock.
+    return node.getFollowerBudget().isExhausted()
+        && log.getEndPosition().epoch() == epoch
+        && log.getEndOffset() > log.getCommitOffset();
   }
 }

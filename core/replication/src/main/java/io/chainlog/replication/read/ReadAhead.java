@@ -1,7 +1,7 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.replication.ByteBudget;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;

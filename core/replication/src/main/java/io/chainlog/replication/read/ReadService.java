@@ -5,24 +5,21 @@ import io.chainlog.protocol.Request;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.MemberRole;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's reads, queries and subscriptions. Only a serving member answers them. */
 public final class ReadService {
   private static final int MAX_SUBSCRIPTION_COUNT = 20_000;
 
-  private record SubscriptionKey(ClientConnection connection, int correlationId) {}
-
   private final ReplicaContext replica;
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
   private final ReadQueries queries;
-  private final Map<SubscriptionKey, Subscription> subscriptions = new LinkedHashMap<>();
+  private final SubscriptionTable subscriptions;
 
   public ReadService(ReplicaContext replica) {
     this.replica = replica;
+    this.subscriptions = new SubscriptionTable(replica);
     this.barrier = new ReadBarrier(replica.getNode());
     this.refusals = new ReadRefusals(replica);
     this.queries = new ReadQueries(replica, barrier, refusals);
@@ -32,74 +29,51 @@ public final class ReadService {
   public void setRole(@Nullable MemberRole role) {
     barrier.setRole(role);
     if (role == null) {
-      subscriptions
-          .values()
-          .forEach(subscription -> subscription.failSubscription(ErrorCode.NOT_SERVING));
-      subscriptions.clear();
-      replica.getLog().retainCachedBatches(Long.MAX_VALUE);
+      subscriptions.failSubscriptions(ErrorCode.NOT_SERVING);
     }
   }
 
   public void handleRequest(ClientConnection connection, Request.LogRequest request) {
-    var key = new SubscriptionKey(connection, request.correlationId());
+
     switch (request) {
-      case Request.GrantCredit grant -> {
-        Subscription subscription = subscriptions.get(key);
-        if (subscription != null) {
-          subscription.addCredit(grant.creditBytes());
-        }
-      }
-      case Request.Unsubscribe _ -> removeSubscription(key);
+      case Request.GrantCredit grant ->
+          subscriptions.grantCredit(connection, grant.correlationId(), grant.creditBytes());
+      case Request.Unsubscribe _ ->
+          subscriptions.removeSubscription(connection, request.correlationId());
       case Request.LogRequest _ when !barrier.isServing() ->
           refusals.refuseTemporarily(connection, request.correlationId(), ErrorCode.NOT_SERVING);
-      case Request.Subscribe subscribe -> addSubscription(key, subscribe);
+      case Request.Subscribe subscribe -> addSubscription(connection, subscribe);
       default -> queries.handleQuery(connection, request);
     }
   }
 
   public void handleClientClose(ClientConnection connection) {
-    subscriptions.keySet().stream()
-        .filter(key -> key.connection().equals(connection))
-        .toList()
-        .forEach(this::removeSubscription);
+    subscriptions.removeConnection(connection);
   }
 
   public boolean hasSubscriptions() {
-    return !subscriptions.isEmpty();
+    return subscriptions.getCount() > 0;
   }
 
   public void handleTick() {
     barrier.handleTick();
-    subscriptions.values().removeIf(Subscription::isClosed);
-    subscriptions.values().forEach(Subscription::handleTick);
+    subscriptions.handleTick();
   }
 
   public void flushReads() {
-    long neededOffset = Long.MAX_VALUE;
-    for (Subscription subscription : subscriptions.values()) {
-      subscription.pushBatches();
-      neededOffset = Math.min(neededOffset, subscription.findNeededCacheOffset());
-    }
-    replica.getLog().retainCachedBatches(neededOffset);
+    subscriptions.pushBatches();
     barrier.flushWaiters();
   }
 
-  private void addSubscription(SubscriptionKey key, Request.Subscribe request) {
-    removeSubscription(key);
-    if (subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
-      refusals.refuseTemporarily(key.connection(), key.correlationId(), ErrorCode.OVERLOADED);
+  private void addSubscription(ClientConnection connection, Request.Subscribe request) {
+    subscriptions.removeSubscription(connection, request.correlationId());
+    if (subscriptions.getCount() >= MAX_SUBSCRIPTION_COUNT) {
+      refusals.refuseTemporarily(connection, request.correlationId(), ErrorCode.OVERLOADED);
       return;
     }
-    var subscription = new Subscription(replica, barrier, refusals, key.connection(), request);
-    subscriptions.put(key, subscription);
+    var subscription = new Subscription(replica, barrier, refusals, connection, request);
+    subscriptions.addSubscription(subscription);
     // The first heartbeat refuses an offset past the end.
     subscription.requestHeartbeat();
-  }
-
-  private void removeSubscription(SubscriptionKey key) {
-    Subscription subscription = subscriptions.remove(key);
-    if (subscription != null) {
-      subscription.cancelSubscription();
-    }
   }
 }

@@ -8,6 +8,7 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.copy.BulkPacer;
+import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Subscription {
   private final ClientConnection connection;
   private final int correlationId;
   private final ReadAhead readAhead;
+  private final Runnable replayWaiter = this::pushBatches;
   private long nextOffset;
   private long creditBytes;
   private long lastSendNanos;
@@ -48,6 +50,26 @@ final class Subscription {
     this.nextOffset = request.fromOffset();
     this.creditBytes = request.creditBytes();
     this.lastSendNanos = replica.getNode().getNowNanos();
+  }
+
+  ClientConnection getConnection() {
+    return connection;
+  }
+
+  int getCorrelationId() {
+    return correlationId;
+  }
+
+  boolean isTailing() {
+    return !closed && nextOffset >= log.getCommitOffset();
+  }
+
+  /** A connection that was written recently usually becomes writable again without an event. */
+  boolean isStalled() {
+    return closed
+        || creditBytes <= 0
+        || (!connection.isWritable()
+            && replica.getNode().getNowNanos() - lastSendNanos >= HEARTBEAT_NANOS);
   }
 
   boolean isClosed() {
@@ -121,7 +143,20 @@ final class Subscription {
         readAhead.isIdle()
             ? collectCachedBatches((int) Math.min(creditBytes, BulkPacer.CHUNK_BYTES))
             : List.of();
-    return cached.isEmpty() ? readAhead.pollBatches(nextOffset) : cached;
+    return cached.isEmpty() ? pollDiskBatches() : cached;
+  }
+
+  private @Nullable List<RecordBatch> pollDiskBatches() {
+    WorkScheduler work = replica.getNode().getWorkScheduler();
+    if (!work.hasReplayCapacity()) {
+      work.awaitReplayCapacity(replayWaiter);
+      return null;
+    }
+    List<RecordBatch> batches = readAhead.pollBatches(nextOffset);
+    if (batches != null) {
+      work.recordReplay(RecordBatch.countBytes(batches));
+    }
+    return batches;
   }
 
   private List<RecordBatch> collectCachedBatches(int maxBytes) {

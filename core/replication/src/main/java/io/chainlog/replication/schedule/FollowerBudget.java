@@ -1,5 +1,7 @@
 package io.chainlog.replication.schedule;
 
+import java.util.function.LongSupplier;
+
 /**
  * Bounds the uncommitted batches of a node, which the windows of many heads do not bound in sum. A
  * follower drops a record past the limit, and requests it again later.

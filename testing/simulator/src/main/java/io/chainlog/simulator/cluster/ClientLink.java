@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientLink implements ClientConnection {
   private static final String CLOSE = "close";
+  private static final int RESPONSE_LIMIT_BYTES = 1 << 20;
   private static final int RESPONSE_LIMIT_MESSAGES = 20;
 
   private final DroppedAppends droppedAppends = new DroppedAppends();
@@ -111,7 +112,8 @@ public final class ClientLink implements ClientConnection {
 
   @Override
   public boolean isWritable() {
-    return responses.getBlockedCount() < RESPONSE_LIMIT_MESSAGES;
+    return responses.getBlockedCount() < RESPONSE_LIMIT_MESSAGES
+        && responses.getUnsentBytes() < RESPONSE_LIMIT_BYTES;
   }
 
   private void deliverRequest(Request request) {

@@ -17,6 +17,7 @@ public final class SimulatedNode {
   private final String name;
   private MemoryDirectory directory = new MemoryDirectory();
   private @Nullable NodeProcess process;
+  private long maxHeapBytes = Long.MAX_VALUE;
   private @Nullable SimulatedProcess runtime;
   private boolean powered = true;
   private boolean destroyed;
@@ -32,6 +33,15 @@ public final class SimulatedNode {
     this.cluster = cluster;
     this.name = name;
     this.diskLatencyNanos = cluster.getShape().diskLatencyNanos();
+  }
+
+  long getMaxHeapBytes() {
+    return maxHeapBytes;
+  }
+
+  /** Takes effect at the next start. */
+  public void setMaxHeapBytes(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   public String getName() {

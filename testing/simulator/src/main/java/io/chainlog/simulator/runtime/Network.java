@@ -2,7 +2,9 @@ package io.chainlog.simulator.runtime;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The links between machines. Rules block or drop traffic in one direction. */
 public final class Network {
@@ -16,7 +18,11 @@ public final class Network {
 
   private static final long MAX_STRAY_DELAY_NANOS = EventLoop.convertMillis(3_000);
 
+  /** A socket accepts this many unsent bytes before its process notices a backlog. */
+  static final int KERNEL_UNSENT_BYTES = 128 << 10;
+
   private final EventLoop loop;
+  private final Map<String, Uplink> uplinks = new HashMap<>();
   private final long latencyNanos;
   private final List<Rule> blockRules = new ArrayList<>();
   private final List<Rule> dropRules = new ArrayList<>();
@@ -63,6 +69,7 @@ public final class Network {
 
   /** Removes all rules, anomalies and congestion. */
   public void healNetwork() {
+    uplinks.values().forEach(uplink -> uplink.setBytesPerSecond(0));
     blockRules.clear();
     dropRules.clear();
     anomalyProbability = 0;
@@ -80,12 +87,21 @@ public final class Network {
     this.congestionNanos = congestionNanos;
   }
 
+  /** Limits all that {@code machine} sends, or removes the limit if {@code bytesPerSecond} is 0. */
+  public void setBandwidth(String machine, long bytesPerSecond) {
+    getUplink(machine).setBytesPerSecond(bytesPerSecond);
+  }
+
   public boolean isReachable(String from, String to, Object message) {
     return !matchesAny(blockRules, from, to, message) && !matchesAny(dropRules, from, to, message);
   }
 
   public long drawLatencyNanos() {
     return latencyNanos + loop.getRandom().nextLong(latencyNanos + congestionNanos);
+  }
+
+  private Uplink getUplink(String machine) {
+    return uplinks.computeIfAbsent(machine, _ -> new Uplink(loop));
   }
 
   private void retransmitBlockedMessages() {
@@ -112,11 +128,21 @@ public final class Network {
     private final String from;
     private final String to;
     private final ArrayDeque<Packet> blockedPackets = new ArrayDeque<>(2);
+    private final Uplink.SendQueue sendQueue;
     private long lastArrivalNanos;
 
     private Channel(String from, String to) {
       this.from = from;
       this.to = to;
+      this.sendQueue = getUplink(from).new SendQueue();
+    }
+
+    public long getUnsentBytes() {
+      return sendQueue.getUnsentBytes();
+    }
+
+    public long getBacklogNanos() {
+      return sendQueue.getBacklogNanos();
     }
 
     public int getBlockedCount() {
@@ -132,6 +158,15 @@ public final class Network {
         blockedPackets.add(new Packet(message, delivery));
         return;
       }
+      if (sendQueue.isLimited()) {
+        sendQueue.addMessage(
+            MessageSizes.estimateBytes(message), () -> propagateMessage(message, delivery));
+      } else {
+        propagateMessage(message, delivery);
+      }
+    }
+
+    private void propagateMessage(Object message, Runnable delivery) {
       lastArrivalNanos = Math.max(lastArrivalNanos, loop.getNowNanos() + drawLatencyNanos());
       loop.schedule(lastArrivalNanos - loop.getNowNanos(), traceDelivery(message, delivery));
     }

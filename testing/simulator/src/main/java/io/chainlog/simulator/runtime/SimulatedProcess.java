@@ -21,12 +21,17 @@ public final class SimulatedProcess implements Scheduler {
   private final long wallClockErrorMs;
   private final ArrayDeque<Runnable> pausedTimers = new ArrayDeque<>();
   private final ArrayDeque<Runnable> pausedInputs = new ArrayDeque<>();
+
+  /** Inputs that wait for the processor. The first one occupies it. */
+  private final ArrayDeque<Runnable> runnableInputs = new ArrayDeque<>();
+
   private final List<Runnable> exitListeners = new ArrayList<>();
   private Runnable flushHandler = () -> {};
   private Runnable stepListener = () -> {};
   private boolean alive = true;
   private boolean paused;
   private boolean flushScheduled;
+  private long inputCostNanos;
 
   public SimulatedProcess(EventLoop loop) {
     this.loop = loop;
@@ -78,7 +83,16 @@ public final class SimulatedProcess implements Scheduler {
 
   /** Runs {@code input} now, or after a pause in its order of arrival. Call it from an event. */
   public void deliverInput(Runnable input) {
-    runOrQueue(input, pausedInputs);
+    if (inputCostNanos == 0 && runnableInputs.isEmpty()) {
+      runOrQueue(input, pausedInputs);
+    } else if (runnableInputs.add(input) && runnableInputs.size() == 1) {
+      loop.schedule(inputCostNanos, this::finishInput);
+    }
+  }
+
+  /** Sets the processor time of each input, so that inputs queue when they arrive faster. */
+  public void setInputCostNanos(long inputCostNanos) {
+    this.inputCostNanos = inputCostNanos;
   }
 
   public void pauseProcess() {
@@ -103,6 +117,14 @@ public final class SimulatedProcess implements Scheduler {
       if (closesSockets) {
         exitListeners.forEach(Runnable::run);
       }
+    }
+  }
+
+  private void finishInput() {
+    runOrQueue(runnableInputs.element(), pausedInputs);
+    runnableInputs.remove();
+    if (!runnableInputs.isEmpty()) {
+      loop.schedule(inputCostNanos, this::finishInput);
     }
   }
 

@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.cluster.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

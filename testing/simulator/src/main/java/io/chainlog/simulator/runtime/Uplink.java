@@ -1,0 +1,87 @@
+package io.chainlog.simulator.runtime;
+
+import java.util.ArrayDeque;
+
+/**
+ * A machine's limited outgoing bandwidth, which its busy connections share equally, as under TCP.
+ */
+final class Uplink {
+  private static final int QUANTUM_BYTES = 8 << 10;
+
+  private final EventLoop loop;
+  private final ArrayDeque<SendQueue> busyQueues = new ArrayDeque<>();
+
+  /** 0 means no limit. */
+  private long bytesPerSecond;
+
+  Uplink(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void setBytesPerSecond(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  private void transmitQuantum() {
+    SendQueue queue = busyQueues.element();
+    long byteCount = Math.min(QUANTUM_BYTES, queue.getUnsentBytes());
+    loop.schedule(
+        bytesPerSecond == 0 ? 0 : byteCount * 1_000_000_000 / bytesPerSecond,
+        () -> {
+          busyQueues.remove();
+          queue.finishBytes(byteCount);
+          if (queue.getUnsentBytes() > 0) {
+            busyQueues.add(queue);
+          }
+          if (!busyQueues.isEmpty()) {
+            transmitQuantum();
+          }
+        });
+  }
+
+  private record Message(long endByte, Runnable departure) {}
+
+  /** The unsent messages of one connection. */
+  final class SendQueue {
+    private final ArrayDeque<Message> messages = new ArrayDeque<>(0);
+    private long queuedBytes;
+    private long sentBytes;
+    private long backlogStartNanos;
+
+    boolean isLimited() {
+      return bytesPerSecond > 0 || !messages.isEmpty();
+    }
+
+    long getUnsentBytes() {
+      return queuedBytes - sentBytes;
+    }
+
+    /** Returns for how long more bytes have been unsent than the kernel accepts. */
+    long getBacklogNanos() {
+      return getUnsentBytes() > Network.KERNEL_UNSENT_BYTES
+          ? loop.getNowNanos() - backlogStartNanos
+          : 0;
+    }
+
+    void addMessage(long byteCount, Runnable departure) {
+      if (getUnsentBytes() <= Network.KERNEL_UNSENT_BYTES) {
+        backlogStartNanos = loop.getNowNanos();
+      }
+      queuedBytes += byteCount;
+      messages.add(new Message(queuedBytes, departure));
+      if (messages.size() == 1) {
+        busyQueues.add(this);
+        if (busyQueues.size() == 1) {
+          transmitQuantum();
+        }
+      }
+    }
+
+    private void finishBytes(long byteCount) {
+      sentBytes += byteCount;
+      while (!messages.isEmpty() && messages.element().endByte() <= sentBytes) {
+        messages.remove().departure().run();
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.workload.WireClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/**
+ * A device's appends beside other work on machines of limited capacity. All times are simulated.
+ */
+class OverloadScenarioTest extends Scenario {
+  private static final int REPETITION_COUNT = 3;
+  private static final int LINK_BYTES_PER_SECOND = 30_000_000;
+  private static final int LARGE_PAYLOAD_BYTES = 40_000;
+
+  private final List<List<Response>> bulkResponses = new ArrayList<>();
+
+  @RepeatedTest(REPETITION_COUNT)
+  void keepsGoodputAndServesALightClientAtFourTimesSaturation() {
+    startChain(3);
+    network.setBandwidth(nodeA.getName(), LINK_BYTES_PER_SECOND);
+    var heavyClient = new WireClient(cluster, "heavy");
+
+    long maxWaitMs = measureMaxWaitMs(1000, () -> sendLargeAppends(heavyClient, 3));
+
+    assertThat(maxWaitMs).isLessThan(100);
+    assertThat(
+            bulkResponses.stream().filter(Scenario::hasAcknowledgement).count()
+                * LARGE_PAYLOAD_BYTES)
+        .isGreaterThan(LINK_BYTES_PER_SECOND / 100 * 95);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void boundsTheHeartbeatsOfStalledSubscribersAndResumesThem() {
+    startChain(3);
+    int readerCount = 5000;
+    List<List<Response>> readers =
+        IntStream.range(0, readerCount).mapToObj(index -> subscribeToLog(index, 0, 1)).toList();
+    var resumedClient = new WireClient(cluster, "resumed");
+    List<Response> resumed =
+        resumedClient.sendRequest(nodeB, id -> new Request.Subscribe(id, LOG_ID, 0, 1));
+
+    runFor(2500);
+
+    assertThat(readers).allSatisfy(responses -> assertThat(responses).hasSizeBetween(4, 6));
+    long stalledBytes = countBytes(resumed);
+    resumedClient.sendRequest(nodeB, _ -> new Request.GrantCredit(1, LOG_ID, 1 << 20));
+    runFor(200);
+    assertThat(countBytes(resumed)).isGreaterThan(stalledBytes);
+  }
+
+  /**
+   * Runs {@code otherWork} each millisecond, and returns the longest wait of sequential appends.
+   */
+  private long measureMaxWaitMs(int durationMs, Runnable otherWork) {
+    List<Response> responses = sendAppend(nodeA, createRequestId());
+    long waitMs = 0;
+    long maxWaitMs = 0;
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      otherWork.run();
+      runFor(1);
+      maxWaitMs = Math.max(maxWaitMs, ++waitMs);
+      if (hasAcknowledgement(responses)) {
+        responses = sendAppend(nodeA, createRequestId());
+        waitMs = 0;
+      }
+    }
+    return maxWaitMs;
+  }
+
+  private void sendLargeAppends(WireClient sender, int appendCount) {
+    for (int index = 0; index < appendCount; index++) {
+      byte[] entry =
+          EntryFormat.encodeEntry(
+              new byte[] {'h'}, bulkResponses.size(), new byte[LARGE_PAYLOAD_BYTES]);
+      bulkResponses.add(
+          sender.sendRequest(
+              nodeA, id -> new Request.Append(id, LOG_ID, Request.NO_REQUEST_ID, entry)));
+    }
+  }
+
+  private List<Response> subscribeToLog(int readerIndex, long fromOffset, int creditBytes) {
+    return new WireClient(cluster, "reader-" + readerIndex)
+        .sendRequest(nodeB, id -> new Request.Subscribe(id, LOG_ID, fromOffset, creditBytes));
+  }
+
+  private static long countBytes(List<Response> responses) {
+    return responses.stream()
+        .mapToLong(response -> RecordBatch.countBytes(((Response.Entries) response).batches()))
+        .sum();
+  }
+}
