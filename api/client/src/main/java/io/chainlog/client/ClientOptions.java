@@ -141,7 +141,7 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets the credential for route queries and for clients without their own. Default none. */
+    /** Sets the credential for topic lookups and for clients without their own. Default none. */
     public Builder setCredential(String credential) {
       String stripped = CredentialFile.stripCredential(credential);
       this.credential = () -> stripped;
@@ -205,7 +205,10 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets the limit of each client's unfinished appends. Default 32 MiB. */
+    /**
+     * Sets the limit of each client's unfinished appends to one log. All its logs together get
+     * twice as much. Default 32 MiB.
+     */
     public Builder setBufferBytes(int bufferBytes) {
       this.bufferBytes =
           (int) Arguments.checkRange("bufferBytes", bufferBytes, 1024, Integer.MAX_VALUE);

@@ -9,4 +9,12 @@ import java.util.List;
  * @param addresses client addresses ({@code host:port}) of the serving members, head first; empty
  *     while the log recovers
  */
-public record LogRoute(int logId, long epoch, List<String> addresses) {}
+public record LogRoute(int logId, long epoch, List<String> addresses) {
+  /**
+   * Compares this route with another of the same log. Within one epoch, members only become
+   * serving.
+   */
+  public boolean isNewerThan(long otherEpoch, int otherAddressCount) {
+    return epoch == otherEpoch ? addresses.size() > otherAddressCount : epoch > otherEpoch;
+  }
+}

@@ -31,6 +31,27 @@ public sealed interface Request {
   record GetRoute(int correlationId, int logId) implements LogRequest {}
 
   /**
+   * A long poll, answered by {@link Response.Route} once the node has a route that is newer than
+   * the client's, which has {@code epoch} and {@code addressCount}. It replaces the connection's
+   * earlier poll of the same log, which is then never answered.
+   *
+   * @param watchesAllMembers if false, the node may ignore changes after the first two addresses
+   */
+  record WatchRoute(
+      int correlationId, int logId, long epoch, int addressCount, boolean watchesAllMembers)
+      implements LogRequest {}
+
+  /**
+   * Tells a follower that the head has acknowledged nothing for {@code waitedMs}. It has no
+   * response.
+   *
+   * @param isConnected whether the client has a connection to that head
+   */
+  record ReportLateAppend(
+      int correlationId, int logId, String headAddress, int waitedMs, boolean isConnected)
+      implements LogRequest {}
+
+  /**
    * Answered by {@link Response.Acknowledged} or {@link Response.Refused}. A head that loses its
    * role answers its uncommitted appends with {@link Response.OutcomeUnknown}.
    *

@@ -38,6 +38,8 @@ public final class RequestCodec {
   private static final int GRANT_CREDIT = 12;
   private static final int UNSUBSCRIBE = 13;
   private static final int ADMIN = 14;
+  private static final int WATCH_ROUTE = 40;
+  private static final int REPORT_LATE_APPEND = 41;
 
   private RequestCodec() {}
 
@@ -60,6 +62,14 @@ public final class RequestCodec {
       writeString(beginFrame(output, GET_TOPIC, correlationId), topic.name());
     } else if (request instanceof Request.GetRoute route) {
       beginLogFrame(output, GET_ROUTE, route);
+    } else if (request instanceof Request.WatchRoute watch) {
+      beginLogFrame(output, WATCH_ROUTE, watch)
+          .writeLong(watch.epoch())
+          .writeInt(watch.addressCount())
+          .writeBoolean(watch.watchesAllMembers());
+    } else if (request instanceof Request.ReportLateAppend report) {
+      writeString(beginLogFrame(output, REPORT_LATE_APPEND, report), report.headAddress());
+      output.writeInt(report.waitedMs()).writeBoolean(report.isConnected());
     } else if (request instanceof Request.Read read) {
       beginLogFrame(output, READ, read)
           .writeLong(read.fromOffset())
@@ -126,6 +136,12 @@ public final class RequestCodec {
       case PING -> new Request.Ping(id);
       case GET_TOPIC -> new Request.GetTopic(id, readString(frame));
       case GET_ROUTE -> new Request.GetRoute(id, frame.readInt());
+      case WATCH_ROUTE ->
+          new Request.WatchRoute(
+              id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readBoolean());
+      case REPORT_LATE_APPEND ->
+          new Request.ReportLateAppend(
+              id, frame.readInt(), readString(frame), frame.readInt(), frame.readBoolean());
       case APPEND_TYPE ->
           new Request.Append(id, frame.readInt(), frame.readLong(), readEntry(frame));
       case READ ->

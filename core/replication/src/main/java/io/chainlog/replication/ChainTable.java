@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's copy of the controllers' committed table. Its version never decreases. */
@@ -19,6 +20,7 @@ public final class ChainTable {
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
+  private final List<IntConsumer> chainListeners = new ArrayList<>();
   private long version;
   private long topicGeneration;
   private long copyLimitBytesPerSecond;
@@ -43,7 +45,15 @@ public final class ChainTable {
       }
       topics.put(topic.name(), topic);
     }
+    update
+        .chains()
+        .forEach(chain -> chainListeners.forEach(listener -> listener.accept(chain.logId())));
     return true;
+  }
+
+  /** Passes the log id of each updated chain to {@code listener}, after the whole update. */
+  void addChainListener(IntConsumer listener) {
+    chainListeners.add(listener);
   }
 
   public long getVersion() {

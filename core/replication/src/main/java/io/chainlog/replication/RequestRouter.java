@@ -17,6 +17,7 @@ final class RequestRouter {
   private final NodeContext node;
   private final ChainTable table;
   private final TableBarrier tableBarrier;
+  private final RouteWatchers routeWatchers;
   private final IntFunction<@Nullable Replica> replicaFinder;
 
   /** The replicas to tell when a connection closes. */
@@ -28,6 +29,8 @@ final class RequestRouter {
     this.table = node.getTable();
     this.tableBarrier = tableBarrier;
     this.replicaFinder = replicaFinder;
+    this.routeWatchers = new RouteWatchers(node.getScheduler(), table::createRoute);
+    table.addChainListener(routeWatchers::handleChainChange);
   }
 
   void handleAppend(ClientConnection connection, AppendView append) {
@@ -57,6 +60,16 @@ final class RequestRouter {
               new Response.Route(correlationId, table.createRoute(query.logId())));
       case Request.GetRoute query ->
           refuseAbsentReplica(connection, correlationId, query.logId(), ErrorCode.NOT_SERVING);
+      case Request.WatchRoute poll when table.findChain(poll.logId()) != null ->
+          routeWatchers.addWatcher(connection, poll);
+      case Request.WatchRoute poll ->
+          refuseAbsentReplica(connection, correlationId, poll.logId(), ErrorCode.NOT_SERVING);
+      case Request.ReportLateAppend report -> {
+        Replica replica = replicaFinder.apply(report.logId());
+        if (replica != null) {
+          replica.recordActivity();
+        }
+      }
       case Request.Append append ->
           handleAppend(
               connection,
@@ -79,6 +92,7 @@ final class RequestRouter {
   }
 
   void handleClientClose(ClientConnection connection) {
+    routeWatchers.handleClientClose(connection);
     for (int logId :
         Objects.requireNonNullElse(subscribedLogIds.remove(connection), Set.<Integer>of())) {
       Replica replica = replicaFinder.apply(logId);

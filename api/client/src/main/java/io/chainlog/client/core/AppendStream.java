@@ -3,7 +3,6 @@ package io.chainlog.client.core;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.AppendResult.Status;
 import io.chainlog.client.ChainlogException;
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -17,16 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each request names the unfinished append before it, so the head admits nothing after a gap.
  * After a retryable failure the stream waits for the answers to its other attempts, and then
- * resends from its oldest append with new links. It gives up attempts in flight only when the head
- * or the connection changes, never because they are late.
+ * resends from its oldest append with new links, as its {@link CongestionWindow} allows. It gives
+ * up attempts in flight only when the head or the connection changes, never because they are late.
  *
  * <p>Appends fail only as a suffix of the stream, so none can pass one that failed. After a final
  * refusal the stream drains first, so that the later appends end as refused and not as unknown.
  */
 final class AppendStream extends Activity {
-  private static final int MAX_WINDOW = 16_384;
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
+  private static final long MAX_REPORT_INTERVAL_NANOS = 500_000_000;
 
   /** Builds a request about this stream's client id and log. */
   interface QueryFactory {
@@ -37,6 +36,8 @@ final class AppendStream extends Activity {
   private final Producer producer;
   private final LogState log;
   private final RequestIdTracker requestIds;
+  private final RouteWatch routeWatch;
+  private final CongestionWindow window;
 
   private @Nullable PendingAppend oldest;
   private @Nullable PendingAppend newest;
@@ -55,8 +56,6 @@ final class AppendStream extends Activity {
 
   private boolean isDraining;
   private boolean hasFinalRefusal;
-  private int inFlightCount;
-  private int window = MAX_WINDOW;
   private int retryCount;
   private long retryNanos;
   private long routeEpoch = -1;
@@ -64,11 +63,16 @@ final class AppendStream extends Activity {
   /** The time of the last acknowledgement, or of a later append that found the stream empty. */
   private long progressNanos;
 
+  /** The wait at the last report of lateness since {@code progressNanos}, or 0. */
+  private long reportedNanos;
+
   AppendStream(Producer producer, LogState log) {
     this.context = producer.getPool().getContext();
     this.producer = producer;
     this.log = log;
     this.requestIds = new RequestIdTracker(context, this);
+    this.routeWatch = producer.getPool().getAppendWatch(log);
+    this.window = new CongestionWindow(context.roundTrips);
   }
 
   LogState getLog() {
@@ -81,7 +85,7 @@ final class AppendStream extends Activity {
     append.previous = newest;
     if (newest == null) {
       oldest = append;
-      progressNanos = nowNanos;
+      recordProgress(nowNanos);
     } else {
       newest.next = append;
     }
@@ -112,16 +116,22 @@ final class AppendStream extends Activity {
       return IDLE;
     }
     ChainlogException failure = findLastFailure();
-    boolean isRouteSuspect = failure != null && failure.getErrorCode() != ErrorCode.OVERLOADED;
     long waitedNanos = nowNanos - progressNanos;
-    if (!isRouteSuspect) {
-      // A head that acknowledges other clients is only slow, and polls would add to its load.
+    if (failure == null) {
+      // A head that acknowledges other clients is only slow.
       waitedNanos = Math.min(waitedNanos, log.getHeadSilenceNanos(nowNanos));
     }
+    // A closed connection alone says little, because the next one usually succeeds.
+    boolean isRouteSuspect =
+        failure != null && !isBackpressure(failure) && (session == null || !session.isConnecting());
     long delayNanos =
         Math.min(
-            log.refreshIfLate(waitedNanos, isRouteSuspect, nowNanos),
+            routeWatch.checkProgress(waitedNanos, isRouteSuspect, nowNanos),
             timeoutNanos - (nowNanos - oldest.submitNanos));
+    if (session != null) {
+      delayNanos = Math.min(delayNanos, session.getBackoffNanos(nowNanos));
+      delayNanos = Math.min(delayNanos, reportIfLate(session, waitedNanos));
+    }
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
 
@@ -129,14 +139,17 @@ final class AppendStream extends Activity {
     long nowNanos = context.getNowNanos();
     NodeSession source = Objects.requireNonNull(session);
     append.correlationId = 0;
-    inFlightCount--;
+    window.removeAttempt(append.entry.length);
     if (response instanceof Response.Acknowledged acknowledged
         && acknowledged.requestId() == append.getRequestId()) {
-      progressNanos = nowNanos;
+      recordProgress(nowNanos);
       log.recordAcknowledgement(nowNanos);
       retryCount = 0;
       lastFailure = null;
-      window = Math.min(MAX_WINDOW, window + 1);
+      long delayNanos = nowNanos - append.sendNanos;
+      source.recordRoundTrip(delayNanos, nowNanos);
+      window.recordAcknowledgement(
+          append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
       removeAppend(append);
       context.activities.runActivity(this, nowNanos);
       context.runCallback(
@@ -171,7 +184,9 @@ final class AppendStream extends Activity {
     append.hasUnresolvedAttempt = true;
     isDraining = true;
     lastFailure = cause;
-    if (--inFlightCount == 0) {
+    window.removeAttempt(append.entry.length);
+    if (window.isEmpty()) {
+      window.restartWindow();
       runLater();
     }
   }
@@ -210,11 +225,52 @@ final class AppendStream extends Activity {
     }
     isDraining = true;
     lastFailure = failure;
-    retryNanos =
-        nowNanos + context.computeBackoffNanos(RETRY_BASE_NANOS, retryCount++, RETRY_MAX_NANOS);
-    if (failure.getErrorCode() == ErrorCode.OVERLOADED) {
-      window = Math.max(1, Math.min(window, inFlightCount + 1) / 2);
+    // A probe takes at most about a quarter of a link of 32 Mbit/s.
+    long maxNanos = RETRY_MAX_NANOS + 1000L * Objects.requireNonNull(oldest).entry.length;
+    retryNanos = nowNanos + context.computeBackoffNanos(RETRY_BASE_NANOS, retryCount++, maxNanos);
+    window.recordRefusal();
+    if (isBackpressure(failure)) {
+      // The head has answered, so the backoff is not lateness.
+      recordProgress(retryNanos);
     }
+  }
+
+  private static boolean isBackpressure(ChainlogException failure) {
+    return failure.getErrorCode() == ErrorCode.OVERLOADED
+        || failure.getErrorCode() == ErrorCode.DISK_FULL;
+  }
+
+  private void recordProgress(long timeNanos) {
+    progressNanos = timeNanos;
+    reportedNanos = 0;
+  }
+
+  /**
+   * Tells a follower that {@code head} is late, at each doubling of the wait. A head that only its
+   * clients cannot reach looks healthy to its chain.
+   *
+   * @return the nanoseconds until the next report
+   */
+  private long reportIfLate(NodeSession head, long waitedNanos) {
+    long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
+    long dueNanos =
+        reportedNanos + Math.max(lateNanos, Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS));
+    if (waitedNanos < dueNanos) {
+      return dueNanos - waitedNanos;
+    }
+    NodeSession follower = routeWatch.findWatchingFollower();
+    if (follower != null) {
+      reportedNanos = waitedNanos;
+      int waitedMs = (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE);
+      follower.sendRequest(
+          new Request.ReportLateAppend(
+              follower.allocateCorrelationId(),
+              log.getLogId(),
+              head.getAddress(),
+              waitedMs,
+              head.isReady()));
+    }
+    return follower == null ? lateNanos / 2 : lateNanos;
   }
 
   private void followRoute(long nowNanos) {
@@ -229,10 +285,12 @@ final class AppendStream extends Activity {
         cancelAttempt(append);
       }
       session = producer.getPool().getSession(headAddress);
+      window.restartWindow();
+      recordProgress(nowNanos);
       isDraining = true;
       lastFailure = null;
     }
-    if (isDraining && inFlightCount == 0) {
+    if (isDraining && window.isEmpty()) {
       if (hasFinalRefusal) {
         requestIds.resolveCollisions(oldest);
       }
@@ -265,18 +323,8 @@ final class AppendStream extends Activity {
       }
       return;
     }
-    while (sendCursor != null && inFlightCount < window) {
+    while (sendCursor != null && window.hasSpace(sendCursor.entry.length)) {
       PendingAppend append = sendCursor;
-      int payloadBytes = EntryFormat.getPayloadLength(append.entry, 0);
-      if (payloadBytes > head.getMaxPayloadBytes()) {
-        failSuffix(
-            append,
-            head.createFailure(
-                ErrorCode.PAYLOAD_TOO_LARGE,
-                "payloadBytes=%d exceeds limit=%d"
-                    .formatted(payloadBytes, head.getMaxPayloadBytes())));
-        continue;
-      }
       if (!requestIds.ensureRequestId(append)) {
         return;
       }
@@ -292,7 +340,8 @@ final class AppendStream extends Activity {
     if (append.attemptCount++ > 0) {
       context.resendCount.incrementAndGet();
     }
-    inFlightCount++;
+    append.sendNanos = nowNanos;
+    window.addAttempt(append.entry.length);
     sendCursor = append.next;
     linkTarget = append;
   }
@@ -302,7 +351,7 @@ final class AppendStream extends Activity {
       Objects.requireNonNull(session).removeHandler(append.correlationId);
       append.correlationId = 0;
       append.hasUnresolvedAttempt = true;
-      inFlightCount--;
+      window.removeAttempt(append.entry.length);
     }
   }
 

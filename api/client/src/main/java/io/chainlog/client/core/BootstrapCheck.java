@@ -15,7 +15,7 @@ final class BootstrapCheck extends Activity {
   /** A longer list is sampled at equal distances, including both ends. */
   private static final int MAX_ADDRESS_COUNT = 16;
 
-  /** How much longer than twice the fastest handshake a silent address delays the first use. */
+  /** By how much more than a few round trips a silent address delays the first use. */
   private static final long GRACE_NANOS = 100_000_000;
 
   private final CoreContext context;
@@ -84,7 +84,7 @@ final class BootstrapCheck extends Activity {
     }
     if (answered != null && !hasAnswer) {
       hasAnswer = true;
-      deadlineNanos = nowNanos + answered.getHandshakeNanos() + GRACE_NANOS;
+      deadlineNanos = nowNanos + 2 * context.roundTrips.getTimeoutNanos() + GRACE_NANOS;
     }
     boolean isExpired = nowNanos - deadlineNanos >= 0;
     if (pool.isClosed()) {

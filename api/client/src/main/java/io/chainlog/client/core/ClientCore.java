@@ -34,6 +34,10 @@ public final class ClientCore {
   private static final int READ_MAX_BYTES = 4 << 20;
 
   private final SessionPool pool;
+
+  /** Entries never share a socket with appends, whose acknowledgements would wait behind them. */
+  private final SessionPool readPool;
+
   private final RouteCache routes;
   private final FailureReporter failures;
   private final Producer ownProducer;
@@ -44,8 +48,9 @@ public final class ClientCore {
   /** Whether the last one timed out or failed, so that the next should go to another node. */
   private boolean hasAdminRequestFailed;
 
-  ClientCore(SessionPool pool, RouteCache routes, String clientId) {
+  ClientCore(SessionPool pool, SessionPool readPool, RouteCache routes, String clientId) {
     this.pool = pool;
+    this.readPool = readPool;
     this.routes = routes;
     failures = new FailureReporter(pool.getContext());
     ownProducer = new Producer(pool, routes, failures, clientId, null);
@@ -96,7 +101,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
-    return readEntries(log, LogState::targetAnyMember, fromOffset, maxEntries);
+    return readEntries(log, LogState::targetFollowersFirst, fromOffset, maxEntries);
   }
 
   public CompletableFuture<ReadResult> readFromMember(
@@ -150,7 +155,11 @@ public final class ClientCore {
   }
 
   public CompletableFuture<LogRoute> connectToHead(LogName log) {
-    return queryLog(log, LogState::targetHead, Request.GetRoute::new, Response.Route.class)
+    return resolveLog(log)
+        .thenApply(pool::getAppendWatch)
+        .thenCompose(
+            watch ->
+                queryLog(log, LogState::targetHead, Request.GetRoute::new, Response.Route.class))
         .thenApply(Response.Route::route);
   }
 
@@ -169,7 +178,11 @@ public final class ClientCore {
   }
 
   private CompletableFuture<String> queryAdmin(String json, boolean prefersConnected) {
-    var target = new Query.Target(routes.targetAnyNode().addresses(), null, prefersConnected);
+    var target =
+        new Query.Target(
+            routes.targetAnyNode().addresses(),
+            null,
+            prefersConnected ? Query.Preference.CONNECTED : Query.Preference.UNCONNECTED);
     return routes
         .checkBootstrap()
         .thenCompose(
@@ -193,14 +206,16 @@ public final class ClientCore {
 
   public void dropConnections() {
     pool.dropConnections();
+    readPool.dropConnections();
   }
 
   public void close() {
     pool.close();
+    readPool.close();
   }
 
-  SessionPool getPool() {
-    return pool;
+  SessionPool getReadPool() {
+    return readPool;
   }
 
   CompletableFuture<LogState> resolveLog(LogName log) {
@@ -253,7 +268,9 @@ public final class ClientCore {
         .thenCompose(
             state ->
                 Query.startQuery(
-                    pool,
+                    answerType != Response.Entries.class && pool.hasAppendWatch(state)
+                        ? pool
+                        : readPool,
                     selectTarget.apply(state),
                     id -> createRequest.apply(id, state.getLogId()),
                     answerType));

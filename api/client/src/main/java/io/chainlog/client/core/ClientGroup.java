@@ -43,7 +43,10 @@ public final class ClientGroup {
    */
   public ClientCore createClient(String clientId, @Nullable String credential) {
     return new ClientCore(
-        new SessionPool(context, credential, IDLE_TIMEOUT_NANOS), routes, clientId);
+        new SessionPool(context, credential, IDLE_TIMEOUT_NANOS),
+        new SessionPool(context, credential, IDLE_TIMEOUT_NANOS),
+        routes,
+        clientId);
   }
 
   /** Safe on any thread. */

@@ -6,7 +6,7 @@ import io.chainlog.protocol.Response;
 /** The events of one {@link Connection}. */
 public interface ConnectionListener {
   /** The TCP handshake has completed. A response implies it. */
-  void handleConnect();
+  default void handleConnect() {}
 
   void handleResponse(Response response);
 

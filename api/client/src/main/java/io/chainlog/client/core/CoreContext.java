@@ -29,6 +29,13 @@ final class CoreContext {
   final AtomicLong topicGeneration;
 
   final AtomicLong resendCount = new AtomicLong();
+
+  /** Of all nodes together: the properties of the client's own link. */
+  final RoundTripEstimator roundTrips = new RoundTripEstimator();
+
+  /** Whether any node has accepted a connection, which proves the client's TLS settings. */
+  boolean hasReachedCluster;
+
   boolean isClosed;
 
   CoreContext(

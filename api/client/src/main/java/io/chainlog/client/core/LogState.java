@@ -5,6 +5,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Response;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * to another topic, and no request uses it until the name has been resolved again.
  */
 final class LogState {
-  /** An operation that has waited this long suspects that the chain has changed. */
-  private static final long LATE_NANOS = 50_000_000;
+  private static final long RESOLUTION_INTERVAL_NANOS = 50_000_000;
 
   private final RouteCache cache;
   private final LogName name;
   private final CoreContext context;
   private LogRoute route;
+
+  /** The addresses of the last route that had any. */
+  private List<String> lastMembers = List.of();
 
   /** The topic generation in which {@code name} denoted this log. */
   private long topicGeneration = -1;
@@ -34,16 +37,9 @@ final class LogState {
     this.name = name;
     this.context = context;
     this.route = route;
-    lastRefreshNanos = context.getNowNanos() - LATE_NANOS;
+    lastRefreshNanos = context.getNowNanos() - RESOLUTION_INTERVAL_NANOS;
     lastAcknowledgementNanos = lastRefreshNanos;
     nextReaderIndex = context.random.nextInt(1 << 16);
-  }
-
-  /** Within one epoch, members only become serving. */
-  static boolean isNewerRoute(LogRoute candidate, LogRoute current) {
-    return candidate.epoch() == current.epoch()
-        ? candidate.addresses().size() > current.addresses().size()
-        : candidate.epoch() > current.epoch();
   }
 
   /** Returns whether requests may use the log id. */
@@ -53,7 +49,7 @@ final class LogState {
 
   /** Epochs of different generations are not comparable, so the route is always replaced. */
   void recordResolution(LogRoute resolvedRoute, long generation) {
-    route = resolvedRoute;
+    setRoute(resolvedRoute);
     topicGeneration = generation;
   }
 
@@ -90,6 +86,17 @@ final class LogState {
     return route.addresses();
   }
 
+  List<String> getLastMembers() {
+    return lastMembers;
+  }
+
+  /** Returns the bootstrap addresses and those of other logs and of former members. */
+  List<String> listOutsideAddresses() {
+    var addresses = new ArrayList<>(cache.targetAnyNode().addresses().get());
+    addresses.removeAll(lastMembers);
+    return addresses;
+  }
+
   @Nullable String getHeadAddress() {
     return route.addresses().isEmpty() ? null : route.addresses().get(0);
   }
@@ -113,6 +120,11 @@ final class LogState {
     return new Query.Target(this::getAddresses, this);
   }
 
+  /** The head is the busiest member, so it is asked only after the others. */
+  Query.Target targetFollowersFirst() {
+    return new Query.Target(this::getAddresses, this, Query.Preference.FOLLOWER);
+  }
+
   Query.Target targetHead() {
     return new Query.Target(
         () -> getAddresses().subList(0, Math.min(1, getAddresses().size())), this);
@@ -120,9 +132,9 @@ final class LogState {
 
   /** Returns whether {@code candidate} replaced the route. */
   boolean updateRoute(LogRoute candidate) {
-    boolean isNewer = isNewerRoute(candidate, route);
+    boolean isNewer = candidate.isNewerThan(route.epoch(), route.addresses().size());
     if (isNewer) {
-      route = candidate;
+      setRoute(candidate);
     }
     return isNewer;
   }
@@ -136,33 +148,22 @@ final class LogState {
     }
   }
 
-  /**
-   * Asks for the current route if an operation is late or has failed, at a limited rate.
-   *
-   * @return the nanoseconds until that operation should call again
-   */
-  long refreshIfLate(long waitedNanos, boolean hasFailed, long nowNanos) {
-    if (waitedNanos < LATE_NANOS && !hasFailed && !route.addresses().isEmpty() && isResolved()) {
-      return LATE_NANOS - waitedNanos;
-    }
-    long intervalNanos = RouteResolver.computePollIntervalNanos(waitedNanos);
-    requestRefresh(intervalNanos, waitedNanos, nowNanos);
-    return lastRefreshNanos + intervalNanos - nowNanos;
+  void shareRoute(LogRoute received) {
+    cache.shareRoute(received);
   }
 
-  /** Asks for the current route although no operation waits for it. */
-  void refreshIfOlder(long maxAgeNanos, long nowNanos) {
-    requestRefresh(maxAgeNanos, 0, nowNanos);
-  }
-
-  private void requestRefresh(long intervalNanos, long waitedNanos, long nowNanos) {
-    if (nowNanos - lastRefreshNanos >= intervalNanos) {
+  /** Resolves the name again, at a limited rate, because the topic generation has changed. */
+  void requestResolution(long nowNanos) {
+    if (nowNanos - lastRefreshNanos >= RESOLUTION_INTERVAL_NANOS) {
       lastRefreshNanos = nowNanos;
-      if (isResolved()) {
-        cache.requestRefresh(route.logId(), waitedNanos);
-      } else {
-        cache.requestTopic(name.topic());
-      }
+      cache.requestTopic(name.topic());
+    }
+  }
+
+  private void setRoute(LogRoute newRoute) {
+    route = newRoute;
+    if (!newRoute.addresses().isEmpty()) {
+      lastMembers = newRoute.addresses();
     }
   }
 

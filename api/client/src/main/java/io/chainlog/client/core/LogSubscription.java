@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Streams a log from one member at a time, and resumes at the first undelivered offset on another.
  *
  * <p>Heartbeats stop on every member while a chain is broken, so their absence alone does not show
- * which member failed. It makes the subscription poll the route, and the subscription moves when
- * the route no longer lists its member, when the connection ends, or after a longer silence. A
+ * which member failed. The subscription moves when its {@link RouteWatch} shows that the member was
+ * removed or that another is better, when the connection ends, or after a longer silence. A
  * heartbeat counts as silence if the member withholds entries for which it has credit.
  *
  * <p>A paused subscription that exceeds the {@link SubscriptionBudget} is suspended: it leaves its
@@ -73,7 +73,7 @@ public final class LogSubscription extends Activity implements Subscription {
   private long lastResponseNanos;
 
   LogSubscription(ClientCore client, LogName logName, SubscriptionListener listener) {
-    this.context = client.getPool().getContext();
+    this.context = client.getReadPool().getContext();
     this.client = client;
     this.logName = logName;
     this.listener = listener;
@@ -123,7 +123,7 @@ public final class LogSubscription extends Activity implements Subscription {
 
   @Override
   long advanceState(long nowNanos) {
-    if (client.getPool().isClosed()) {
+    if (client.getReadPool().isClosed()) {
       failSubscription(ClientCore.createClosedFailure());
     } else if (log != null && log.getFatalFailure() != null) {
       failSubscription(log.getFatalFailure());
@@ -133,21 +133,25 @@ public final class LogSubscription extends Activity implements Subscription {
     }
     if (isSuspended && isPaused) {
       return Long.MAX_VALUE;
-    } else if (isSuspended) {
-      isSuspended = false;
-      startAttempt(members.getAddress(), log, nowNanos);
     }
+    isSuspended = false;
     List<String> addresses = log.getAddresses();
     if (attempt != null && !addresses.isEmpty()) {
       if (!addresses.contains(attempt.session.getAddress())) {
         endAttempt();
       } else if (attempt.isTimedOut(nowNanos)) {
         timeoutCount++;
+        members.recordFailure(attempt.session.getAddress(), nowNanos);
         endAttempt();
       }
     }
-    String replacement = attempt == null ? null : members.selectReplacement(nowNanos);
-    if (replacement != null) {
+    String replacement =
+        attempt == null ? null : members.findBetterMember(attempt.session.getAddress(), nowNanos);
+    if (replacement != null
+        && client
+            .getReadPool()
+            .getSession(replacement)
+            .ensureResponsive(MOVE_BASE_NANOS, nowNanos)) {
       endAttempt();
       startAttempt(replacement, log, nowNanos);
     } else if (attempt == null && !addresses.isEmpty() && nowNanos - retryNanos >= 0) {
@@ -156,8 +160,9 @@ public final class LogSubscription extends Activity implements Subscription {
     if (attempt != null && log.isResolved()) {
       attempt.subscribeIfConnected(nowNanos);
     }
-    long waitedNanos = nowNanos - lastResponseNanos - HEARTBEAT_NANOS;
-    long delayNanos = log.refreshIfLate(waitedNanos, failureCount > 0, nowNanos);
+    long waitedNanos = isPaused ? 0 : nowNanos - lastResponseNanos - HEARTBEAT_NANOS;
+    long delayNanos =
+        client.getReadPool().getWatch(log).checkProgress(waitedNanos, failureCount > 0, nowNanos);
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
 
@@ -228,7 +233,7 @@ public final class LogSubscription extends Activity implements Subscription {
   }
 
   private void startAttempt(String address, LogState subscribedLog, long nowNanos) {
-    attempt = new Attempt(client.getPool().getSession(address), subscribedLog, nowNanos);
+    attempt = new Attempt(client.getReadPool().getSession(address), subscribedLog, nowNanos);
     attempt.session.ensureReady(this, nowNanos);
   }
 
@@ -259,6 +264,9 @@ public final class LogSubscription extends Activity implements Subscription {
   }
 
   private void scheduleRetry() {
+    if (attempt != null && members != null) {
+      members.recordFailure(attempt.session.getAddress(), context.getNowNanos());
+    }
     endAttempt();
     retryNanos = context.getNowNanos();
     if (failureCount++ > 0) {
@@ -300,7 +308,9 @@ public final class LogSubscription extends Activity implements Subscription {
     }
 
     boolean isTimedOut(long nowNanos) {
-      long timeoutNanos = MOVE_BASE_NANOS << Math.min(timeoutCount, MAX_MOVE_DOUBLINGS);
+      long timeoutNanos =
+          (MOVE_BASE_NANOS + 4 * session.getRoundTrips().getMinNanos())
+              << Math.min(timeoutCount, MAX_MOVE_DOUBLINGS);
       boolean isConnectionLive =
           session.isReady() && session.getSilenceNanos(nowNanos) < timeoutNanos;
       return nowNanos - silenceStartNanos

@@ -1,84 +1,83 @@
 package io.chainlog.client.core;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the member that serves one subscription. A subscription that had to leave its assigned
- * member later moves to that member's replacement. Otherwise faults would gather all readers on the
- * oldest member, which is the head and already the busiest.
+ * Chooses the member that serves one subscription. Subscriptions are spread over the followers, and
+ * use the head, which is the busiest member, only while no follower works. A member that has failed
+ * is avoided for a time that doubles with each failure.
  */
 final class MemberSelector {
-  private static final long CHECK_INTERVAL_NANOS = 3_000_000_000L;
+  private static final long PENALTY_BASE_NANOS = 3_000_000_000L;
+  private static final int MAX_PENALTY_DOUBLINGS = 6;
+
+  /** A failure within this time after the end of a penalty doubles it. */
+  private static final long RELAPSE_NANOS = 60_000_000_000L;
+
+  private record Penalty(int doublingCount, long startNanos) {
+    long getRemainingNanos(long nowNanos) {
+      return startNanos + (PENALTY_BASE_NANOS << doublingCount) - nowNanos;
+    }
+  }
 
   private final LogState log;
   private final int readerIndex;
-
-  /** The route's addresses at the time of the assignment. Empty before the first. */
-  private List<String> knownAddresses = List.of();
-
-  private String assignedAddress = "";
-  private String address = "";
-  private boolean isDisplaced;
-  private long displacementEpoch;
-  private long nextCheckNanos;
+  private final Map<String, Penalty> penalties = new HashMap<>();
 
   MemberSelector(LogState log) {
     this.log = log;
     readerIndex = log.allocateReaderIndex();
   }
 
-  /** Returns the member that was selected last. */
-  String getAddress() {
-    return address;
-  }
-
-  /** Returns the first member, or the next one after a failure. The route must not be empty. */
+  /**
+   * Returns the best member, or the one whose failure is the oldest. The route must not be empty.
+   */
   String selectMember(long nowNanos) {
+    String preferred = findPreferredMember(nowNanos);
+    return preferred != null
+        ? preferred
+        : Collections.min(
+            log.getAddresses(),
+            Comparator.comparingLong(
+                address -> Objects.requireNonNull(penalties.get(address)).startNanos() - nowNanos));
+  }
+
+  /** Returns the follower that a subscription at {@code address} should move to, or null. */
+  @Nullable String findBetterMember(String address, long nowNanos) {
+    String preferred = findPreferredMember(nowNanos);
+    return address.equals(preferred) || Objects.equals(preferred, log.getHeadAddress())
+        ? null
+        : preferred;
+  }
+
+  void recordFailure(String address, long nowNanos) {
+    penalties.keySet().retainAll(log.getAddresses());
+    Penalty previous = penalties.get(address);
+    int doublingCount =
+        previous != null && previous.getRemainingNanos(nowNanos) > -RELAPSE_NANOS
+            ? Math.min(previous.doublingCount() + 1, MAX_PENALTY_DOUBLINGS)
+            : 0;
+    penalties.put(address, new Penalty(doublingCount, nowNanos));
+  }
+
+  private @Nullable String findPreferredMember(long nowNanos) {
     List<String> addresses = log.getAddresses();
-    if (knownAddresses.isEmpty()) {
-      assignMember(addresses.get(readerIndex % addresses.size()));
-      return address;
+    int followerCount = addresses.size() - 1;
+    for (int step = 0; step <= followerCount; step++) {
+      String address =
+          addresses.get(
+              step == followerCount ? 0 : 1 + Math.floorMod(readerIndex + step, followerCount));
+      Penalty penalty = penalties.get(address);
+      if (penalty == null || penalty.getRemainingNanos(nowNanos) <= 0) {
+        return address;
+      }
     }
-    int index = addresses.indexOf(address);
-    if (!isDisplaced) {
-      isDisplaced = true;
-      displacementEpoch = log.getEpoch();
-      nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-      // The rotation starts at the tail, which forwards nothing.
-      index = index == addresses.size() - 1 ? index : 0;
-    }
-    address = addresses.get((index > 0 ? index : addresses.size()) - 1);
-    return address;
-  }
-
-  /** Returns the member that a displaced subscription should move to now, or null. */
-  @Nullable String selectReplacement(long nowNanos) {
-    if (!isDisplaced || nowNanos - nextCheckNanos < 0) {
-      return null;
-    }
-    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-    // A member that failed only for this client is not tried again in the same epoch.
-    Predicate<String> isReplacement =
-        candidate ->
-            candidate.equals(assignedAddress)
-                ? candidate.equals(address) || log.getEpoch() > displacementEpoch
-                : !knownAddresses.contains(candidate);
-    String replacement = log.getAddresses().stream().filter(isReplacement).findFirst().orElse(null);
-    if (replacement == null) {
-      log.refreshIfOlder(CHECK_INTERVAL_NANOS, nowNanos);
-      return null;
-    }
-    boolean hasMoved = !replacement.equals(address);
-    assignMember(replacement);
-    return hasMoved ? replacement : null;
-  }
-
-  private void assignMember(String member) {
-    knownAddresses = log.getAddresses();
-    assignedAddress = member;
-    address = member;
-    isDisplaced = false;
+    return null;
   }
 }

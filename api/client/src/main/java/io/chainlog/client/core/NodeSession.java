@@ -14,61 +14,87 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's successive connections to one address: handshake, correlation of responses,
- * reconnection backoff, and detection of silence. Nothing is sent before the node has shown that it
- * belongs to the expected cluster.
+ * One client's successive connections to one address: correlation of responses, the round-trip
+ * estimate, reconnection backoff, and detection of silence. Nothing is sent before the node has
+ * shown that it belongs to the expected cluster.
+ *
+ * <p>A silent connection is closed only when its replacement has succeeded or failed. If it
+ * responds first, as after a short outage of the network, nothing is resent and no handshake is
+ * completed.
  */
-final class NodeSession extends Activity {
+final class NodeSession extends Activity implements Handshake.Listener {
   private static final int CONNECTION_CORRELATION_ID = 0;
   private static final long RECONNECT_BASE_NANOS = 10_000_000;
   private static final long RECONNECT_MAX_NANOS = 1_000_000_000;
   private static final int MAX_SILENCE_DOUBLINGS = 4;
 
-  /** TCP repeats a lost SYN only after a second, so a second attempt starts after this delay. */
-  private static final long SECOND_ATTEMPT_DELAY_NANOS = 100_000_000;
+  /** The failure count whose backoff, 40 to 80 ms, outlasts the failover of a crashed head. */
+  private static final int FAILOVER_FAILURE_COUNT = 3;
+
+  /** The upload time of a byte at 16 kbit/s. */
+  private static final long SLOWEST_NANOS_PER_BYTE = 500_000;
+
+  private static final ResponseHandler PONG_HANDLER =
+      new ResponseHandler() {
+        @Override
+        public void handleResponse(Response response) {}
+
+        @Override
+        public void handleConnectionLoss(ChainlogException cause) {}
+      };
 
   private final CoreContext context;
   private final SessionPool pool;
   private final String address;
+  private final RoundTripEstimator roundTrips = new RoundTripEstimator();
   private final IntObjectHashMap<ResponseHandler> handlers = new IntObjectHashMap<>(4);
-  private final Set<Activity> waiters = new LinkedHashSet<>();
+  private final Set<Activity> waiters = new LinkedHashSet<>(2);
 
-  private @Nullable Link link;
+  /** Up to an eighth of the silence timeout, so that clients do not all reconnect at once. */
+  private final long silenceJitterNanos;
 
-  /** A second attempt while {@code link} is not connected. The first to connect is kept. */
-  private @Nullable Link secondLink;
+  /** The connection that the node has welcomed. */
+  private @Nullable Connection connection;
+
+  /** The next connection, which exists beside {@code connection} only while that one is silent. */
+  private @Nullable Handshake handshake;
 
   private @Nullable ChainlogException lastFailure;
   private String nodeId = "";
   private long clusterId;
-  private long handshakeNanos;
-  private int maxPayloadBytes;
   private int lastCorrelationId;
+  private int longPollCount;
 
   /** Connections that ended since the last response to a request. */
   private int failureCount;
 
-  /** Established connections that timed out since then; a slow link needs a longer timeout. */
+  /** Connections that were replaced as silent since then; a slow link needs a longer timeout. */
   private int silenceCount;
 
   /** The end of the backoff after {@code lastFailure}. */
   private long reconnectNanos;
 
+  private long lastReceiveNanos;
+  private boolean hasPartialResponse;
+
   /** The time of the last received bytes, or of a later request that found none outstanding. */
   private long silenceStartNanos;
+
+  /** The size of the largest append since no response was outstanding. */
+  private int largestAppendBytes;
+
+  private boolean isProbed;
+  private long probeDeadlineNanos;
 
   NodeSession(CoreContext context, SessionPool pool, String address) {
     this.context = context;
     this.pool = pool;
     this.address = address;
+    silenceJitterNanos = context.random.nextLong(context.options.getSilenceTimeoutNanos() / 8);
   }
 
   String getAddress() {
     return address;
-  }
-
-  int getMaxPayloadBytes() {
-    return maxPayloadBytes;
   }
 
   /** Returns the cluster id of the last handshake, or 0. */
@@ -76,24 +102,12 @@ final class NodeSession extends Activity {
     return clusterId;
   }
 
-  /** Returns the duration of the last handshake. */
-  long getHandshakeNanos() {
-    return handshakeNanos;
-  }
-
-  void closeIfUnused() {
-    if (link != null && link.isWelcomed && handlers.isEmpty()) {
-      link.connection.close();
-      link = null;
-    }
-  }
-
   boolean isReady() {
-    return link != null && link.isWelcomed;
+    return connection != null;
   }
 
   boolean isConnecting() {
-    return link != null && !link.isWelcomed;
+    return connection == null && handshake != null;
   }
 
   /** Returns why the last connection ended, or null once another one is ready. */
@@ -105,14 +119,35 @@ final class NodeSession extends Activity {
    * Returns the failure, such as a rejected credential, that makes waiting for this node useless.
    */
   @Nullable ChainlogException getFatalFailure() {
-    return link == null && lastFailure != null && !lastFailure.getErrorCode().isRetryable()
+    return handshake == null && lastFailure != null && !lastFailure.getErrorCode().isRetryable()
         ? lastFailure
         : null;
   }
 
+  /** Returns the time until {@link #ensureReady} would connect, if the session is in backoff. */
+  long getBackoffNanos(long nowNanos) {
+    return handshake == null && lastFailure != null && reconnectNanos - nowNanos > 0
+        ? reconnectNanos - nowNanos
+        : Long.MAX_VALUE;
+  }
+
   /** Returns for how long the node has owed a response and sent nothing. */
   long getSilenceNanos(long nowNanos) {
-    return isReady() && handlers.isEmpty() ? 0 : nowNanos - silenceStartNanos;
+    return isResponseOwed() ? nowNanos - silenceStartNanos : 0;
+  }
+
+  /** Returns whether a response is arriving, of which bytes came within {@code maxAgeNanos}. */
+  boolean isReceiving(long maxAgeNanos, long nowNanos) {
+    return hasPartialResponse && nowNanos - lastReceiveNanos < maxAgeNanos;
+  }
+
+  RoundTripEstimator getRoundTrips() {
+    return roundTrips.getMinNanos() == 0 ? context.roundTrips : roundTrips;
+  }
+
+  void recordRoundTrip(long sampleNanos, long nowNanos) {
+    roundTrips.recordSample(sampleNanos, nowNanos);
+    context.roundTrips.recordSample(sampleNanos, nowNanos);
   }
 
   /**
@@ -123,21 +158,40 @@ final class NodeSession extends Activity {
     if (isReady()) {
       return true;
     }
-    if (link == null && (lastFailure == null || nowNanos - reconnectNanos >= 0)) {
-      link = openLink();
-      startSilenceTimer(nowNanos);
-      context.activities.listActivity(this, nowNanos, SECOND_ATTEMPT_DELAY_NANOS / 2);
+    if (handshake == null && (lastFailure == null || nowNanos - reconnectNanos >= 0)) {
+      startHandshake();
+      context.activities.listActivity(this, nowNanos, Handshake.GRACE_NANOS);
     }
-    if (link != null && waiter != null) {
+    if (handshake != null && waiter != null) {
       waiters.add(waiter);
     }
     return false;
   }
 
+  /**
+   * Returns whether the node has responded within {@code maxAgeNanos}. If not, it connects or
+   * pings.
+   */
+  boolean ensureResponsive(long maxAgeNanos, long nowNanos) {
+    if (!ensureReady(null, nowNanos)) {
+      return false;
+    }
+    boolean isResponsive = nowNanos - lastReceiveNanos < maxAgeNanos;
+    if (!isResponsive && !isResponseOwed()) {
+      sendRequest(new Request.Ping(addHandler(PONG_HANDLER, nowNanos)));
+    }
+    return isResponsive;
+  }
+
   /** Returns the correlation id, never 0, of the request that the caller sends next. */
   int addHandler(ResponseHandler handler, long nowNanos) {
-    if (handlers.isEmpty()) {
-      startSilenceTimer(nowNanos);
+    if (handler.isLongPoll()) {
+      longPollCount++;
+    } else if (!isResponseOwed()) {
+      silenceStartNanos = nowNanos;
+      largestAppendBytes = 0;
+      isProbed = false;
+      context.activities.listActivity(this, nowNanos, getSilenceTimeoutNanos() / 3);
     }
     int correlationId = allocateCorrelationId();
     handlers.put(computeHandlerKey(correlationId), handler);
@@ -145,11 +199,25 @@ final class NodeSession extends Activity {
   }
 
   void removeHandler(int correlationId) {
-    handlers.remove(computeHandlerKey(correlationId));
+    ResponseHandler handler = handlers.remove(computeHandlerKey(correlationId));
+    if (handler != null && handler.isLongPoll()) {
+      longPollCount--;
+    }
+  }
+
+  /** Returns an unused correlation id. Without a handler, any response to it is ignored. */
+  int allocateCorrelationId() {
+    do {
+      lastCorrelationId = lastCorrelationId == Integer.MAX_VALUE ? 1 : lastCorrelationId + 1;
+    } while (handlers.containsKey(computeHandlerKey(lastCorrelationId)));
+    return lastCorrelationId;
   }
 
   void sendRequest(Request request) {
-    Objects.requireNonNull(link).connection.sendRequest(request);
+    if (request instanceof Request.Append append) {
+      largestAppendBytes = Math.max(largestAppendBytes, append.entry().length);
+    }
+    Objects.requireNonNull(connection).sendRequest(request);
   }
 
   /** Returns a failure that names this node. */
@@ -168,52 +236,137 @@ final class NodeSession extends Activity {
 
   /** Closes the connection, if any, and reports {@code cause} to everything that uses it. */
   void closeConnection(ChainlogException cause) {
-    Link closedLink = link;
-    if (closedLink == null) {
+    if (connection == null && handshake == null) {
       return;
     }
-    link = null;
-    closedLink.connection.close();
-    closeSecondLink();
-    lastFailure = cause;
     reconnectNanos = context.getNowNanos();
     // A connection that worked is replaced at once, because the node is usually still there.
-    if (failureCount > 0 || !closedLink.isWelcomed || !cause.getErrorCode().isRetryable()) {
-      reconnectNanos +=
-          context.computeBackoffNanos(RECONNECT_BASE_NANOS, failureCount, RECONNECT_MAX_NANOS);
+    if (failureCount > 0 || connection == null || !cause.getErrorCode().isRetryable()) {
+      reconnectNanos += computeBackoffNanos();
     }
+    closeSockets();
+    lastFailure = cause;
     failureCount++;
-    handlers.values().forEach(handler -> handler.handleConnectionLoss(cause));
+    List<ResponseHandler> lostHandlers = List.copyOf(handlers.values());
     handlers.clear();
+    longPollCount = 0;
+    lostHandlers.forEach(handler -> handler.handleConnectionLoss(cause));
     runWaiters();
+  }
+
+  /**
+   * Delays the next connection, because the node has probably crashed and a new route is imminent.
+   */
+  void deferReconnection() {
+    failureCount = Math.max(failureCount, FAILOVER_FAILURE_COUNT);
+    reconnectNanos = context.getNowNanos() + computeBackoffNanos();
+  }
+
+  void cancelBackoff() {
+    failureCount = 0;
+    reconnectNanos = context.getNowNanos();
+  }
+
+  /** Closes the connection or ends its handshake, unless a request or an activity needs it. */
+  void closeIfUnused() {
+    if (handlers.isEmpty() && waiters.isEmpty()) {
+      closeSockets();
+    }
+  }
+
+  void removeWaiter(Activity waiter) {
+    waiters.remove(waiter);
   }
 
   @Override
   long advanceState(long nowNanos) {
-    if (link == null || (link.isWelcomed && handlers.isEmpty())) {
+    long timeoutNanos = getSilenceTimeoutNanos();
+    if (handshake != null) {
+      return handshake.advanceState(timeoutNanos, nowNanos);
+    }
+    if (connection == null || !isResponseOwed()) {
       return IDLE;
     }
-    long timeoutNanos = getSilenceTimeoutNanos();
-    long silenceNanos = nowNanos - silenceStartNanos;
-    if (!link.isProbed) {
+    if (!isProbed) {
+      long silenceNanos = nowNanos - silenceStartNanos;
       if (silenceNanos < timeoutNanos / 3) {
-        return Math.min(timeoutNanos / 3 - silenceNanos, advanceSecondAttempt(link, nowNanos));
+        return timeoutNanos / 3 - silenceNanos;
       }
       // The rest of the timeout counts from the probe, so a pause of this process closes nothing.
-      link.isProbed = true;
-      link.probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
-      if (link.isWelcomed) {
-        sendRequest(new Request.Ping(allocateCorrelationId()));
+      isProbed = true;
+      probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
+      if (silenceCount > 0 || getRoundTrips().isSlowLink()) {
+        probeDeadlineNanos += largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
       }
+      sendRequest(new Request.Ping(allocateCorrelationId()));
     }
-    if (link.probeDeadlineNanos - nowNanos > 0) {
-      return link.probeDeadlineNanos - nowNanos;
+    if (probeDeadlineNanos - nowNanos > 0) {
+      return probeDeadlineNanos - nowNanos;
     }
-    silenceCount += link.isWelcomed ? 1 : 0;
-    closeConnection(
-        createFailure(
-            ErrorCode.UNAVAILABLE, "no response for " + silenceNanos / 1_000_000 + " ms"));
-    return IDLE;
+    silenceCount++;
+    startHandshake();
+    return Handshake.GRACE_NANOS;
+  }
+
+  @Override
+  public void handleConnectTime(long durationNanos) {
+    recordRoundTrip(durationNanos, context.getNowNanos());
+  }
+
+  @Override
+  public void handleFirstResponse(Connection opened, Response response) {
+    ChainlogException failure =
+        response instanceof Response.Welcome welcome
+            ? checkWelcome(welcome)
+            : createFailure(response);
+    if (failure != null) {
+      closeConnection(failure);
+      return;
+    }
+    handshake = null;
+    lastReceiveNanos = context.getNowNanos();
+    if (connection != null) {
+      long silenceMs = (lastReceiveNanos - silenceStartNanos) / 1_000_000;
+      closeConnection(createFailure(ErrorCode.UNAVAILABLE, "no response for " + silenceMs + " ms"));
+    }
+    connection = opened;
+    lastFailure = null;
+    context.hasReachedCluster = true;
+    scheduleIdleCheck(opened);
+    runWaiters();
+  }
+
+  @Override
+  public void handleResponse(Response response) {
+    handlePartialResponse();
+    hasPartialResponse = false;
+    if (response.correlationId() != CONNECTION_CORRELATION_ID) {
+      dispatchResponse(response);
+    } else if (response instanceof Response.Stopping) {
+      pool.handleStopNotice(address);
+    } else if (response instanceof Response.Refused refused
+        && refused.code() == ErrorCode.UNAUTHENTICATED) {
+      // The credential may have been renewed since this handshake, so the next one decides.
+      closeConnection(createFailure(ErrorCode.UNAVAILABLE, refused.message()));
+    } else {
+      closeConnection(createFailure(response));
+    }
+  }
+
+  @Override
+  public void handlePartialResponse() {
+    lastReceiveNanos = context.getNowNanos();
+    silenceStartNanos = lastReceiveNanos;
+    hasPartialResponse = true;
+    isProbed = false;
+    cancelHandshake();
+  }
+
+  /** Once another node has been verified, a rejected certificate is a fault of this node alone. */
+  @Override
+  public void handleClose(ChainlogException cause) {
+    ErrorCode code = context.hasReachedCluster ? ErrorCode.UNAVAILABLE : cause.getErrorCode();
+    closeConnection(createFailure(code, cause.getMessage()));
   }
 
   @Override
@@ -221,61 +374,47 @@ final class NodeSession extends Activity {
     return nodeId.isEmpty() ? "node at " + address : "node " + nodeId + " at " + address;
   }
 
-  private Link openLink() {
-    var opened = new Link();
-    opened.connection.sendRequest(
-        new Request.Hello(
-            CONNECTION_CORRELATION_ID,
-            FrameFormat.PROTOCOL_VERSION,
-            pool.getCredential(),
-            ProtocolOptions.ALL));
-    return opened;
+  private boolean isResponseOwed() {
+    return handlers.size() > longPollCount;
   }
 
-  /** Starts the second attempt if it is due, and returns the nanoseconds until the next step. */
-  private long advanceSecondAttempt(Link first, long nowNanos) {
-    if (first.isConnected || secondLink != null) {
-      return Long.MAX_VALUE;
-    }
-    long halfDelayNanos = SECOND_ATTEMPT_DELAY_NANOS / 2;
-    if (!first.isLate) {
-      if (nowNanos - silenceStartNanos < halfDelayNanos) {
-        return silenceStartNanos + halfDelayNanos - nowNanos;
-      }
-      // The second half counts from now, so that an overloaded thread reads its sockets first.
-      first.isLate = true;
-      first.secondAttemptNanos = context.getNowNanos() + halfDelayNanos;
-    }
-    if (first.secondAttemptNanos - nowNanos > 0) {
-      return first.secondAttemptNanos - nowNanos;
-    }
-    secondLink = openLink();
-    return Long.MAX_VALUE;
+  private void startHandshake() {
+    handshake =
+        new Handshake(
+            context,
+            address,
+            new Request.Hello(
+                CONNECTION_CORRELATION_ID,
+                FrameFormat.PROTOCOL_VERSION,
+                pool.getCredential(),
+                ProtocolOptions.ALL),
+            this);
   }
 
-  private void closeSecondLink() {
-    if (secondLink != null) {
-      secondLink.connection.close();
-      secondLink = null;
+  private void cancelHandshake() {
+    if (handshake != null) {
+      handshake.cancelHandshake();
+      handshake = null;
     }
+  }
+
+  private void closeSockets() {
+    cancelHandshake();
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  private long computeBackoffNanos() {
+    return context.computeBackoffNanos(RECONNECT_BASE_NANOS, failureCount, RECONNECT_MAX_NANOS);
   }
 
   private long getSilenceTimeoutNanos() {
-    return context.options.getSilenceTimeoutNanos()
-        << Math.min(silenceCount, MAX_SILENCE_DOUBLINGS);
-  }
-
-  private void startSilenceTimer(long nowNanos) {
-    silenceStartNanos = nowNanos;
-    Objects.requireNonNull(link).isProbed = false;
-    context.activities.listActivity(this, nowNanos, getSilenceTimeoutNanos() / 3);
-  }
-
-  private int allocateCorrelationId() {
-    do {
-      lastCorrelationId = lastCorrelationId == Integer.MAX_VALUE ? 1 : lastCorrelationId + 1;
-    } while (handlers.containsKey(computeHandlerKey(lastCorrelationId)));
-    return lastCorrelationId;
+    long roundTripNanos =
+        Math.max(roundTrips.getTimeoutNanos(), context.roundTrips.getTimeoutNanos());
+    long timeoutNanos = context.options.getSilenceTimeoutNanos() + 3 * roundTripNanos;
+    return (timeoutNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLINGS)) + silenceJitterNanos;
   }
 
   /** A bijection. The map probes linearly, and a removal among consecutive keys scans them all. */
@@ -289,128 +428,57 @@ final class NodeSession extends Activity {
     resumed.forEach(context.activities::runActivity);
   }
 
-  private void handleWelcome(Link welcomedLink, Response.Welcome welcome) {
+  /** Returns why the node must not be used, or null. */
+  private @Nullable ChainlogException checkWelcome(Response.Welcome welcome) {
     nodeId = welcome.nodeId();
     clusterId = welcome.clusterId();
-    handshakeNanos = context.getNowNanos() - welcomedLink.openNanos;
-    context.clusterId.compareAndSet(0, welcome.clusterId());
-    if (welcome.clusterId() == 0) {
-      closeConnection(createFailure(ErrorCode.UNAVAILABLE, "it has not joined a cluster yet"));
-    } else if (welcome.clusterId() != context.clusterId.get()) {
-      closeConnection(
-          createFailure(
-              ErrorCode.UNAVAILABLE,
-              "it belongs to clusterId=%d, expected clusterId=%d"
-                  .formatted(welcome.clusterId(), context.clusterId.get())));
-    } else if (welcome.topicGeneration()
-        < context.topicGeneration.accumulateAndGet(welcome.topicGeneration(), Math::max)) {
-      closeConnection(
-          createFailure(
-              ErrorCode.UNAVAILABLE,
-              "it has topicGeneration=%d, expected topicGeneration=%d"
-                  .formatted(welcome.topicGeneration(), context.topicGeneration.get())));
-    } else {
-      welcomedLink.isWelcomed = true;
-      maxPayloadBytes = welcome.maxPayloadBytes();
-      lastFailure = null;
-      scheduleIdleCheck(welcomedLink);
-      runWaiters();
+    context.clusterId.compareAndSet(0, clusterId);
+    if (clusterId == 0) {
+      return createFailure(ErrorCode.UNAVAILABLE, "it has not joined a cluster yet");
     }
+    if (clusterId != context.clusterId.get()) {
+      return createFailure(
+          ErrorCode.UNAVAILABLE,
+          "it belongs to clusterId=%d, expected clusterId=%d"
+              .formatted(clusterId, context.clusterId.get()));
+    }
+    long generation =
+        context.topicGeneration.accumulateAndGet(welcome.topicGeneration(), Math::max);
+    return welcome.topicGeneration() < generation
+        ? createFailure(
+            ErrorCode.UNAVAILABLE,
+            "it has topicGeneration=%d, expected topicGeneration=%d"
+                .formatted(welcome.topicGeneration(), generation))
+        : null;
   }
 
   /** Closes a connection that has had no request for one to two idle timeouts. */
-  private void scheduleIdleCheck(Link checkedLink) {
+  private void scheduleIdleCheck(Connection checked) {
     int previousCorrelationId = lastCorrelationId;
     context.scheduler.schedule(
         pool.getIdleTimeoutNanos(),
         () -> {
-          if (link != checkedLink) {
+          if (!checked.equals(connection)) {
             return;
           }
           if (handlers.isEmpty() && lastCorrelationId == previousCorrelationId) {
-            link = null;
-            checkedLink.connection.close();
+            closeSockets();
           } else {
-            scheduleIdleCheck(checkedLink);
+            scheduleIdleCheck(checked);
           }
         });
   }
 
   private void dispatchResponse(Response response) {
-    int key = computeHandlerKey(response.correlationId());
-    ResponseHandler handler = handlers.get(key);
+    ResponseHandler handler = handlers.get(computeHandlerKey(response.correlationId()));
     if (handler == null) {
       return;
     }
     failureCount = 0;
     silenceCount = 0;
     if (!handler.isStreaming()) {
-      handlers.remove(key);
+      removeHandler(response.correlationId());
     }
     handler.handleResponse(response);
-  }
-
-  /** One connection. Its events are ignored once it is no longer the session's current one. */
-  private final class Link implements ConnectionListener {
-    final Connection connection = context.connector.openConnection(address, this);
-    final long openNanos = context.getNowNanos();
-    boolean isConnected;
-    boolean isLate;
-    long secondAttemptNanos;
-    boolean isWelcomed;
-    boolean isProbed;
-    long probeDeadlineNanos;
-
-    @Override
-    public void handleConnect() {
-      isConnected = true;
-      if (secondLink == this) {
-        secondLink = link;
-        link = this;
-      }
-      if (link == this) {
-        closeSecondLink();
-      }
-    }
-
-    @Override
-    public void handleResponse(Response response) {
-      if (!isConnected) {
-        handleConnect();
-      }
-      if (link != this) {
-        return;
-      }
-      handlePartialResponse();
-      if (isWelcomed && response.correlationId() != CONNECTION_CORRELATION_ID) {
-        dispatchResponse(response);
-      } else if (response instanceof Response.Welcome welcome) {
-        handleWelcome(this, welcome);
-      } else if (response instanceof Response.Stopping) {
-        pool.connectToSuccessors(address);
-      } else if (isWelcomed
-          && response instanceof Response.Refused refused
-          && refused.code() == ErrorCode.UNAUTHENTICATED) {
-        // The credential may have been renewed since this handshake, so the next one decides.
-        closeConnection(createFailure(ErrorCode.UNAVAILABLE, refused.message()));
-      } else {
-        closeConnection(createFailure(response));
-      }
-    }
-
-    @Override
-    public void handlePartialResponse() {
-      if (link == this) {
-        silenceStartNanos = context.getNowNanos();
-        isProbed = false;
-      }
-    }
-
-    @Override
-    public void handleClose(ChainlogException cause) {
-      if (link == this || secondLink == this) {
-        closeConnection(createFailure(cause.getErrorCode(), cause.getMessage()));
-      }
-    }
   }
 }

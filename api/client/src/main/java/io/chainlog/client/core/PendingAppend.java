@@ -24,6 +24,7 @@ final class PendingAppend implements ResponseHandler {
   int correlationId;
 
   int attemptCount;
+  long sendNanos;
 
   /** Whether the stream chooses the request id. */
   final boolean isAutomatic;

@@ -132,7 +132,6 @@ final class Producer {
     if (stream == null || !stream.getLog().equals(log)) {
       stream = new AppendStream(this, log);
       streamsByLogId.put(log.getLogId(), stream);
-      pool.addAppendedLog(log);
     }
     stream.submitAppend(submission, append.submitNanos(), nowNanos);
   }

@@ -22,16 +22,22 @@ final class Query<T extends Response> extends Activity {
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
 
+  /** Where the first attempt goes. */
+  enum Preference {
+    CONNECTED,
+    UNCONNECTED,
+    /** Any address but the first, and a connected one if possible. */
+    FOLLOWER
+  }
+
   /**
    * The nodes that can answer.
    *
-   * @param log the log whose route is refreshed while the query is late, if any
-   * @param prefersConnected whether the first attempt goes to a connected node or to another one
+   * @param log the log whose route is watched during the query, if any
    */
-  record Target(
-      Supplier<List<String>> addresses, @Nullable LogState log, boolean prefersConnected) {
+  record Target(Supplier<List<String>> addresses, @Nullable LogState log, Preference preference) {
     Target(Supplier<List<String>> addresses, @Nullable LogState log) {
-      this(addresses, log, true);
+      this(addresses, log, Preference.CONNECTED);
     }
   }
 
@@ -43,12 +49,13 @@ final class Query<T extends Response> extends Activity {
   private final CompletableFuture<T> answer = new CompletableFuture<>();
   private final List<Attempt> attempts = new ArrayList<>(1);
   private final long startNanos;
+  private final List<NodeSession> connectingSessions = new ArrayList<>(1);
 
-  private @Nullable NodeSession connectingSession;
   private @Nullable ChainlogException lastFailure;
   private long nextAttemptNanos;
   private long routeEpoch;
-  private int addressIndex = -1;
+  private int addressIndex;
+  private int selectionCount;
   private int failureCount;
 
   private Query(
@@ -87,7 +94,11 @@ final class Query<T extends Response> extends Activity {
     } else {
       if (log != null && log.getEpoch() != routeEpoch) {
         routeEpoch = log.getEpoch();
-        nextAttemptNanos = nowNanos;
+        if (attempts.stream()
+            .noneMatch(sent -> target.addresses().get().contains(sent.session.getAddress()))) {
+          nextAttemptNanos = nowNanos;
+          selectionCount = 0;
+        }
       }
       sendIfConnected(nowNanos);
       if (!answer.isDone() && nowNanos - nextAttemptNanos >= 0) {
@@ -99,7 +110,10 @@ final class Query<T extends Response> extends Activity {
     }
     long delayNanos = Math.min(nextAttemptNanos - nowNanos, timeoutNanos - waitedNanos);
     if (log != null) {
-      delayNanos = Math.min(delayNanos, log.refreshIfLate(waitedNanos, failureCount > 0, nowNanos));
+      delayNanos =
+          Math.min(
+              delayNanos,
+              pool.getWatch(log).checkProgress(waitedNanos, failureCount > 0, nowNanos));
     }
     return Math.max(0, delayNanos);
   }
@@ -109,13 +123,21 @@ final class Query<T extends Response> extends Activity {
   }
 
   private void startAttempt(long nowNanos) {
-    nextAttemptNanos =
-        nowNanos
-            + context.computeBackoffNanos(2 * HEDGE_BASE_NANOS, attempts.size(), HEDGE_MAX_NANOS);
-    NodeSession session = attempts.isEmpty() || isRepeatable() ? selectSession() : null;
+    long roundTripNanos = context.roundTrips.getTimeoutNanos();
+    long hedgeNanos =
+        context.computeBackoffNanos(2 * HEDGE_BASE_NANOS, attempts.size(), HEDGE_MAX_NANOS)
+            + 2 * context.roundTrips.getMinNanos();
+    nextAttemptNanos = nowNanos + hedgeNanos;
+    // A second copy of a large answer would only halve the rate of the first.
+    boolean isReceiving =
+        attempts.stream().anyMatch(sent -> sent.session.isReceiving(hedgeNanos / 2, nowNanos));
+    NodeSession session =
+        attempts.isEmpty() || (isRepeatable() && !isReceiving) ? selectSession() : null;
     if (session != null) {
-      connectingSession = session;
-      session.ensureReady(this, nowNanos);
+      connectingSessions.add(session);
+      if (!session.ensureReady(this, nowNanos)) {
+        nextAttemptNanos += roundTripNanos;
+      }
       sendIfConnected(nowNanos);
     }
   }
@@ -123,14 +145,17 @@ final class Query<T extends Response> extends Activity {
   /** Starts with a preferred node if there is one, and continues in rotation. */
   private @Nullable NodeSession selectSession() {
     List<String> addresses = target.addresses().get();
+    if (target.preference() == Preference.FOLLOWER && selectionCount < addresses.size() - 1) {
+      addresses = addresses.subList(1, addresses.size());
+    }
     if (addresses.isEmpty()) {
       return null;
     }
-    if (addressIndex < 0) {
+    if (selectionCount++ == 0) {
       addressIndex = context.random.nextInt(addresses.size());
       for (int step = 0; step < addresses.size(); step++) {
         if (pool.isReady(addresses.get((addressIndex + step) % addresses.size()))
-            == target.prefersConnected()) {
+            != (target.preference() == Preference.UNCONNECTED)) {
           addressIndex += step;
           break;
         }
@@ -138,7 +163,8 @@ final class Query<T extends Response> extends Activity {
     }
     for (int step = 0; step < addresses.size(); step++) {
       NodeSession session = pool.getSession(addresses.get(addressIndex++ % addresses.size()));
-      if (attempts.isEmpty() || attempts.stream().noneMatch(sent -> sent.session == session)) {
+      if (!connectingSessions.contains(session)
+          && attempts.stream().noneMatch(sent -> sent.session == session)) {
         return session;
       }
     }
@@ -146,21 +172,28 @@ final class Query<T extends Response> extends Activity {
   }
 
   private void sendIfConnected(long nowNanos) {
-    NodeSession session = connectingSession;
     LogState log = target.log();
-    if (session == null || session.isConnecting() || (log != null && !log.isResolved())) {
+    if (connectingSessions.isEmpty() || (log != null && !log.isResolved())) {
       return;
     }
-    connectingSession = null;
-    ChainlogException failure = session.getLastFailure();
-    if (session.isReady()) {
-      var attempt = new Attempt(session, nowNanos);
-      attempts.add(attempt);
-      session.sendRequest(createRequest.apply(attempt.correlationId));
-    } else if (failure != null && session.getFatalFailure() != null) {
-      failQuery(failure);
-    } else if (failure != null) {
-      scheduleRetry(failure, nowNanos);
+    for (NodeSession session : List.copyOf(connectingSessions)) {
+      if (session.isConnecting() || answer.isDone()) {
+        continue;
+      }
+      connectingSessions.remove(session);
+      ChainlogException failure = session.getLastFailure();
+      if (!attempts.isEmpty() && !isRepeatable()) {
+        continue;
+      }
+      if (session.isReady()) {
+        var attempt = new Attempt(session, nowNanos);
+        attempts.add(attempt);
+        session.sendRequest(createRequest.apply(attempt.correlationId));
+      } else if (failure != null && session.getFatalFailure() != null) {
+        failQuery(failure);
+      } else if (failure != null) {
+        scheduleRetry(failure, nowNanos);
+      }
     }
   }
 

@@ -14,4 +14,9 @@ interface ResponseHandler {
   default boolean isStreaming() {
     return false;
   }
+
+  /** Returns whether the node may hold the request for any time, so that it owes no response. */
+  default boolean isLongPoll() {
+    return false;
+  }
 }

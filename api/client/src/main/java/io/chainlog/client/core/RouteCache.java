@@ -100,14 +100,10 @@ final class RouteCache {
     resolver.runOnThread(() -> resolver.resolveTopic(topic));
   }
 
-  void requestRefresh(int logId, long waitedNanos) {
-    resolver.runOnThread(() -> resolver.pollRoute(logId, waitedNanos));
-  }
-
   /** Applies a route that this thread received, and passes it to the other threads if it is new. */
   void shareRoute(LogRoute route) {
     if (applyRoute(route)) {
-      resolver.runOnThread(() -> resolver.publishRoute(route));
+      resolver.runOnThread(() -> resolver.publishRoute(route, this));
     }
   }
 

@@ -2,14 +2,9 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.LogRoute;
-import io.chainlog.protocol.Request;
-import io.chainlog.protocol.Response;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One client's sessions, one for each address, shared by all its logs. */
@@ -19,9 +14,8 @@ final class SessionPool {
   private final long idleTimeoutNanos;
   private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
 
-  /** The logs to which the client has appended. */
-  private final Set<LogState> appendedLogs = new LinkedHashSet<>(2);
-
+  private final Map<LogState, RouteWatch> appendWatches = new LinkedHashMap<>();
+  private final Map<LogState, RouteWatch> readWatches = new LinkedHashMap<>();
   private boolean isClosed;
 
   SessionPool(CoreContext context, @Nullable String credential, long idleTimeoutNanos) {
@@ -51,33 +45,24 @@ final class SessionPool {
     return session != null && session.isReady();
   }
 
-  void addAppendedLog(LogState log) {
-    appendedLogs.add(log);
+  RouteWatch getAppendWatch(LogState log) {
+    return appendWatches.computeIfAbsent(log, key -> new RouteWatch(this, log, false));
   }
 
-  /** Connects to the next head of each appended log whose head is at {@code stoppingAddress}. */
-  @SuppressWarnings("FutureReturnValueIgnored") // After a failure, the first append connects.
-  void connectToSuccessors(String stoppingAddress) {
-    for (LogState log : appendedLogs) {
-      if (stoppingAddress.equals(log.getHeadAddress())) {
-        // The known route may be old, because a change of other members need not delay an append.
-        Query.startQuery(
-                this,
-                log.targetHead(),
-                id -> new Request.GetRoute(id, log.getLogId()),
-                Response.Route.class)
-            .thenAccept(answer -> connectToSuccessor(answer.route(), stoppingAddress));
-      }
-    }
+  /** Prefers the watch of appends, so that a producer's queries need no further connection. */
+  RouteWatch getWatch(LogState log) {
+    RouteWatch watch = appendWatches.get(log);
+    return watch != null
+        ? watch
+        : readWatches.computeIfAbsent(log, key -> new RouteWatch(this, log, true));
   }
 
-  private void connectToSuccessor(LogRoute route, String stoppingAddress) {
-    for (String address : route.addresses()) {
-      if (!address.equals(stoppingAddress) && !isClosed()) {
-        getSession(address).ensureReady(null, context.getNowNanos());
-        return;
-      }
-    }
+  boolean hasAppendWatch(LogState log) {
+    return appendWatches.containsKey(log);
+  }
+
+  void handleStopNotice(String address) {
+    List.copyOf(appendWatches.values()).forEach(watch -> watch.handleStopNotice(address));
   }
 
   /** Every activity that uses a closed pool fails at its next step. */
@@ -88,6 +73,7 @@ final class SessionPool {
   void dropConnections() {
     var cause = new ChainlogException(ErrorCode.UNAVAILABLE, "the client closed its connections");
     List.copyOf(sessions.values()).forEach(session -> session.closeConnection(cause));
+    sessions.values().forEach(NodeSession::cancelBackoff);
   }
 
   void close() {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One socket. The requests of one event-loop iteration share a buffer and a system call. */
@@ -41,7 +42,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     this.listener = listener;
   }
 
-  void attachChannel(ChannelFuture connectFuture) {
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /**
+   * Runs {@code initializer} once the socket has connected, before the first request is written.
+   */
+  void attachChannel(ChannelFuture connectFuture, Consumer<Channel> initializer) {
     // A socket that could not be created, for lack of descriptors, has no event loop to report on.
     if (connectFuture.isDone() && !connectFuture.isSuccess()) {
       reportClose(connectFuture.cause());
@@ -51,6 +59,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     connectFuture.addListener(
         future -> {
           if (future.isSuccess()) {
+            initializer.accept(connectFuture.channel());
             isConnected = true;
             // A local connection may complete inside the call that opens it.
             connector.runLater(listener::handleConnect);

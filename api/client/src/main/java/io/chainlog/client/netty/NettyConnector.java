@@ -7,40 +7,87 @@ import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.Addresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one event loop, and writes each at most once per loop iteration. */
 public final class NettyConnector implements Connector {
+  /** Linux 6.15 and later. It caps the exponential backoff of retransmissions during an outage. */
+  private static final ChannelOption<Integer> TCP_RTO_MAX_MS =
+      new IntegerUnixChannelOption("chainlog.client.TCP_RTO_MAX_MS", 6, 44);
+
+  private static final int MAX_RETRANSMISSION_TIMEOUT_MS = 1000;
+
+  /** On a link with a longer round trip, that cap could cause spurious retransmissions. */
+  private static final long FAST_CONNECT_NANOS = 100_000_000;
+
   private final @Nullable SslContext sslContext;
+  private final HostResolver resolver;
+
+  /** For each address whose name has several IP addresses, the index of the next one to try. */
+  private final Map<InetSocketAddress, Integer> addressIndexes = new HashMap<>();
+
   private final EventLoop loop;
   private final EventLoopScheduler scheduler;
   private final List<NettyConnection> unflushedConnections = new ArrayList<>();
   private final Runnable flushTask = this::flushConnections;
 
   public NettyConnector(@Nullable SslContext sslContext, EventLoop loop) {
+    this(sslContext, loop, HostResolver.SYSTEM);
+  }
+
+  NettyConnector(@Nullable SslContext sslContext, EventLoop loop, HostResolver resolver) {
+    this.resolver = resolver;
     this.sslContext = sslContext;
     this.loop = loop;
     scheduler = new EventLoopScheduler(loop);
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
   public Connection openConnection(String address, ConnectionListener listener) {
     var connection = new NettyConnection(this, listener);
     try {
-      connection.attachChannel(connectChannel(Addresses.parseAddress(address), connection));
+      InetSocketAddress target = Addresses.parseAddress(address);
+      var answer = resolver.resolveHost(target.getHostString());
+      Executor executor = answer.isDone() ? Runnable::run : this::runLater;
+      answer.whenCompleteAsync(
+          (hosts, failure) -> {
+            if (failure != null) {
+              connection.reportClose(failure);
+            } else if (!connection.isClosed()) {
+              connectChannel(target, hosts, connection);
+            }
+          },
+          executor);
     } catch (IllegalArgumentException e) {
       connection.reportClose(e);
     }
     return connection;
+  }
+
+  @Override
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // A connection repeats a failed lookup, and reports it.
+  public void prepareAddress(String address) {
+    try {
+      resolver.resolveHost(Addresses.parseAddress(address).getHostString());
+    } catch (IllegalArgumentException e) {
+      // A connection to this address reports its form.
+    }
   }
 
   void runLater(Runnable task) {
@@ -59,28 +106,50 @@ public final class NettyConnector implements Connector {
     unflushedConnections.clear();
   }
 
-  private ChannelFuture connectChannel(InetSocketAddress address, NettyConnection connection) {
+  /** Each attempt takes the next IP address, and one that connects is tried first from then on. */
+  private void connectChannel(
+      InetSocketAddress target, List<InetAddress> hosts, NettyConnection connection) {
+    int index = addressIndexes.getOrDefault(target, 0) % hosts.size();
+    if (hosts.size() > 1) {
+      addressIndexes.put(target, index + 1);
+    }
+    // The core's timeouts cover the TCP and TLS handshakes.
+    ChannelFuture connectFuture =
+        new Bootstrap()
+            .group(loop)
+            .channelFactory(EventLoops::createSocketChannel)
+            .disableResolver()
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+            .handler(connection)
+            .connect(hosts.get(index), target.getPort());
+    long startNanos = System.nanoTime();
+    connection.attachChannel(
+        connectFuture,
+        channel -> {
+          addressIndexes.replace(target, index);
+          if (System.nanoTime() - startNanos < FAST_CONNECT_NANOS) {
+            limitRetransmissionTimeout(channel);
+          }
+          startTls(channel, target);
+        });
+  }
 
-    // The core's silence timeout covers the connection and TLS handshakes.
-    return new Bootstrap()
-        .group(loop)
-        .channelFactory(EventLoops::createSocketChannel)
-        .option(ChannelOption.TCP_NODELAY, true)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
-        .handler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                if (sslContext != null) {
-                  SslHandler tls =
-                      sslContext.newHandler(
-                          channel.alloc(), address.getHostString(), address.getPort());
-                  tls.setHandshakeTimeoutMillis(0);
-                  channel.pipeline().addLast(tls);
-                }
-                channel.pipeline().addLast(connection);
-              }
-            })
-        .connect(address);
+  private static void limitRetransmissionTimeout(Channel channel) {
+    try {
+      channel.config().setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MS);
+    } catch (ChannelException unsupported) {
+      // On an older kernel, the silence timeout ends the backoff.
+    }
+  }
+
+  /** Runs only for a connected socket, so that a refused attempt costs no TLS engine. */
+  private void startTls(Channel channel, InetSocketAddress target) {
+    if (sslContext != null) {
+      SslHandler tls =
+          sslContext.newHandler(channel.alloc(), target.getHostString(), target.getPort());
+      tls.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addFirst(tls);
+    }
   }
 }

@@ -18,6 +18,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHash;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -269,7 +270,23 @@ class AppendTest {
         .extracting(AppendResult::errorCode)
         .containsExactlyInAnyOrder(
             ErrorCode.UNKNOWN_TOPIC, ErrorCode.UNKNOWN_LOG, ErrorCode.PAYLOAD_TOO_LARGE);
-    assertThat(cluster.countRequests(Request.Append.class)).isZero();
+    assertThat(cluster.countRequests(Request.Append.class)).isEqualTo(1);
+    assertThat(network.getLog().entries).isEmpty();
+  }
+
+  @Test
+  void letsTheHeadAnswerARetryThatExceedsItsPresentPayloadLimit() {
+    cluster.script =
+        request ->
+            request instanceof Request.Append
+                ? new Response.Acknowledged(request.correlationId(), 1, 7)
+                : null;
+
+    assertThat(
+            network
+                .awaitResult(appendText(client, 1, "p".repeat(FakeCluster.MAX_PAYLOAD_BYTES + 1)))
+                .offset())
+        .isEqualTo(7);
   }
 
   @Test

@@ -116,7 +116,8 @@ class FailoverTest {
   }
 
   @Test
-  void queriesNoRouteWhileTheHeadAcknowledgesOtherClients() {
+  void reportsNoLatenessWhileTheHeadAcknowledgesOtherClients() {
+    network.scheduler.advanceMillis(6000);
     var lateResult = appendToStalledChain();
     cluster.script =
         request ->
@@ -130,24 +131,79 @@ class FailoverTest {
     }
 
     assertThat(lateResult).isNotDone();
-    assertThat(cluster.countRequests(Request.GetRoute.class)).isZero();
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
     network.scheduler.advanceMillis(50);
-    assertThat(cluster.countRequests(Request.GetRoute.class)).isPositive();
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsOverManyDevicesWithoutAHandshakeOrAQuery(boolean isSilent) {
+    var devices =
+        IntStream.range(0, 500)
+            .mapToObj(
+                index ->
+                    network.createGroup(createOptions(), index).createClient("truck-" + index, ""))
+            .toList();
+    network.awaitAll(devices.stream().map(device -> appendText(device, 0, "p")).toList());
+    network.scheduler.advanceMillis(6000);
+    int connectionCount = network.getOpenedConnectionCount();
+    cluster.stallChain();
+    var results = devices.stream().map(device -> appendText(device, 1, "p")).toList();
+    network.scheduler.advanceMillis(2);
+    cluster.received.clear();
+    if (isSilent) {
+      network.silentAddresses.add(HEAD);
+    } else {
+      network.crashNode(HEAD);
+    }
+    network.scheduler.advanceMillis(isSilent ? 180 : 30);
+    cluster.startEpoch(List.of(MIDDLE, TAIL), false);
+
+    assertThat(network.awaitAll(results)).isLessThanOrEqualTo(2);
+    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount);
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class))
+        .isEqualTo(isSilent ? 1000 : 0);
+    assertThat(cluster.received)
+        .hasSize(isSilent ? 1500 : 500)
+        .allMatch(item -> item.address().equals(MIDDLE));
   }
 
   @Test
-  void sharesRouteQueriesAmongAllLateClients() {
-    cluster.stallChain();
-    var results =
-        IntStream.range(0, 500)
-            .mapToObj(index -> appendText(group.createClient("truck-" + index, ""), 0, "p"))
-            .toList();
-    network.scheduler.advanceMillis(200);
-    cluster.startEpoch(List.of(HEAD, TAIL), true);
-    network.awaitAll(results);
+  void followsReplacementsOfItsBootstrapNodesWithoutALateAppend() {
+    network.scheduler.advanceMillis(6000);
+    network.silentAddresses.addAll(List.of(MIDDLE, TAIL));
+    cluster.startEpoch(List.of(HEAD, "x:1", "y:1"), true);
+    network.scheduler.advanceMillis(100);
+    network.crashNode(HEAD);
+    cluster.startEpoch(List.of("x:1", "y:1"), true);
 
-    assertThat(cluster.countRequests(Request.GetRoute.class)).isBetween(5L, 40L);
-    assertThat(cluster.countRequests(Request.GetTopic.class)).isEqualTo(1);
+    assertThat(network.awaitResult(appendText(client, 1, "second")).offset()).isEqualTo(1);
+  }
+
+  @Test
+  void findsTheNewHeadWhenTheOldOneAndItsSuccessorFallSilent() {
+    network.scheduler.advanceMillis(6000);
+    network.silentAddresses.addAll(List.of(HEAD, MIDDLE));
+    cluster.startEpoch(List.of(TAIL, "x:1"), true);
+    var result = appendText(client, 1, "second");
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(1100);
+    assertThat(result.join().offset()).isEqualTo(1);
+  }
+
+  @Test
+  void opensNoFurtherConnectionToANodeNearItsLimit() {
+    cluster.script =
+        request ->
+            request instanceof Request.WatchRoute
+                ? refuseRequest(request, ErrorCode.TOO_MANY_CONNECTIONS)
+                : null;
+    int connectionCount = network.getOpenedConnectionCount();
+    network.scheduler.advanceMillis(25_000);
+
+    assertThat(network.awaitResult(appendText(client, 1, "second")).offset()).isEqualTo(1);
+    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount + 1);
   }
 
   @Test

@@ -146,27 +146,41 @@ class ReadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void movesToTheReplacementOfItsMember(boolean isSameNode) {
+  void leavesANewHeadAndSpreadsOverItsReplacement(boolean isSameNode) {
+    subscribeAt(StartPosition.atOffset(0));
     subscribeAt(StartPosition.atOffset(0));
     appendEntries(2);
-    String member = listSubscribedAddresses().get(0);
-    String replacement = isSameNode ? member : "spare:1";
-    var members = new ArrayList<>(cluster.getMembers());
-    members.remove(member);
-    cluster.startEpoch(List.copyOf(members), true);
-    network.scheduler.advanceMillis(20_000);
+    network.scheduler.advanceMillis(2000);
+    cluster.received.clear();
+    cluster.startEpoch(List.of(MIDDLE, TAIL), true);
+    assertThat(network.scheduler.runUntil(() -> listSubscribedAddresses().size() == 1))
+        .isLessThan(5);
     appendEntries(2);
 
-    members.add(replacement);
-    cluster.startEpoch(members, true);
+    String replacement = isSameNode ? HEAD : "spare:1";
+    cluster.startEpoch(List.of(MIDDLE, TAIL, replacement), true);
     network.scheduler.advanceMillis(7000);
     appendEntries(2);
 
-    assertDelivered(0, 6);
-    assertThat(listSubscribedAddresses()).containsExactly(member, members.get(1), replacement);
-    long pollCount = cluster.countRequests(Request.GetRoute.class);
+    long pollCount = cluster.countRequests(Request.WatchRoute.class);
     network.scheduler.advanceMillis(20_000);
-    assertThat(cluster.countRequests(Request.GetRoute.class)).isEqualTo(pollCount);
+    assertThat(offsets).containsExactlyInAnyOrder(0L, 0L, 1L, 1L, 2L, 2L, 3L, 3L, 4L, 4L, 5L, 5L);
+    assertThat(listSubscribedAddresses()).containsExactly(TAIL, replacement);
+    assertThat(cluster.countRequests(Request.WatchRoute.class)).isEqualTo(pollCount);
+  }
+
+  @Test
+  void readsFromFollowersOverConnectionsThatCarryNoAppends() {
+    appendEntries(1);
+    network.scheduler.advanceMillis(6000);
+    int connectionCount = network.getOpenedConnectionCount();
+    network.awaitResult(writer.readFromMember(HEAD, LOG, 0, 1));
+    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount + 1);
+    cluster.received.clear();
+
+    IntStream.range(0, 20).forEach(index -> network.awaitResult(writer.read(LOG, 0, 1)));
+
+    assertThat(cluster.received).extracting(FakeCluster.Received::address).doesNotContain(HEAD);
   }
 
   @Test
@@ -191,11 +205,11 @@ class ReadTest {
   }
 
   @Test
-  void spreadsReadersOverTheMembers() {
-    IntStream.range(0, 3).forEach(index -> subscribeAt(StartPosition.atOffset(0)));
+  void spreadsReadersOverTheFollowers() {
+    IntStream.range(0, 4).forEach(index -> subscribeAt(StartPosition.atOffset(0)));
     network.scheduler.advanceMillis(1000);
 
-    assertThat(listSubscribedAddresses()).containsExactlyInAnyOrder(HEAD, MIDDLE, TAIL);
+    assertThat(listSubscribedAddresses()).containsExactlyInAnyOrder(MIDDLE, MIDDLE, TAIL, TAIL);
   }
 
   @Test

@@ -50,6 +50,7 @@ public final class FakeCluster {
   private final Map<String, List<Integer>> topics = new LinkedHashMap<>();
   private final List<PendingAcknowledgement> uncommitted = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
+  private final Map<List<Object>, Runnable> routeWatchers = new LinkedHashMap<>();
   private List<String> members;
   private long epoch = 1;
   private long topicGeneration;
@@ -97,6 +98,8 @@ public final class FakeCluster {
     boolean hasNewHead = !newMembers.get(0).equals(members.get(0));
     members = newMembers;
     epoch++;
+    routeWatchers.values().forEach(Runnable::run);
+    routeWatchers.clear();
     if (hasNewHead) {
       for (PendingAcknowledgement pending : uncommitted) {
         int correlationId = pending.response().correlationId();
@@ -157,6 +160,16 @@ public final class FakeCluster {
           : refuseRequest(request, ErrorCode.UNKNOWN_TOPIC);
     } else if (request instanceof Request.GetRoute route) {
       return new Response.Route(id, getRoute(route.logId()));
+    } else if (request instanceof Request.WatchRoute poll) {
+      if (poll.epoch() < epoch) {
+        return new Response.Route(id, getRoute(poll.logId()));
+      }
+      routeWatchers.put(
+          List.of(peer, poll.logId()),
+          () -> send(peer, new Response.Route(id, getRoute(poll.logId()))));
+      return null;
+    } else if (request instanceof Request.ReportLateAppend) {
+      return null;
     } else if (request instanceof Request.Admin admin) {
       return new Response.Admin(id, admin.json());
     } else if (request instanceof Request.Append append) {
@@ -186,6 +199,9 @@ public final class FakeCluster {
     } else if (offset >= 0 && offset < log.commitOffset) {
       return new Response.Acknowledged(id, requestId, offset);
     } else if (offset < 0) {
+      if (EntryFormat.getPayloadLength(append.entry(), 0) > MAX_PAYLOAD_BYTES) {
+        return refuseRequest(append, ErrorCode.PAYLOAD_TOO_LARGE);
+      }
       if (append.previousRequestId() >= 0
           && (brokenStreams.contains(createStreamKey(peer, append))
               || log.findOffset(clientId, append.previousRequestId()) < 0)) {

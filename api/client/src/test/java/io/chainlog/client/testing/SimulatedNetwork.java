@@ -29,7 +29,13 @@ public final class SimulatedNetwork implements Connector {
   public static final String TAIL = "c:1";
   public static final LogName LOG = new LogName("parcels", 0);
 
-  private static final long ONE_WAY_NANOS = 500_000;
+  public long oneWayNanos = 500_000;
+
+  /** The transmission time of an entry's byte on the uplink, which all connections share. */
+  public long uplinkNanosPerByte;
+
+  /** The longest time that a request has waited for the uplink. */
+  public long maxUplinkQueueNanos;
 
   public final ManualScheduler scheduler = new ManualScheduler();
   public final FakeCluster cluster = new FakeCluster(List.of(HEAD, MIDDLE, TAIL));
@@ -39,6 +45,7 @@ public final class SimulatedNetwork implements Connector {
 
   private final Set<String> crashedAddresses = new HashSet<>();
   private final List<Link> links = new ArrayList<>();
+  private long uplinkFreeNanos = scheduler.getMonotonicNanos();
 
   public SimulatedNetwork() {
     cluster.createTopic(LOG.topic(), 4);
@@ -106,7 +113,7 @@ public final class SimulatedNetwork implements Connector {
     if (crashedAddresses.contains(address)) {
       link.resetLink();
     }
-    link.deliver(listener::handleConnect);
+    link.deliver(oneWayNanos, listener::handleConnect);
     return link;
   }
 
@@ -125,29 +132,37 @@ public final class SimulatedNetwork implements Connector {
 
     Link(String address, ConnectionListener listener) {
       this.listener = listener;
-      peer = new FakeCluster.Peer(address, reply -> deliver(() -> listener.handleResponse(reply)));
+      peer =
+          new FakeCluster.Peer(address, reply -> deliver(0, () -> listener.handleResponse(reply)));
     }
 
     @Override
     public void sendRequest(Request request) {
-      deliver(() -> cluster.handleRequest(peer, request));
+      long nowNanos = scheduler.getMonotonicNanos();
+      long queueNanos = Math.max(0, uplinkFreeNanos - nowNanos);
+      maxUplinkQueueNanos = Math.max(maxUplinkQueueNanos, queueNanos);
+      if (request instanceof Request.Append append) {
+        queueNanos += append.entry().length * uplinkNanosPerByte;
+      }
+      uplinkFreeNanos = nowNanos + queueNanos;
+      deliver(queueNanos, () -> cluster.handleRequest(peer, request));
     }
 
     @Override
     public void close() {
-      scheduler.schedule(ONE_WAY_NANOS, () -> cluster.handleClose(peer));
+      scheduler.schedule(oneWayNanos, () -> cluster.handleClose(peer));
     }
 
     void resetLink() {
       isReset = true;
       cluster.handleClose(peer);
       var cause = new ChainlogException(ErrorCode.UNAVAILABLE, "connection reset");
-      scheduler.schedule(ONE_WAY_NANOS, () -> listener.handleClose(cause));
+      scheduler.schedule(oneWayNanos, () -> listener.handleClose(cause));
     }
 
-    private void deliver(Runnable delivery) {
+    private void deliver(long extraNanos, Runnable delivery) {
       scheduler.schedule(
-          ONE_WAY_NANOS,
+          oneWayNanos + extraNanos,
           () -> {
             hasLostData |= silentAddresses.contains(peer.address());
             if (!isReset && !hasLostData) {

@@ -40,7 +40,8 @@ public final class ClientListener {
         ConnectionLimits.computeLimits(
                 DescriptorTable.getLimit(), runtime.config().httpAddress() != null)
             .clientLimit();
-    var dispatcher = new RequestDispatcher(runtime, core);
+    var dispatcher =
+        new RequestDispatcher(runtime, core, () -> connectionCount.get() > connectionLimit / 4 * 3);
     var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
     loops =

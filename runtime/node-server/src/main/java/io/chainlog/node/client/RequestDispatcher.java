@@ -12,6 +12,7 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Passes requests to the core once the chain table shows that their topic is allowed. */
@@ -25,7 +26,11 @@ final class RequestDispatcher {
   private final AdminRelay adminRelay;
   private final boolean secured;
 
-  RequestDispatcher(NodeRuntime runtime, NodeCore core) {
+  /** Whether the remaining connections are reserved for clients that have work for this node. */
+  private final BooleanSupplier isNearConnectionLimit;
+
+  RequestDispatcher(NodeRuntime runtime, NodeCore core, BooleanSupplier isNearConnectionLimit) {
+    this.isNearConnectionLimit = isNearConnectionLimit;
     this.runtime = runtime;
     this.core = core;
     this.adminRelay = new AdminRelay(runtime);
@@ -75,6 +80,15 @@ final class RequestDispatcher {
               ErrorCode.UNAVAILABLE,
               client.getSession().formatGenerationChange(),
               null));
+    } else if (request instanceof Request.WatchRoute poll && isNearConnectionLimit.getAsBoolean()) {
+      if (!secured || authorizeRequest(client, request)) {
+        client.sendResponse(
+            new Response.Refused(
+                poll.correlationId(),
+                ErrorCode.TOO_MANY_CONNECTIONS,
+                "the node is near its connection limit",
+                core.getTable().createRoute(poll.logId())));
+      }
     } else if (!secured || authorizeRequest(client, request)) {
       core.handleRequest(client, request);
     }
@@ -99,6 +113,10 @@ final class RequestDispatcher {
       case Request.GetTopic topic ->
           authorizeTopic(refuser, topic.name(), permissions::coversTopic);
       case Request.GetRoute route -> authorizeLog(refuser, route.logId(), permissions::coversTopic);
+      case Request.WatchRoute poll -> authorizeLog(refuser, poll.logId(), permissions::coversTopic);
+      case Request.ReportLateAppend report ->
+          authorizeLog(
+              refuser, report.logId(), topic -> permissions.allowsAction(Action.APPEND, topic));
       case Request.GetHighestRequestId query ->
           authorizeLog(
               refuser, query.logId(), topic -> allowsLookup(permissions, topic, query.clientId()));

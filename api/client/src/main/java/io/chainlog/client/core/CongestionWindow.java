@@ -1,0 +1,107 @@
+package io.chainlog.client.core;
+
+/**
+ * Limits the bytes that one stream has in flight. One append is always allowed.
+ *
+ * <p>The window doubles in each round trip without queueing delay, and halves in each one with too
+ * much. The backlog of a heavy sender therefore waits at that sender, where it delays nobody else
+ * and is never resent. After a refusal the stream probes with one append.
+ */
+final class CongestionWindow {
+  /** Holds what a device submits during a failover, so that it needs no second round trip. */
+  private static final int INITIAL_BYTES = 32 << 10;
+
+  private static final int MAX_BYTES = 16 << 20;
+  private static final int MAX_APPEND_COUNT = 16_384;
+  private static final long MIN_TARGET_DELAY_NANOS = 50_000_000;
+
+  /** The most that counts as commit time, so that a standing queue is not taken for the base. */
+  private static final long MAX_COMMIT_NANOS = 150_000_000;
+
+  private final RoundTripEstimator link;
+  private long windowBytes;
+  private long slowStartThresholdBytes = MAX_BYTES;
+  private long baseDelayNanos = Long.MAX_VALUE;
+  private long inFlightBytes;
+  private int inFlightCount;
+
+  /** The most bytes in flight since there were none. An unused window does not grow. */
+  private long peakBytes;
+
+  /** Whether the window has not yet regained its initial size after a refusal. */
+  private boolean isProbing;
+
+  CongestionWindow(RoundTripEstimator link) {
+    this.link = link;
+  }
+
+  boolean isEmpty() {
+    return inFlightCount == 0;
+  }
+
+  boolean hasSpace(int byteCount) {
+    return isEmpty()
+        || (inFlightBytes + byteCount <= getLimitBytes() && inFlightCount < MAX_APPEND_COUNT);
+  }
+
+  void addAttempt(int byteCount) {
+    inFlightBytes += byteCount;
+    peakBytes = Math.max(isEmpty() ? 0 : peakBytes, inFlightBytes);
+    inFlightCount++;
+  }
+
+  void removeAttempt(int byteCount) {
+    inFlightBytes -= byteCount;
+    inFlightCount--;
+  }
+
+  /**
+   * Records the acknowledgement of an attempt that was just removed.
+   *
+   * @param minRoundTripNanos the least round trip to the head, with or without a commit
+   */
+  void recordAcknowledgement(int byteCount, long delayNanos, long minRoundTripNanos) {
+    baseDelayNanos =
+        Math.max(
+            minRoundTripNanos,
+            Math.min(baseDelayNanos, Math.min(delayNanos, minRoundTripNanos + MAX_COMMIT_NANOS)));
+    long queueingNanos = delayNanos - baseDelayNanos;
+    long targetNanos = Math.max(MIN_TARGET_DELAY_NANOS, baseDelayNanos / 2);
+    long limitBytes = Math.max(getLimitBytes(), byteCount);
+    if (queueingNanos > targetNanos && windowBytes < limitBytes) {
+      // The delay persists at the least window, so the chain itself may have become slower.
+      baseDelayNanos += targetNanos / 64;
+      windowBytes = 0;
+    } else if (queueingNanos > targetNanos) {
+      windowBytes -= byteCount / 2;
+    } else if (peakBytes >= limitBytes / 2) {
+      long increaseBytes =
+          limitBytes < slowStartThresholdBytes && queueingNanos <= targetNanos / 2
+              ? byteCount
+              : byteCount / 8;
+      windowBytes = Math.min(limitBytes + increaseBytes, MAX_BYTES);
+      isProbing &= windowBytes < INITIAL_BYTES;
+    }
+  }
+
+  /** Records the first refusal of a round trip, whose attempt was just removed. */
+  void recordRefusal() {
+    if (!isProbing) {
+      slowStartThresholdBytes = Math.max(getLimitBytes() / 2, INITIAL_BYTES);
+    }
+    windowBytes = 0;
+    isProbing = true;
+  }
+
+  /** Starts again on a new connection, whose capacity is unknown. */
+  void restartWindow() {
+    windowBytes = 0;
+    slowStartThresholdBytes = MAX_BYTES;
+    baseDelayNanos = Long.MAX_VALUE;
+    isProbing = false;
+  }
+
+  private long getLimitBytes() {
+    return isProbing || link.isSlowLink() ? windowBytes : Math.max(windowBytes, INITIAL_BYTES);
+  }
+}

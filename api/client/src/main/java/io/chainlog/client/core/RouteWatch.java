@@ -1,0 +1,322 @@
+package io.chainlog.client.core;
+
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one client's route of one log current, with long polls instead of repeated queries.
+ *
+ * <p>While the log is in use, two members hold a poll: the head and its successor for appends, and
+ * the last two members for reads. Whichever fails, the other announces the change, and the client
+ * is already connected to the member that it needs next. These standby connections are opened after
+ * a random delay, so that their handshakes never coincide with a failover or with each other.
+ *
+ * <p>A late operation widens the watch: to the successor if it has no poll yet, then to all
+ * members, and then to one node outside the route at a time, because the whole route may be
+ * outdated.
+ */
+final class RouteWatch {
+  private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
+  private static final long MIN_LATE_NANOS = 50_000_000;
+  private static final long MAX_APPEND_RENEWAL_NANOS = 5_000_000_000L;
+  private static final long MAX_READ_RENEWAL_NANOS = 1_000_000_000;
+  private static final long MAX_CHECK_INTERVAL_NANOS = 250_000_000;
+  private static final long MAX_OUTSIDE_INTERVAL_NANOS = 30_000_000_000L;
+  private static final long PROBE_INTERVAL_NANOS = 1_000_000_000;
+
+  /** Multiples of the late time after which the watch widens. */
+  private static final int ALL_MEMBERS_FACTOR = 8;
+
+  private static final int OUTSIDE_FACTOR = 20;
+
+  private final CoreContext context;
+  private final SessionPool pool;
+  private final LogState log;
+  private final boolean isForReads;
+  private final List<RoutePoll> polls = new ArrayList<>(2);
+
+  /** From 1 to 2. It spreads the clients' reactions to one event. */
+  private final double jitterFactor;
+
+  private boolean isActive;
+  private boolean wasUsed;
+  private boolean isRenewalScheduled;
+  private int renewalCount;
+  private @Nullable String headAddress;
+  private boolean isHeadStopping;
+  private boolean hasHeadChanged;
+  private long headChangeNanos;
+  private boolean isWidened;
+  private long lastWideningNanos;
+  private @Nullable RoutePoll outsidePoll;
+  private long outsideStartNanos;
+  private int outsideIndex;
+
+  RouteWatch(SessionPool pool, LogState log, boolean isForReads) {
+    this.context = pool.getContext();
+    this.pool = pool;
+    this.log = log;
+    this.isForReads = isForReads;
+    jitterFactor = context.random.nextDouble(1, 2);
+    outsideIndex = context.random.nextInt(1 << 16);
+    headAddress = log.getHeadAddress();
+  }
+
+  /** Returns the wait after which a response over a link with {@code roundTrips} is late. */
+  static long computeLateNanos(RoundTripEstimator roundTrips) {
+    return Math.max(MIN_LATE_NANOS, roundTrips.getTimeoutNanos() + roundTrips.getMinNanos());
+  }
+
+  LogState getLog() {
+    return log;
+  }
+
+  /**
+   * Keeps the watch active for an unfinished operation, and widens it if that is late or has
+   * failed.
+   *
+   * @return the nanoseconds until that operation should call again
+   */
+  long checkProgress(long waitedNanos, boolean hasFailed, long nowNanos) {
+    wasUsed = true;
+    if (!isActive) {
+      isActive = true;
+      log.getAddresses().forEach(context.connector::prepareAddress);
+      scheduleRenewal();
+      scheduleIdleCheck();
+    }
+    followHead(nowNanos);
+    long lateNanos = (long) (computeLateNanos(context.roundTrips) * jitterFactor);
+    long overdueNanos = waitedNanos;
+    if (hasHeadChanged) {
+      // A new head is late because of its backlog, and handshakes with its chain would add to that.
+      overdueNanos =
+          Math.min(waitedNanos, nowNanos - headChangeNanos - ALL_MEMBERS_FACTOR * lateNanos);
+    }
+    if (!log.isResolved()) {
+      log.requestResolution(nowNanos);
+    } else if (overdueNanos >= lateNanos || hasFailed || headAddress == null) {
+      widenWatch(overdueNanos, lateNanos, nowNanos);
+    } else {
+      return lateNanos - overdueNanos;
+    }
+    return Math.max(MIN_LATE_NANOS / 2, Math.min(waitedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
+  }
+
+  /** Returns the session of the first follower that holds a poll, or null. */
+  @Nullable NodeSession findWatchingFollower() {
+    for (String address : log.getAddresses()) {
+      RoutePoll poll = findPoll(address);
+      if (poll != null && poll.isHeld() && !address.equals(log.getHeadAddress())) {
+        return poll.getSession();
+      }
+    }
+    return null;
+  }
+
+  Request createRequest(int correlationId) {
+    return new Request.WatchRoute(
+        correlationId, log.getLogId(), log.getEpoch(), log.getAddresses().size(), isForReads);
+  }
+
+  void handleRoute(LogRoute route) {
+    log.shareRoute(route);
+    long nowNanos = context.getNowNanos();
+    boolean isNewHead = followHead(nowNanos);
+    if (isForReads || !isNewHead) {
+      sendStandbyPolls(isHeadStopping, nowNanos);
+      // A former member still announces changes until its replacement is connected.
+      polls.stream()
+          .filter(poll -> poll.getSession().isReady())
+          .forEach(poll -> poll.ensureSent(nowNanos));
+    }
+    scheduleRenewal();
+  }
+
+  /** The stopping node paces its notices, so the successor is connected without a delay. */
+  void handleStopNotice(String address) {
+    if (isActive && address.equals(log.getHeadAddress())) {
+      isHeadStopping = true;
+      sendStandbyPolls(true, context.getNowNanos());
+    }
+  }
+
+  void handleConnectionLoss(NodeSession session) {
+    if (!isForReads && session.getAddress().equals(headAddress) && findWatchingFollower() != null) {
+      session.deferReconnection();
+    }
+    scheduleRenewal();
+  }
+
+  /** Restores the standby polls after a random delay, which grows while they cannot be sent. */
+  void scheduleRenewal() {
+    if (!isRenewalScheduled && isActive) {
+      isRenewalScheduled = true;
+      long maxNanos =
+          (isForReads ? MAX_READ_RENEWAL_NANOS : MAX_APPEND_RENEWAL_NANOS)
+              << Math.min(renewalCount / 4, 3);
+      context.scheduler.schedule(
+          context.random.nextLong(maxNanos / 10, maxNanos), this::renewPolls);
+    }
+  }
+
+  /** Returns whether the head has changed since the last call. */
+  private boolean followHead(long nowNanos) {
+    if (Objects.equals(headAddress, log.getHeadAddress())) {
+      return false;
+    }
+    headAddress = log.getHeadAddress();
+    hasHeadChanged = true;
+    isHeadStopping = false;
+    headChangeNanos = nowNanos;
+    renewalCount = 0;
+    scheduleRenewal();
+    return true;
+  }
+
+  private void renewPolls() {
+    isRenewalScheduled = false;
+    if (!isActive || pool.isClosed()) {
+      return;
+    }
+    long nowNanos = context.getNowNanos();
+    isWidened &= nowNanos - lastWideningNanos < PROBE_INTERVAL_NANOS;
+    if (!isWidened) {
+      cancelPollsExcept(listStandbyAddresses());
+    }
+    if (sendStandbyPolls(true, nowNanos) && !isWidened) {
+      renewalCount = 0;
+    } else {
+      renewalCount++;
+      scheduleRenewal();
+    }
+  }
+
+  /** Returns whether all standby polls are held. */
+  private boolean sendStandbyPolls(boolean mayConnect, long nowNanos) {
+    log.getAddresses().forEach(context.connector::prepareAddress);
+    boolean areAllHeld = true;
+    for (String address : listStandbyAddresses()) {
+      RoutePoll poll = getPoll(address);
+      // On a slow link an additional handshake costs more than it saves in a failover.
+      if (poll.getSession().isReady() || (mayConnect && !context.roundTrips.isSlowLink())) {
+        poll.ensureSent(nowNanos);
+      }
+      areAllHeld &= poll.isHeld();
+    }
+    return areAllHeld;
+  }
+
+  private List<String> listStandbyAddresses() {
+    List<String> members = log.getLastMembers();
+    int count = Math.min(2, members.size());
+    return isForReads
+        ? members.subList(members.size() - count, members.size())
+        : members.subList(0, count);
+  }
+
+  private void widenWatch(long overdueNanos, long lateNanos, long nowNanos) {
+    isWidened = true;
+    lastWideningNanos = nowNanos;
+    scheduleRenewal();
+    List<String> members = log.getLastMembers();
+    boolean includesAll = overdueNanos >= ALL_MEMBERS_FACTOR * lateNanos;
+    boolean hasUsableMember = false;
+    // Appends start at the successor, and reads at the tail. The head is last for both.
+    for (int step = 1;
+        step <= members.size() && (includesAll || !hasUsableMember || (isForReads && step == 2));
+        step++) {
+      RoutePoll poll =
+          getPoll(members.get(isForReads ? members.size() - step : step % members.size()));
+      poll.limitBackoff(Math.max(lateNanos, overdueNanos / 2), nowNanos);
+      poll.ensureSent(nowNanos);
+      if (includesAll && poll.isHeld()) {
+        poll.getSession().ensureResponsive(Math.max(PROBE_INTERVAL_NANOS, lateNanos), nowNanos);
+      }
+      hasUsableMember |= !poll.hasFailed();
+    }
+    if ((!hasUsableMember && (overdueNanos >= lateNanos || members.isEmpty()))
+        || overdueNanos >= OUTSIDE_FACTOR * lateNanos) {
+      pollOutsideNode(overdueNanos, lateNanos, nowNanos);
+    }
+  }
+
+  /** Moves to the next node at intervals that grow with the wait, and sooner if one has failed. */
+  private void pollOutsideNode(long overdueNanos, long lateNanos, long nowNanos) {
+    if (outsidePoll != null) {
+      long intervalNanos =
+          Math.min(
+              Math.max(OUTSIDE_FACTOR / 2 * lateNanos, overdueNanos / 2),
+              MAX_OUTSIDE_INTERVAL_NANOS);
+      boolean hasFailed = outsidePoll.hasFailed() && !outsidePoll.getSession().isConnecting();
+      if (nowNanos - outsideStartNanos < intervalNanos / (hasFailed ? 16 : 1)) {
+        return;
+      }
+      removePoll(outsidePoll);
+    }
+    List<String> addresses = log.listOutsideAddresses();
+    if (!addresses.isEmpty()) {
+      outsideStartNanos = nowNanos;
+      outsidePoll = getPoll(addresses.get(Math.floorMod(outsideIndex++, addresses.size())));
+      outsidePoll.ensureSent(nowNanos);
+    }
+  }
+
+  private void scheduleIdleCheck() {
+    wasUsed = false;
+    context.scheduler.schedule(
+        IDLE_TIMEOUT_NANOS,
+        () -> {
+          if (wasUsed && !pool.isClosed()) {
+            scheduleIdleCheck();
+          } else {
+            isActive = false;
+            cancelPollsExcept(List.of());
+          }
+        });
+  }
+
+  private void cancelPollsExcept(List<String> keptAddresses) {
+    for (RoutePoll poll : List.copyOf(polls)) {
+      if (!keptAddresses.contains(poll.getSession().getAddress())) {
+        removePoll(poll);
+      }
+    }
+  }
+
+  /** A former member often returns, so its connection stays until the session's idle timeout. */
+  private void removePoll(RoutePoll poll) {
+    polls.remove(poll);
+    poll.cancelPoll();
+    NodeSession session = poll.getSession();
+    boolean isOutside = poll.equals(outsidePoll);
+    if (!isActive
+        || session.isConnecting()
+        || (isOutside && !log.getAddresses().contains(session.getAddress()))) {
+      session.closeIfUnused();
+    }
+    outsidePoll = isOutside ? null : outsidePoll;
+  }
+
+  private RoutePoll getPoll(String address) {
+    RoutePoll poll = findPoll(address);
+    if (poll == null) {
+      poll = new RoutePoll(context, this, pool.getSession(address));
+      polls.add(poll);
+    }
+    return poll;
+  }
+
+  private @Nullable RoutePoll findPoll(String address) {
+    for (RoutePoll poll : polls) {
+      if (poll.getSession().getAddress().equals(address)) {
+        return poll;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,104 @@
+package io.chainlog.client.core;
+
+import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
+import static io.chainlog.client.testing.SimulatedNetwork.LOG;
+import static io.chainlog.client.testing.SimulatedNetwork.MIDDLE;
+import static io.chainlog.client.testing.SimulatedNetwork.TAIL;
+import static io.chainlog.client.testing.SimulatedNetwork.appendText;
+import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.client.LogName;
+import io.chainlog.client.testing.FakeCluster;
+import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CongestionTest {
+  private static final String PAYLOAD = "p".repeat(1000);
+
+  private final SimulatedNetwork network = new SimulatedNetwork();
+  private final FakeCluster cluster = network.cluster;
+  private final ClientGroup group =
+      network.createGroup(createOptions().setAppendTimeout(ClientOptions.UNLIMITED_TIMEOUT), 1);
+  private final ClientCore client = group.createClient("truck", "");
+
+  private List<CompletableFuture<AppendResult>> appendEvents(int eventCount) {
+    return IntStream.range(0, eventCount).mapToObj(id -> appendText(client, id, PAYLOAD)).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, 1000, 2000})
+  void fillsASlowLinkWithoutAResendOrALongQueue(long roundTripMs) {
+    network.oneWayNanos = roundTripMs * 500_000;
+    network.uplinkNanosPerByte = 125_000;
+    var results = new ArrayList<AppendResult>();
+    for (int id = 0; id < 800; id++) {
+      client.append(new LogName(LOG.topic(), id % 4), id, new byte[1000], results::add);
+    }
+
+    // The payloads alone take 100 s at 64 kbit/s.
+    assertThat(network.scheduler.runUntil(() -> results.size() == 800)).isLessThan(125_000);
+    assertThat(results).allMatch(result -> result.isAcknowledged() && result.attemptCount() == 1);
+    assertThat(network.getOpenedConnectionCount()).isLessThan(10);
+    assertThat(network.maxUplinkQueueNanos).isLessThan(3 * roundTripMs * 1_000_000);
+  }
+
+  @Test
+  void uploadsAnEntryThatTakesLongerThanEverySilenceTimeout() {
+    network.oneWayNanos = 300_000_000;
+    network.uplinkNanosPerByte = 125_000;
+
+    assertThat(network.awaitResult(appendText(client, 1, "p".repeat(1 << 20))).attemptCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void fillsAFastLinkWithALongRoundTrip() {
+    network.oneWayNanos = 20_000_000;
+    network.uplinkNanosPerByte = 80;
+
+    // The payloads alone take 4 s at 100 Mbit/s.
+    assertThat(network.awaitAll(appendEvents(50_000))).isLessThan(5000);
+    assertThat(network.maxUplinkQueueNanos).isLessThan(150_000_000);
+  }
+
+  @Test
+  void probesWithOneAppendWhileTheDisksAreFull() {
+    cluster.script =
+        request ->
+            request instanceof Request.Append
+                ? FakeCluster.refuseRequest(request, ErrorCode.DISK_FULL)
+                : null;
+    var results = appendEvents(500);
+    network.scheduler.advanceMillis(60_000);
+
+    assertThat(cluster.countRequests(Request.Append.class)).isLessThan(400);
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
+    cluster.script = request -> null;
+    assertThat(network.awaitAll(results)).isLessThan(300);
+    assertThat(network.getLog().getRequestIds()).hasSize(500).isSorted();
+  }
+
+  @Test
+  void resendsOnlyItsWindowOfABacklogAndOnlyOnce() {
+    cluster.stallChain();
+    var results = appendEvents(5000);
+    network.scheduler.advanceMillis(1000);
+    network.crashNode(HEAD);
+    cluster.startEpoch(List.of(MIDDLE, TAIL), false);
+    network.awaitAll(results);
+
+    assertThat(group.getResendCount()).isBetween(1L, 32L);
+    assertThat(network.getLog().getRequestIds()).hasSize(5000).isSorted();
+  }
+}

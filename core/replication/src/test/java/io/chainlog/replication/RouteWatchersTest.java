@@ -1,0 +1,126 @@
+package io.chainlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.protocol.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RouteWatchersTest implements Scheduler {
+  private final List<Response> responses = new ArrayList<>();
+  private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+  private LogRoute route = new LogRoute(0, 1, List.of("a", "b", "c"));
+  private final RouteWatchers watchers = new RouteWatchers(this, _ -> route);
+
+  @Test
+  void ignoresATailChangeForProducersAndAnswersAHeadChangeAtOnce() {
+    addWatchers(100, 1, false);
+    addWatchers(1, 1, true);
+
+    changeRoute(2, "a", "b");
+    assertThat(responses).hasSize(1);
+    assertThat(timers).isEmpty();
+    changeRoute(3, "b", "d");
+    assertThat(responses).hasSize(101).endsWith(new Response.Route(1, route));
+    assertThat(watchers.countWatchers(0)).isZero();
+  }
+
+  @Test
+  void pacesASuccessorChangeUntilTheHeadChanges() {
+    addWatchers(100, 1, false);
+
+    changeRoute(2, "a", "c");
+    timers.remove().run();
+    timers.remove().run();
+    assertThat(responses).hasSize(50);
+    changeRoute(3, "c", "b");
+    timers.remove().run();
+    assertThat(responses).hasSize(100);
+    assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void answersAnOlderRouteAtOnceAndANewerOneOnlyWhenTheTableHasPassedIt() {
+    addWatchers(1, 0, false);
+    addWatchers(1, 3, false);
+    changeRoute(2, "b", "c");
+    assertThat(responses).hasSize(1);
+
+    changeRoute(4, "b", "c");
+    assertThat(responses).hasSize(2);
+  }
+
+  @Test
+  void keepsOnePollOfAConnectionUntilItCloses() {
+    var connection = new RecordingConnection();
+    watchers.addWatcher(connection, new Request.WatchRoute(1, 0, 1, 3, false));
+    watchers.addWatcher(connection, new Request.WatchRoute(2, 0, 1, 3, false));
+    assertThat(watchers.countWatchers(0)).isEqualTo(1);
+
+    watchers.handleClientClose(connection);
+    changeRoute(2, "b", "c");
+    assertThat(responses).isEmpty();
+  }
+
+  private void addWatchers(int count, long epoch, boolean watchesAllMembers) {
+    for (int index = 0; index < count; index++) {
+      watchers.addWatcher(
+          new RecordingConnection(), new Request.WatchRoute(1, 0, epoch, 3, watchesAllMembers));
+    }
+  }
+
+  private void changeRoute(long epoch, String... addresses) {
+    route = new LogRoute(0, epoch, List.of(addresses));
+    watchers.handleChainChange(0);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return 0;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return 0;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    timers.add(task);
+  }
+
+  private final class RecordingConnection implements ClientConnection {
+    private final DroppedAppends droppedAppends = new DroppedAppends();
+    private final AppendLoad appendLoad = new AppendLoad();
+
+    @Override
+    public AppendLoad getAppendLoad() {
+      return appendLoad;
+    }
+
+    @Override
+    public void sendResponse(Response response) {
+      responses.add(response);
+    }
+
+    @Override
+    public void sendAcknowledgement(int correlationId, long requestId, long offset) {
+      sendResponse(new Response.Acknowledged(correlationId, requestId, offset));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public DroppedAppends getDroppedAppends() {
+      return droppedAppends;
+    }
+  }
+}
