@@ -29,4 +29,8 @@ public record Poll(
     NodeDelay delay,
     List<Suspicion> suspicions,
     List<ReplicaReport> replicas,
-    List<TopicDescriptor> topics) {}
+    List<TopicDescriptor> topics) {
+  public Poll withReports(List<Suspicion> nextSuspicions, List<ReplicaReport> nextReplicas) {
+ return new Poll(clusterId, node, sequence, tableVersion, stopping, diskFull, majorityContact, freeDiskBytes, extraDelayMs, delay, nextSuspicions, nextReplicas, topics);
+ }
+}

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -31,6 +32,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private final Channel channel;
   private final CoreDriver driver;
   private final PollBatcher batcher;
+ private final PollDeltas deltas = new PollDeltas();
   private final AtomicLong answeredSequence = new AtomicLong();
 
   /** A poll holds a node's whole state, so of a backlog the core needs only the last one. */
@@ -85,8 +87,8 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   }
 
   private void handleFrame(ByteBuf input, int frameBytes) {
-    switch (ControlCodec.decodeMessage(input, frameBytes)) {
-      case ControlMessage.PollRequest(var poll) -> handlePoll(poll);
+    switch (deltas.restoreMessage(ControlCodec.decodeMessage(input, frameBytes))) {
+      case ControlMessage.PollRequest request -> handlePoll(request.poll());
       case ControlMessage.AdminRequest(long correlationId, String json) ->
           handleAdmin(correlationId, json);
       case ControlMessage other ->

@@ -93,6 +93,9 @@ class CrashDetectionTest {
         socket.getOutputStream().write(ByteBufUtil.getBytes(reply));
       }
 
+      // Lost keepalive probes must not close the connection, so it has no TCP timer at all.
+      await().until(() -> hasNoTcpTimer(sockets.get(Purpose.FIRST_LIVENESS)));
+
       sockets.get(Purpose.FIRST_LIVENESS).close();
 
       await()
@@ -149,5 +152,15 @@ class CrashDetectionTest {
   private static List<Path> listFiles(Path directory) {
     String[] names = directory.toFile().list();
     return names == null ? List.of() : List.of(names).stream().map(directory::resolve).toList();
+  }
+
+  /** Returns whether Linux lists the node's end of {@code socket} without an active timer. */
+  private static boolean hasNoTcpTimer(Socket socket) throws IOException {
+    var rows = new ArrayList<String>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      rows.addAll(Files.exists(table) ? Files.readAllLines(table) : List.of());
+    }
+    String pattern = ".*:%04X \\w+:%04X 01 \\S+ 00:.*".formatted(socket.getPort(), socket.getLocalPort());
+    return rows.stream().anyMatch(row -> row.matches(pattern));
   }
 }

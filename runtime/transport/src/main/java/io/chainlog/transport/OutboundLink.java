@@ -26,6 +26,7 @@ public abstract class OutboundLink {
 
   private final Sockets sockets;
   private final EventLoop loop;
+ private final EventLoop handshakeLoop;
   private final HostPort address;
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
 
@@ -37,16 +38,17 @@ public abstract class OutboundLink {
   private long backoffNanos;
   private long lastAttemptNanos = System.nanoTime();
 
-  protected OutboundLink(Sockets sockets, EventLoop loop, HostPort address) {
+  /** A connection moves from {@code handshakeLoop} to {@code loop} once it is ready. */
+ protected OutboundLink(Sockets sockets, EventLoop loop, EventLoop handshakeLoop, HostPort address) {
     this.sockets = sockets;
-    this.loop = loop;
+    this.loop = loop; this.handshakeLoop = handshakeLoop;
     this.address = address;
   }
 
   /** Adds handlers to a new channel. One of them must close the channel on an error. */
   protected abstract void initializeChannel(Channel channel);
 
-  /** Starts the handshake, which ends with {@link #markReady} or by closing the channel. */
+  /** Starts the handshake on its loop. It ends with {@link #markReady} or a closed channel. */
   protected abstract void handleConnect(Channel channel);
 
   /** A connection was closed or could not be made. Never runs inside a call to this link. */
@@ -95,21 +97,36 @@ public abstract class OutboundLink {
     }
   }
 
-  protected final void markReady() {
-    state = State.READY;
-    backoffNanos = 0;
-    flushFrames();
+  /** Runs on the handshake's loop. */
+  protected final void markReady(Channel readyChannel) {
+    if (loop.inEventLoop()) {
+      startSending(readyChannel);
+    } else {
+      var _ = readyChannel.deregister().addListener(_ -> moveToLoop(readyChannel));
+    }
+  }
+
+  private void moveToLoop(Channel readyChannel) {
+    var _ = loop.register(readyChannel).addListener(_ -> loop.execute(() -> startSending(readyChannel)));
+  }
+
+  private void startSending(Channel readyChannel) {
+    if (readyChannel.isOpen()) {
+      channel = readyChannel;
+      state = State.READY;
+      backoffNanos = 0;
+      flushFrames();
+    }
   }
 
   private void openConnection() {
     lastAttemptNanos = System.nanoTime();
-    ChannelFuture connected = sockets.connectToMember(address, loop, this::initializeChannel);
+    ChannelFuture connected = sockets.connectToMember(address, handshakeLoop, this::initializeChannel);
     var _ =
         connected.addListener(
             _ -> {
               if (connected.isSuccess()) {
-                channel = connected.channel();
-                var _ = channel.closeFuture().addListener(_ -> loop.execute(this::handleFailure));
+                var _ = connected.channel().closeFuture().addListener(_ -> loop.execute(this::handleFailure));
                 handleConnect(connected.channel());
               } else {
                 loop.execute(this::handleFailure);

@@ -6,9 +6,10 @@ import io.chainlog.cluster.wire.Tag;
 
 /** A message on a connection to a controller's poll address. Connections have no handshake. */
 public sealed interface ControlMessage {
-  /** From a node. */
+  /** From a node. If {@code delta}, only {@link PollDeltas} can restore the poll. */
   @Tag(1)
-  record PollRequest(Poll poll) implements ControlMessage {}
+  record PollRequest(Poll poll, boolean delta) implements ControlMessage {
+ public PollRequest(Poll poll) { this(poll, false); } }
 
   /**
    * To a node, in answer to a poll or unasked.

@@ -1,5 +1,6 @@
 package io.chainlog.cluster.wire;
 
+import java.util.Map;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import io.netty.buffer.ByteBuf;
@@ -62,18 +63,19 @@ public final class RandomMessages {
       case "String" -> "nöde".repeat(random.nextInt(3));
       case "byte[]" -> createBytes(random);
       case "RecordBatch" -> createBatch(random);
-      default -> createRecord(type, random);
+      default -> createRecord(type, random, Map.of());
     };
   }
 
-  private static Object createRecord(Class<?> type, Random random) {
+  /** {@code fixedValues} replaces the random values of the components that it names. */
+ public static <T> T createRecord(Class<T> type, Random random, Map<String, Object> fixedValues) {
     List<RecordComponent> components = List.of(type.getRecordComponents());
     try {
       return type.getDeclaredConstructor(
               components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new))
           .newInstance(
               components.stream()
-                  .map(component -> createValue(component.getGenericType(), random))
+                  .map(component -> fixedValues.getOrDefault(component.getName(), createValue(component.getGenericType(), random)))
                   .toArray());
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError("cannot create " + type, exception);

@@ -1,5 +1,7 @@
 package io.chainlog.node.control;
 
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
@@ -23,6 +25,7 @@ final class ControllerLink extends OutboundLink {
   private final NodeRuntime runtime;
   private final Consumer<ControlMessage> messageHandler;
   private final Runnable disconnectHandler;
+ private PollDeltas deltas = new PollDeltas();
 
   ControllerLink(
       NodeRuntime runtime,
@@ -30,18 +33,18 @@ final class ControllerLink extends OutboundLink {
       String address,
       Consumer<ControlMessage> messageHandler,
       Runnable disconnectHandler) {
-    super(runtime.sockets(), loop, HostPort.parseAddress(address));
+    super(runtime.sockets(), loop, loop, HostPort.parseAddress(address));
     this.runtime = runtime;
     this.messageHandler = messageHandler;
     this.disconnectHandler = disconnectHandler;
   }
 
-  void sendMessage(ControlMessage message) {
+  void sendPoll(Poll poll) {
+ if (getQueuedBytes() < MAX_QUEUED_BYTES) { writeMessage(deltas.createRequest(poll)); } }
+
+ void sendMessage(ControlMessage message) {
     if (getQueuedBytes() < MAX_QUEUED_BYTES) {
-      ControlCodec.encodeMessage(message, reserveBuffer(TYPICAL_FRAME_BYTES));
-      flushFrames();
-    }
-  }
+      writeMessage(message); } }
 
   @Override
   protected void initializeChannel(Channel channel) {
@@ -51,15 +54,18 @@ final class ControllerLink extends OutboundLink {
 
   @Override
   protected void handleConnect(Channel channel) {
-    markReady();
+    markReady(channel);
   }
 
   @Override
   protected void handleDisconnect() {
-    disconnectHandler.run();
+    deltas = new PollDeltas();
+disconnectHandler.run();
   }
 
   private void handleFrame(ByteBuf input, int frameBytes) {
     messageHandler.accept(ControlCodec.decodeMessage(input, frameBytes));
   }
+
+  private void writeMessage(ControlMessage message) { ControlCodec.encodeMessage(message, reserveBuffer(TYPICAL_FRAME_BYTES)); flushFrames(); }
 }

@@ -30,7 +30,7 @@ public final class PollSender {
   public void sendPoll(String address, Poll poll) {
     links
         .computeIfAbsent(address, this::createLink)
-        .sendMessage(new ControlMessage.PollRequest(poll));
+        .sendPoll(poll);
   }
 
   private ControllerLink createLink(String address) {

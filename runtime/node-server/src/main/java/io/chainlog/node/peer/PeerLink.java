@@ -39,7 +39,7 @@ final class PeerLink extends OutboundLink {
       Consumer<NodeIdentity> disconnectHandler) {
     super(
         runtime.sockets(),
-        copy ? runtime.backgroundLoop() : runtime.coreLoop().getEventLoop(),
+        copy ? runtime.backgroundLoop() : runtime.coreLoop().getEventLoop(), runtime.backgroundLoop(),
         HostPort.parseAddress(target.peerAddress()));
     this.runtime = runtime;
     this.target = target;
@@ -102,7 +102,7 @@ final class PeerLink extends OutboundLink {
 
   private void handleReply(Channel channel, String refusal) {
     if (refusal.isEmpty()) {
-      markReady();
+      markReady(channel);
       if (!copy) {
         runtime.backgroundLoop().execute(() -> openLivenessLinks(channel));
       }

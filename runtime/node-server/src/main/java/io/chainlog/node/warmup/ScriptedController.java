@@ -1,5 +1,6 @@
 package io.chainlog.node.warmup;
 
+import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeDescriptor;
@@ -106,7 +107,7 @@ public class ScriptedController implements AutoCloseable {
   }
 
   protected void handleMessage(Channel channel, ControlMessage message) {
-    if (message instanceof ControlMessage.PollRequest(Poll poll)) {
+    if (message instanceof ControlMessage.PollRequest(Poll poll, _)) {
       polls.put(poll.node().identity().nodeId(), poll);
       pollsByChannel.put(channel, poll);
       answerPoll(channel, poll);
@@ -118,9 +119,10 @@ public class ScriptedController implements AutoCloseable {
   }
 
   private void initializeChannel(Channel channel) {
-    FrameDecoder.FrameHandler handler =
+    var deltas = new PollDeltas();
+FrameDecoder.FrameHandler handler =
         (input, frameBytes) ->
-            handleMessage(channel, ControlCodec.decodeMessage(input, frameBytes));
+            handleMessage(channel, deltas.restoreMessage(ControlCodec.decodeMessage(input, frameBytes)));
     channel.pipeline().addLast(new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, handler));
   }
 
