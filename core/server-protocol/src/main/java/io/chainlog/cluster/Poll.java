@@ -31,6 +31,19 @@ public record Poll(
     List<ReplicaReport> replicas,
     List<TopicDescriptor> topics) {
   public Poll withReports(List<Suspicion> nextSuspicions, List<ReplicaReport> nextReplicas) {
- return new Poll(clusterId, node, sequence, tableVersion, stopping, diskFull, majorityContact, freeDiskBytes, extraDelayMs, delay, nextSuspicions, nextReplicas, topics);
- }
+    return new Poll(
+        clusterId,
+        node,
+        sequence,
+        tableVersion,
+        stopping,
+        diskFull,
+        majorityContact,
+        freeDiskBytes,
+        extraDelayMs,
+        delay,
+        nextSuspicions,
+        nextReplicas,
+        topics);
+  }
 }

@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver;
 
-import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -9,6 +8,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.controller.PollConnection;
 import io.chainlog.controller.session.PollResponder;
 import io.chainlog.protocol.MalformedDataException;
@@ -32,7 +32,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private final Channel channel;
   private final CoreDriver driver;
   private final PollBatcher batcher;
- private final PollDeltas deltas = new PollDeltas();
+  private final PollDeltas deltas = new PollDeltas();
   private final AtomicLong answeredSequence = new AtomicLong();
 
   /** A poll holds a node's whole state, so of a backlog the core needs only the last one. */

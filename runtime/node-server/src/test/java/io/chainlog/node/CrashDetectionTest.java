@@ -160,7 +160,8 @@ class CrashDetectionTest {
     for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
       rows.addAll(Files.exists(table) ? Files.readAllLines(table) : List.of());
     }
-    String pattern = ".*:%04X \\w+:%04X 01 \\S+ 00:.*".formatted(socket.getPort(), socket.getLocalPort());
+    String pattern =
+        ".*:%04X \\w+:%04X 01 \\S+ 00:.*".formatted(socket.getPort(), socket.getLocalPort());
     return rows.stream().anyMatch(row -> row.matches(pattern));
   }
 }

@@ -26,7 +26,7 @@ public abstract class OutboundLink {
 
   private final Sockets sockets;
   private final EventLoop loop;
- private final EventLoop handshakeLoop;
+  private final EventLoop handshakeLoop;
   private final HostPort address;
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
 
@@ -39,9 +39,11 @@ public abstract class OutboundLink {
   private long lastAttemptNanos = System.nanoTime();
 
   /** A connection moves from {@code handshakeLoop} to {@code loop} once it is ready. */
- protected OutboundLink(Sockets sockets, EventLoop loop, EventLoop handshakeLoop, HostPort address) {
+  protected OutboundLink(
+      Sockets sockets, EventLoop loop, EventLoop handshakeLoop, HostPort address) {
     this.sockets = sockets;
-    this.loop = loop; this.handshakeLoop = handshakeLoop;
+    this.loop = loop;
+    this.handshakeLoop = handshakeLoop;
     this.address = address;
   }
 
@@ -107,7 +109,9 @@ public abstract class OutboundLink {
   }
 
   private void moveToLoop(Channel readyChannel) {
-    var _ = loop.register(readyChannel).addListener(_ -> loop.execute(() -> startSending(readyChannel)));
+    var _ =
+        loop.register(readyChannel)
+            .addListener(_ -> loop.execute(() -> startSending(readyChannel)));
   }
 
   private void startSending(Channel readyChannel) {
@@ -121,12 +125,17 @@ public abstract class OutboundLink {
 
   private void openConnection() {
     lastAttemptNanos = System.nanoTime();
-    ChannelFuture connected = sockets.connectToMember(address, handshakeLoop, this::initializeChannel);
+    ChannelFuture connected =
+        sockets.connectToMember(address, handshakeLoop, this::initializeChannel);
     var _ =
         connected.addListener(
             _ -> {
               if (connected.isSuccess()) {
-                var _ = connected.channel().closeFuture().addListener(_ -> loop.execute(this::handleFailure));
+                var _ =
+                    connected
+                        .channel()
+                        .closeFuture()
+                        .addListener(_ -> loop.execute(this::handleFailure));
                 handleConnect(connected.channel());
               } else {
                 loop.execute(this::handleFailure);

@@ -7,9 +7,11 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.cluster.SurvivorObserver;
 import io.chainlog.simulator.fault.FaultInjector;
+import io.chainlog.simulator.fault.IntermittentFault;
 import io.chainlog.simulator.fault.PermanentFault;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +58,16 @@ public final class Simulation {
 
   private static void runPhases(SimulatedCluster cluster) {
     EventLoop loop = cluster.getLoop();
+    if (loop.drawChance(0.5)) {
+      cluster.setMinimumFailureTimeoutNanos(EventLoop.convertMillis(loop.drawLogUniform(2, 100)));
+    }
     cluster.startProcesses();
     var operator = new Operator(cluster);
     new RecoveryCheck(cluster, operator)
         .waitUntil(() -> !cluster.getChains().isEmpty(), () -> "the topic was not created");
     SurvivorObserver.observeCluster(cluster);
 
-    if (loop.drawChance(0.1)) {
+    if (loop.drawChance(0.5)) {
       loop.runFor(WARM_UP_NANOS);
     }
     var workload = new Workload(cluster);
@@ -99,6 +104,13 @@ public final class Simulation {
     EventLoop loop = cluster.getLoop();
     PermanentFault fault = loop.drawElement(List.of(PermanentFault.values()));
     SimulatedNode node = fault.injectFault(cluster);
+    var faultyNodes = new ArrayList<>(List.of(node));
+    SimulatedNode other = loop.drawElement(cluster.getNodes());
+    if (!other.equals(node)) {
+      loop.drawElement(List.of(IntermittentFault.values())).injectFault(cluster, other);
+      faultyNodes.add(other);
+    }
+    new CommitStallCheck(cluster, faultyNodes).checkChains();
     loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(4_000)));
     workload.submitFinalAppends();
     new RecoveryCheck(cluster, operator, List.of(node), AVAILABILITY_TIMEOUT_NANOS)

@@ -14,11 +14,17 @@ final class StallRule {
 
   /** Returns how long the head has waited for a commit in the present epoch, or 0. */
   static long getStallMs(ChainView view, List<ReplicaView> members) {
-    return !members.isEmpty()
-            && view.isHead(members.getFirst())
-            && members.getFirst().node().isLive()
-        ? members.getFirst().getActivity(view.getEpoch()).stallMs()
-        : 0;
+    if (members.isEmpty()
+        || !view.isHead(members.getFirst())
+        || !members.getFirst().node().isLive()) {
+      return 0;
+    }
+    ReplicaReport report = members.getFirst().findReport(view.getEpoch());
+    if (report == null) {
+      // The head polls, but has not learned the epoch.
+      return view.isBusy() ? view.epochAgeMs() : 0;
+    }
+    return report.activity().stallMs();
   }
 
   /** Returns the likely culprits of a stall, or none if all members are equally stalled. */
@@ -30,8 +36,9 @@ final class StallRule {
     if (!stalledMembers.isEmpty()) {
       return stalledMembers.size() == members.size() ? List.of() : stalledMembers;
     }
-    if (getStallMs(view, members) >= 2 * Timeouts.COMMIT_STALL_MS) {
-      // No chain could be formed without the first choice, so learners may not reach the head.
+    // After twice the time, no chain could be formed without the first choice.
+    if (members.getFirst().findReport(view.getEpoch()) == null
+        || getStallMs(view, members) >= 2 * Timeouts.COMMIT_STALL_MS) {
       return members.subList(0, 1);
     }
     if (view.log().activeEpoch() < view.getEpoch() - 1) {

@@ -9,7 +9,10 @@ public sealed interface ControlMessage {
   /** From a node. If {@code delta}, only {@link PollDeltas} can restore the poll. */
   @Tag(1)
   record PollRequest(Poll poll, boolean delta) implements ControlMessage {
- public PollRequest(Poll poll) { this(poll, false); } }
+    public PollRequest(Poll poll) {
+      this(poll, false);
+    }
+  }
 
   /**
    * To a node, in answer to a poll or unasked.

@@ -29,12 +29,15 @@ public final class PollDeltas {
         changedReports.add(report);
       }
     }
-    return new ControlMessage.PollRequest(poll.withReports(poll.suspicions(), changedReports), true);
+    return new ControlMessage.PollRequest(
+        poll.withReports(poll.suspicions(), changedReports), true);
   }
 
   /** Replaces a delta with the whole poll, or throws {@link MalformedDataException}. */
   public ControlMessage restoreMessage(ControlMessage message) {
-    return message instanceof ControlMessage.PollRequest request ? new ControlMessage.PollRequest(restorePoll(request)) : message;
+    return message instanceof ControlMessage.PollRequest request
+        ? new ControlMessage.PollRequest(restorePoll(request))
+        : message;
   }
 
   Poll restorePoll(ControlMessage.PollRequest request) {

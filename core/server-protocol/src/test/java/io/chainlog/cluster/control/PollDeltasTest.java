@@ -23,7 +23,8 @@ class PollDeltasTest {
     transferPoll(idleReport, createReport(3));
     ReplicaReport changedReport = createReport(3);
 
-    assertThat(transferPoll(idleReport, changedReport).poll().replicas()).containsExactly(changedReport);
+    assertThat(transferPoll(idleReport, changedReport).poll().replicas())
+        .containsExactly(changedReport);
     assertThat(transferPoll(idleReport, changedReport).poll().replicas()).isEmpty();
   }
 
@@ -46,7 +47,8 @@ class PollDeltasTest {
   }
 
   private ControlMessage.PollRequest transferPoll(ReplicaReport... reports) {
-    Poll poll = RandomMessages.createRecord(Poll.class, random, Map.of("replicas", List.of(reports)));
+    Poll poll =
+        RandomMessages.createRecord(Poll.class, random, Map.of("replicas", List.of(reports)));
     ControlMessage.PollRequest request = sender.createRequest(poll);
     assertThat(receiver.restorePoll(request)).isEqualTo(poll);
     return request;

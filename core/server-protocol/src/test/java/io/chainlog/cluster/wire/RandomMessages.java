@@ -1,6 +1,5 @@
 package io.chainlog.cluster.wire;
 
-import java.util.Map;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +9,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -68,14 +68,17 @@ public final class RandomMessages {
   }
 
   /** {@code fixedValues} replaces the random values of the components that it names. */
- public static <T> T createRecord(Class<T> type, Random random, Map<String, Object> fixedValues) {
+  public static <T> T createRecord(Class<T> type, Random random, Map<String, Object> fixedValues) {
     List<RecordComponent> components = List.of(type.getRecordComponents());
     try {
       return type.getDeclaredConstructor(
               components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new))
           .newInstance(
               components.stream()
-                  .map(component -> fixedValues.getOrDefault(component.getName(), createValue(component.getGenericType(), random)))
+                  .map(
+                      component ->
+                          fixedValues.getOrDefault(
+                              component.getName(), createValue(component.getGenericType(), random)))
                   .toArray());
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError("cannot create " + type, exception);

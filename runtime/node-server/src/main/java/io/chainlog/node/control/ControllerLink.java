@@ -1,9 +1,9 @@
 package io.chainlog.node.control;
 
 import io.chainlog.cluster.Poll;
-import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.transport.FrameDecoder;
@@ -25,7 +25,7 @@ final class ControllerLink extends OutboundLink {
   private final NodeRuntime runtime;
   private final Consumer<ControlMessage> messageHandler;
   private final Runnable disconnectHandler;
- private PollDeltas deltas = new PollDeltas();
+  private PollDeltas deltas = new PollDeltas();
 
   ControllerLink(
       NodeRuntime runtime,
@@ -40,11 +40,16 @@ final class ControllerLink extends OutboundLink {
   }
 
   void sendPoll(Poll poll) {
- if (getQueuedBytes() < MAX_QUEUED_BYTES) { writeMessage(deltas.createRequest(poll)); } }
-
- void sendMessage(ControlMessage message) {
     if (getQueuedBytes() < MAX_QUEUED_BYTES) {
-      writeMessage(message); } }
+      writeMessage(deltas.createRequest(poll));
+    }
+  }
+
+  void sendMessage(ControlMessage message) {
+    if (getQueuedBytes() < MAX_QUEUED_BYTES) {
+      writeMessage(message);
+    }
+  }
 
   @Override
   protected void initializeChannel(Channel channel) {
@@ -60,12 +65,15 @@ final class ControllerLink extends OutboundLink {
   @Override
   protected void handleDisconnect() {
     deltas = new PollDeltas();
-disconnectHandler.run();
+    disconnectHandler.run();
   }
 
   private void handleFrame(ByteBuf input, int frameBytes) {
     messageHandler.accept(ControlCodec.decodeMessage(input, frameBytes));
   }
 
-  private void writeMessage(ControlMessage message) { ControlCodec.encodeMessage(message, reserveBuffer(TYPICAL_FRAME_BYTES)); flushFrames(); }
+  private void writeMessage(ControlMessage message) {
+    ControlCodec.encodeMessage(message, reserveBuffer(TYPICAL_FRAME_BYTES));
+    flushFrames();
+  }
 }

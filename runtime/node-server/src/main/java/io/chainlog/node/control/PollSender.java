@@ -28,9 +28,7 @@ public final class PollSender {
   }
 
   public void sendPoll(String address, Poll poll) {
-    links
-        .computeIfAbsent(address, this::createLink)
-        .sendPoll(poll);
+    links.computeIfAbsent(address, this::createLink).sendPoll(poll);
   }
 
   private ControllerLink createLink(String address) {

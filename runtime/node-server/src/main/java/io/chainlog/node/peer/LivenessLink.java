@@ -1,12 +1,12 @@
 package io.chainlog.node.peer;
 
-import io.netty.channel.ChannelOption;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.transport.HostPort;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -46,8 +46,9 @@ final class LivenessLink {
             _ -> {
               if (connected.isSuccess()) {
                 Channel channel = connected.channel();
- // With TCP_USER_TIMEOUT, one lost keepalive probe would close it and report a crash.
- channel.config().setOption(ChannelOption.SO_KEEPALIVE, false);
+                // With TCP_USER_TIMEOUT, one lost keepalive probe would close it and report a
+                // crash.
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, false);
                 PeerLink.sendHandshake(runtime, channel, purpose, target.identity());
                 var _ = replicationChannel.closeFuture().addListener(_ -> closeChannel(channel));
               }

@@ -39,7 +39,8 @@ final class PeerLink extends OutboundLink {
       Consumer<NodeIdentity> disconnectHandler) {
     super(
         runtime.sockets(),
-        copy ? runtime.backgroundLoop() : runtime.coreLoop().getEventLoop(), runtime.backgroundLoop(),
+        copy ? runtime.backgroundLoop() : runtime.coreLoop().getEventLoop(),
+        runtime.backgroundLoop(),
         HostPort.parseAddress(target.peerAddress()));
     this.runtime = runtime;
     this.target = target;

@@ -1,6 +1,5 @@
 package io.chainlog.node.warmup;
 
-import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeDescriptor;
@@ -11,6 +10,7 @@ import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.ListenAddress;
@@ -120,9 +120,10 @@ public class ScriptedController implements AutoCloseable {
 
   private void initializeChannel(Channel channel) {
     var deltas = new PollDeltas();
-FrameDecoder.FrameHandler handler =
+    FrameDecoder.FrameHandler handler =
         (input, frameBytes) ->
-            handleMessage(channel, deltas.restoreMessage(ControlCodec.decodeMessage(input, frameBytes)));
+            handleMessage(
+                channel, deltas.restoreMessage(ControlCodec.decodeMessage(input, frameBytes)));
     channel.pipeline().addLast(new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, handler));
   }
 

@@ -132,7 +132,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
       pollLinks.put(controllerAddress, link);
     }
     PollLink openLink = link;
-    queueOutput(() -> openLink.sendPoll(poll));
+    queueOutput(() -> openLink.sendPoll(cluster.filterPoll(poll)));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.chainlog.simulator.cluster;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.replication.health.FailureTimeouts;
 import io.chainlog.simulator.invariant.InvariantChecker;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The machines of one cluster, and the chain table as the controllers have published it. */
 public final class SimulatedCluster {
@@ -35,6 +37,7 @@ public final class SimulatedCluster {
   private final TreeMap<Integer, ChainConfiguration> chains = new TreeMap<>();
   private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
   private long tableVersion;
+  private UnaryOperator<Poll> pollFilter = poll -> poll;
   private long minimumFailureTimeoutNanos = FailureTimeouts.DEFAULT_MINIMUM_NANOS;
 
   public SimulatedCluster(EventLoop loop, ClusterShape shape) {
@@ -85,6 +88,15 @@ public final class SimulatedCluster {
 
   long getMinimumFailureTimeoutNanos() {
     return minimumFailureTimeoutNanos;
+  }
+
+  /** Sets a function that changes each poll as it leaves its node. */
+  public void setPollFilter(UnaryOperator<Poll> filter) {
+    pollFilter = filter;
+  }
+
+  Poll filterPoll(Poll poll) {
+    return pollFilter.apply(poll);
   }
 
   public EventLoop getLoop() {

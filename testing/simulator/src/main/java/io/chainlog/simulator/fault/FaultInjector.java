@@ -133,6 +133,9 @@ public final class FaultInjector {
           timeline.injectTemporarily(
               () -> network.setCongestion(EventLoop.convertMillis(loop.drawLogUniform(2, 200))),
               () -> network.setCongestion(0));
+      case FALSE_SUSPICIONS ->
+          timeline.injectTemporarily(
+              () -> FalseSuspicions.startFault(cluster), () -> FalseSuspicions.stopFault(cluster));
       case SLOW_DISK ->
           timeline.injectTemporarily(
               () -> node.setDiskLatencyNanos(EventLoop.convertMillis(loop.drawLogUniform(20, 500))),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.FalseSuspicions;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.WireClient;
 import java.util.List;
@@ -155,6 +156,21 @@ class DetectionScenarioTest extends LoadScenario {
 
     runLoad(16_000, lateClients);
     assertThat(getChain().epoch()).isEqualTo(3);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsThePromisesWithManyRemovalsASecond() {
+    startChain(3);
+    cluster.addNode();
+    long commitOffset = log.getCommitOffset();
+
+    FalseSuspicions.startFault(cluster);
+    runLoad(5_000);
+    FalseSuspicions.stopFault(cluster);
+
+    assertThat(getChain().epoch()).isGreaterThan(50);
+    assertThat(log.getCommitOffset()).isGreaterThan(commitOffset + 100);
+    assertRecovery();
   }
 
   private void startBusyChain() {
