@@ -1,7 +1,7 @@
 package io.chainlog.replication;
 
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.storage.LogStore;
+import io.chainlog.storage.RequestIndex;
 import java.util.Arrays;
 
 /**
@@ -61,12 +61,22 @@ public final class AppendView {
         EntryFormat.getPayloadIndex(buffer, entryIndex));
   }
 
-  /** Returns the highest request id of this append's client that {@code log} has committed. */
-  public long findHighestRequestId(LogStore log) {
-    return log.getHighestRequestId(
+  /** Returns whether {@code log} knows without a lookup that this append is not committed. */
+  public boolean isNewIn(RequestIndex log) {
+    return log.isNewRequest(
         buffer,
         entryIndex + EntryFormat.HEADER_BYTES,
-        EntryFormat.getClientIdLength(buffer, entryIndex));
+        EntryFormat.getClientIdLength(buffer, entryIndex),
+        getRequestId());
+  }
+
+  /** Returns whether {@code log} knows without a lookup that the previous request is committed. */
+  public boolean isPredecessorCommittedIn(RequestIndex log) {
+    return log.isLatestRequest(
+        buffer,
+        entryIndex + EntryFormat.HEADER_BYTES,
+        EntryFormat.getClientIdLength(buffer, entryIndex),
+        previousRequestId);
   }
 
   public int getEntryLength() {

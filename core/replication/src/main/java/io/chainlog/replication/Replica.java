@@ -129,7 +129,8 @@ final class Replica {
     }
     reads.setRole(
         role instanceof MemberRole member
-                && next.members().get(memberIndex).state() == ChainMember.State.SERVING
+                && (member.isHead()
+                    || next.members().get(memberIndex).state() == ChainMember.State.SERVING)
             ? member
             : null);
     copier.setConfiguration(role == null ? null : next);
@@ -189,10 +190,9 @@ final class Replica {
           copySource.handleRangeQuery(sender, query, getEpoch(), role);
       case PeerMessage.RangeReport report -> copier.handleRangeReport(sender, report);
       case PeerMessage.Fetch fetch -> copySource.handleFetch(sender, fetch);
-      case PeerMessage.FetchTrimState fetch when !diverged ->
-          copySource.handleFetchTrimState(sender, fetch);
       case PeerMessage.FetchReply reply -> copier.handleFetchReply(sender, reply);
-      case PeerMessage.TrimStatePage page -> copier.handleTrimStatePage(sender, page);
+      case PeerMessage.RequestIdMessage idMessage ->
+          context.getRequestIds().handleMessage(sender, idMessage);
       case PeerMessage.LeaseRelease release -> leaseGrants.releaseLease(sender, release.epoch());
       default -> handleEpochMessage(sender, message);
     }
@@ -212,6 +212,7 @@ final class Replica {
     monitor.handleTick(isChainDelayed(), 0, nowNanos);
     reads.handleTick();
     role.handleTick();
+    context.getRequestIds().handleTick();
     copier.handleTick();
     if (appends != null) {
       appends.handleTick();
@@ -307,6 +308,7 @@ final class Replica {
         || reads.hasSubscriptions()
         || (appends != null && appends.hasWaitingAppends())
         || log.getCommitOffset() < log.getEndOffset()
+        || !log.isComplete()
         || !log.getMissingRanges().isEmpty();
   }
 

@@ -1,21 +1,29 @@
 package io.chainlog.replication;
 
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.DroppedAppends.Stage;
+import io.chainlog.replication.copy.CopySources;
+import io.chainlog.replication.dedup.HolderDirectory;
+import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.storage.LogStore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one replica share. */
-public final class ReplicaContext {
+public final class ReplicaContext implements HolderDirectory {
   private final NodeContext node;
   private final LogStore log;
   private final Runnable flushRequester;
   private final RateMeter appendedBytes;
   private final RateMeter appendedEntries;
+  private final RequestIdExchange requestIds;
 
   ReplicaContext(NodeContext node, LogStore log, Runnable flushRequester) {
     this.node = node;
@@ -23,6 +31,8 @@ public final class ReplicaContext {
     this.flushRequester = flushRequester;
     this.appendedBytes = new RateMeter(node.getNowNanos());
     this.appendedEntries = new RateMeter(node.getNowNanos());
+    this.requestIds =
+        new RequestIdExchange(log, this, node.getScheduler(), node::requestUrgentPoll);
   }
 
   public NodeContext getNode() {
@@ -31,6 +41,29 @@ public final class ReplicaContext {
 
   public LogStore getLog() {
     return log;
+  }
+
+  public RequestIdExchange getRequestIds() {
+    return requestIds;
+  }
+
+  @Override
+  public long getEpoch() {
+    ChainConfiguration chain = node.getTable().findChain(log.getLogId());
+    return chain == null ? 0 : chain.epoch();
+  }
+
+  @Override
+  public List<NodeIdentity> listHolders() {
+    ChainConfiguration chain = node.getTable().findChain(log.getLogId());
+    return chain == null
+        ? List.of()
+        : CopySources.listHolders(node.getTable(), chain, node.getIdentity());
+  }
+
+  @Override
+  public void sendMessage(NodeIdentity holder, PeerMessage message) {
+    node.sendMessage(holder, message);
   }
 
   /** Has the replica flushed after the present group of inputs. */

@@ -3,6 +3,7 @@ package io.chainlog.cluster;
 import io.chainlog.cluster.wire.Tag;
 import io.chainlog.protocol.RecordBatch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message between two replicas of a log. The connection's handshake has established the cluster
@@ -149,15 +150,46 @@ public sealed interface PeerMessage {
       int logId, long epoch, long fetchId, boolean congested, List<RecordBatch> batches)
       implements CopyMessage {}
 
-  /** Asks for a page of the state that replaces trimmed entries. */
-  @Tag(11)
-  record FetchTrimState(int logId, long epoch, long fetchId, int pageIndex)
-      implements CopyMessage {}
-
   /** One of {@code pageCount} pages of the trim state at {@code startOffset}. */
   @SuppressWarnings("ArrayRecordComponent")
   @Tag(12)
   record TrimStatePage(
       int logId, long epoch, long fetchId, long startOffset, int pageCount, byte[] page)
       implements CopyMessage {}
+
+  /** A message about committed request ids, which any holder answers in any epoch. */
+  sealed interface RequestIdMessage extends CopyMessage {}
+
+  @Tag(30)
+  record FetchClientPage(int logId, long epoch, long fetchId, ClientPageRequest request)
+      implements RequestIdMessage {}
+
+  @Tag(31)
+  record ClientPageReply(int logId, long epoch, long fetchId, boolean exact, ClientPage page)
+      implements RequestIdMessage {}
+
+  /** Asks a holder to search its committed entries for a request. */
+  @SuppressWarnings("ArrayRecordComponent")
+  @Tag(32)
+  record Lookup(int logId, long epoch, long lookupId, byte[] clientId, long requestId)
+      implements RequestIdMessage {}
+
+  /**
+   * What a holder knows about a request.
+   *
+   * @param commitPosition identifies the history that the holder has searched
+   * @param entry a batch of the request's entry alone, if it was found
+   * @param committed whether the request is known to be committed
+   * @param possibleRanges the offsets at which its entry may still be
+   */
+  @Tag(33)
+  record LookupReply(
+      int logId,
+      long epoch,
+      long lookupId,
+      LogPosition commitPosition,
+      @Nullable RecordBatch entry,
+      boolean committed,
+      List<OffsetRange> possibleRanges)
+      implements RequestIdMessage {}
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the commit offset on are in memory, also after a restart. Deduplication state covers committed
  * entries only, so a truncation has none to roll back.
  */
-public interface LogStore {
+public interface LogStore extends RequestIndex {
   int getLogId();
 
   /** Returns the offset below which entries were trimmed. */
@@ -35,6 +35,19 @@ public interface LogStore {
   /** Returns the last marker and the end offset. */
   default LogPosition getEndPosition() {
     return new LogPosition(getEpochHistory().getLastEpoch(), getEndOffset());
+  }
+
+  /** Returns {@code offset} with the epoch of the entry before it, which identifies that prefix. */
+  default LogPosition getPositionAt(long offset) {
+    return new LogPosition(getEpochHistory().getEpochAt(offset - 1), offset);
+  }
+
+  /**
+   * Returns whether this log starts with the prefix that another one's {@link #getPositionAt}
+   * names.
+   */
+  default boolean containsPosition(LogPosition position) {
+    return position.offset() <= getEndOffset() && getPositionAt(position.offset()).equals(position);
   }
 
   /** Returns the end of the prefix of the present log that would survive a power loss. */
@@ -110,26 +123,11 @@ public interface LogStore {
    */
   void fillBatches(List<RecordBatch> batches, Runnable callback);
 
-  /**
-   * Returns whether the deduplication state covers every committed entry and every filled batch is
-   * durable. Damage to an entry that the state already covers does not change it.
-   */
-  boolean isComplete();
-
   /** Returns whether recovery discarded a damaged suffix that may have been synced. */
   boolean hasDamagedSuffix();
 
   /** Records that the log again holds all committed entries that the damaged suffix held. */
   void clearDamagedSuffix();
-
-  /**
-   * Returns the highest committed request id, trimmed ones included, of the client id in the given
-   * bytes, or -1. It reads no disk and allocates nothing. It is exact if {@link #isComplete}.
-   */
-  long getHighestRequestId(byte[] buffer, int clientIdIndex, int clientIdLength);
-
-  /** Searches the committed entries. The result is {@code Undetermined} unless it is exact. */
-  void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback);
 
   /**
    * Finds the first committed batch with {@code timestampMs} or a later time. The callback gets its
@@ -144,22 +142,19 @@ public interface LogStore {
   void findSizeBoundary(long byteCount, LongConsumer callback);
 
   /**
-   * Trims, in the background, the committed batches that end at or below {@code trimOffset}, and
-   * keeps each client's highest trimmed request id. It stops at a missing range. Repeated calls
-   * with the same offset are cheap and continue the work.
+   * Trims, in the background, the committed batches that end at or below {@code trimOffset}. It
+   * reads only the batch at that offset, and passes missing ranges. Repeated calls with the same
+   * offset are cheap and continue the work.
    */
   @Destructive
   void trimTo(long trimOffset);
 
-  /** Returns each client's highest trimmed request id at the start offset, as one or more pages. */
-  List<byte[]> exportTrimState();
-
   /**
-   * Trims to {@code startOffset}, across missing ranges, with the pages that another replica has
-   * exported at that offset. It is ignored unless it lies between the start and commit offsets.
+   * Like {@link #trimTo}, with the start offset of another replica of the same history. That is a
+   * batch boundary even inside a missing range.
    */
   @Destructive
-  void importTrimState(long startOffset, List<byte[]> pages);
+  void importStartOffset(long startOffset);
 
   /**
    * Frees the committed batches between two batch boundaries, which become a missing range. The

@@ -1,5 +1,8 @@
 package io.chainlog.storage;
 
+import io.chainlog.cluster.OffsetRange;
+import java.util.List;
+
 /** The result of an exact search of the committed entries for a client id and a request id. */
 public sealed interface LookupResult {
   record Found(StoredEntry entry) implements LookupResult {}
@@ -7,9 +10,16 @@ public sealed interface LookupResult {
   /** The request is at no offset below the commit offset at which the lookup started. */
   record Absent() implements LookupResult {}
 
-  /** The request is not stored, and its id is at or below the client's highest trimmed id. */
+  /** The request was committed, and its entry was trimmed or given up. */
   record Expired() implements LookupResult {}
 
-  /** Damaged or missing data prevents an answer until it is repaired. */
-  record Undetermined() implements LookupResult {}
+  /**
+   * Damaged or missing data prevents an answer from this replica alone.
+   *
+   * @param committed whether the request is known to be committed; it has then expired unless it is
+   *     in {@code possibleRanges}
+   * @param possibleRanges the offsets at which its entry may be, including future ones
+   */
+  record Undetermined(boolean committed, List<OffsetRange> possibleRanges)
+      implements LookupResult {}
 }

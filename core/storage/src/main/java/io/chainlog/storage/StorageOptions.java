@@ -12,6 +12,8 @@ import java.util.random.RandomGenerator;
  * @param cacheBytes the bytes of committed batches that all logs together keep in memory; late
  *     readers can raise this eightfold
  * @param hintTableEntries the request hints in memory at which a checkpoint writes them to disk
+ * @param clientCacheBytes the size of the client index's cache; ids that wait for a checkpoint take
+ *     up to half as much again
  * @param reservedDiskBytes the free space below which the disk counts as full
  * @param scrubBytesPerSecond the lowest rate at which all files are verified in the background
  */
@@ -20,17 +22,19 @@ public record StorageOptions(
     int checkpointDelayMs,
     long cacheBytes,
     int hintTableEntries,
+    long clientCacheBytes,
     long reservedDiskBytes,
     long scrubBytesPerSecond) {
 
   public static final StorageOptions DEFAULT =
-      new StorageOptions(256L << 20, 2000, 16L << 20, 350_000, 1L << 30, 512L << 10);
+      new StorageOptions(256L << 20, 2000, 16L << 20, 350_000, 128L << 20, 1L << 30, 512L << 10);
 
   public StorageOptions {
     checkRange("dataFileBytes", dataFileBytes, 512L << 20);
     checkRange("checkpointDelayMs", checkpointDelayMs, 60_000);
     checkRange("cacheBytes", cacheBytes, 1L << 40);
     checkRange("hintTableEntries", hintTableEntries, 1 << 24);
+    checkRange("clientCacheBytes", clientCacheBytes, 1L << 30);
     checkRange("reservedDiskBytes", reservedDiskBytes, 1L << 50);
     checkRange("scrubBytesPerSecond", scrubBytesPerSecond, 1L << 40);
   }
@@ -45,6 +49,7 @@ public record StorageOptions(
         checkpointDelayMs,
         Math.min(cacheBytes, budget.getBytes(MemoryBudget.Part.BATCH_CACHE) / 8),
         (int) Math.min(hintTableEntries, budget.getBytes(MemoryBudget.Part.DEDUPLICATION) / 2 / 64),
+        Math.min(clientCacheBytes, budget.getBytes(MemoryBudget.Part.DEDUPLICATION) / 3),
         reservedDiskBytes,
         scrubBytesPerSecond);
   }
@@ -56,6 +61,7 @@ public record StorageOptions(
         random.nextInt(100, 1000),
         random.nextInt(1, 8 << 10),
         random.nextInt(8, 256),
+        random.nextInt(256, 512) << random.nextInt(6),
         1 << 20,
         random.nextInt(64 << 10, 256 << 10));
   }

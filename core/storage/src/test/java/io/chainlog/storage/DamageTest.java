@@ -26,7 +26,8 @@ final class DamageTest {
   private static final int SCRUB_MS = 6 * CHECKPOINT_DELAY_MS;
 
   private final StoreFixture fixture =
-      new StoreFixture(1, new StorageOptions(1 << 20, CHECKPOINT_DELAY_MS, 1, 999, 1, 1 << 20));
+      new StoreFixture(
+          1, new StorageOptions(1 << 20, CHECKPOINT_DELAY_MS, 1, 999, 1 << 20, 1, 1 << 20));
 
   private record Location(String name, ScannedRecord record) {}
 
@@ -44,7 +45,7 @@ final class DamageTest {
     assertThat(getLog().getMissingRanges()).containsExactly(new OffsetRange(3, 4));
     assertThat(getLog().hasDamagedSuffix()).isFalse();
     assertThat(getLog().isComplete()).isFalse();
-    assertThat(fixture.findRequest(getLog(), "c", 6)).isEqualTo(new LookupResult.Undetermined());
+    assertThat(fixture.findRequest(getLog(), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
     assertRepairedByPeer();
   }
 
@@ -136,7 +137,7 @@ final class DamageTest {
     assertThat(fixture.readFrom(getLog(), 0)).hasSize(3);
     assertThat(getLog().getMissingRanges()).containsExactly(new OffsetRange(3, 4));
     assertThat(getLog().isComplete()).isTrue();
-    assertThat(fixture.findRequest(getLog(), "c", 6)).isEqualTo(new LookupResult.Undetermined());
+    assertThat(fixture.findRequest(getLog(), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
     assertThat(fixture.findRequest(getLog(), "c", 7)).isEqualTo(new LookupResult.Absent());
     assertThat(fixture.<Long>awaitResult(done -> getLog().findTimestamp(30, done::accept)))
         .isEqualTo(-1);
@@ -165,14 +166,7 @@ final class DamageTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        ".index",
-        ".hints",
-        ".clients",
-        ".clients.mirror",
-        ".checkpoint",
-        ".checkpoint.mirror"
-      })
+      strings = {".index", ".hints", ".ids", ".ids.mirror", ".checkpoint", ".checkpoint.mirror"})
   void replacesDamagedMetadataByScrubWithoutPeer(String suffix) throws IOException {
     commitAndCheckpoint();
     String name = fixture.listFiles(suffix).getLast();
@@ -184,7 +178,7 @@ final class DamageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".index", ".hints", ".clients", ".mirror", ".checkpoint"})
+  @ValueSource(strings = {".index", ".hints", ".ids", ".mirror", ".checkpoint"})
   void recoversWithoutPeerAfterMetadataIsDeleted(String suffix) {
     commitTo(6);
     fixture.runFor(2 * CHECKPOINT_DELAY_MS);
@@ -200,7 +194,7 @@ final class DamageTest {
     commitAndCheckpoint();
     fixture.listFiles(".hints").forEach(fixture.disk::deleteFile);
 
-    assertThat(fixture.findRequest(getLog(), "c", 6)).isEqualTo(new LookupResult.Undetermined());
+    assertThat(fixture.findRequest(getLog(), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
     assertThat(getLog().isComplete()).isFalse();
     fixture.losePowerAndRestart();
     assertThat(fixture.findRequest(getLog(), "c", 6)).isNotEqualTo(new LookupResult.Absent());
@@ -233,7 +227,7 @@ final class DamageTest {
     // The damage includes the parity page.
     fixture.disk.writeFile(fixture.listFiles(".hints").getLast(), 0, List.of(new byte[4200]));
 
-    assertThat(fixture.findRequest(getLog(), "c", 6)).isEqualTo(new LookupResult.Undetermined());
+    assertThat(fixture.findRequest(getLog(), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
     assertRepairedByPeer();
   }
 
@@ -242,15 +236,20 @@ final class DamageTest {
     commitTo(10);
     getLog().trimTo(4);
     fixture.runFor(2 * CHECKPOINT_DELAY_MS);
-    List<byte[]> pages = getLog().exportTrimState();
-    fixture.listFiles(".clients").forEach(fixture.disk::deleteFile);
-    fixture.listFiles(".clients.mirror").forEach(fixture.disk::deleteFile);
+    var peer = new StoreFixture(2, fixture.options);
+    LogStore peerLog = peer.store.openLog(1);
+    peer.appendUpTo(peerLog, 10);
+    peerLog.commitTo(10);
+    fixture.listFiles(".ids").forEach(fixture.disk::deleteFile);
+    fixture.listFiles(".ids.mirror").forEach(fixture.disk::deleteFile);
     fixture.restartProcess();
     fixture.runFor(1000);
 
-    assertThat(fixture.findRequest(getLog(), "c", 2)).isEqualTo(new LookupResult.Undetermined());
-    assertThat(getLog().getMissingRanges()).containsExactly(new OffsetRange(0, 4));
-    getLog().importTrimState(4, pages);
+    assertThat(fixture.findRequest(getLog(), "c", 2)).isInstanceOf(LookupResult.Undetermined.class);
+    assertThat(getLog().getMissingRanges()).isEmpty();
+    assertThat(getLog().isComplete()).isFalse();
+    fixture.importRequestIds(getLog(), /* exact= */ false, peer, peerLog);
+    fixture.importRequestIds(getLog(), /* exact= */ true, peer, peerLog);
     fixture.runUntil(getLog()::isComplete);
     assertThat(fixture.findRequest(getLog(), "c", 2)).isEqualTo(new LookupResult.Expired());
   }

@@ -7,7 +7,6 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.TestBatches.Entry;
-import io.chainlog.storage.dedup.ClientTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -48,17 +47,15 @@ record LogModel(List<RecordBatch> records) {
         && getHistory().equals(log.getEpochHistory());
   }
 
-  /** Returns the pages that a peer would export at {@code startOffset}. */
-  List<byte[]> exportTrimState(long startOffset) {
-    var table = new ClientTable(1);
-    findHighestIds(startOffset)
-        .forEach(
-            (clientId, requestId) -> {
-              byte[] id = new Entry(clientId, 0, 0).getClientIdBytes();
-              long hash = table.hashClientId(id, 0, id.length);
-              table.raiseTrimmedId(table.addClient(hash, id, 0, id.length), requestId);
-            });
-    return table.exportTrimmedIds();
+  /** Imports the request ids that {@code log} lacks from a peer that holds this model. */
+  void importRequestIds(StoreFixture fixture, LogStore log, boolean exact) {
+    if (log.startClientImport(exact) != null) {
+      var peer = new StoreFixture(fixture.random.nextLong(), fixture.options);
+      LogStore peerLog = peer.store.openLog(log.getLogId());
+      records.forEach(peerLog::appendBatch);
+      peerLog.commitTo(log.getCommitOffset());
+      fixture.importRequestIds(log, exact, peer, peerLog);
+    }
   }
 
   /** Checks every answer of a complete log that is not changing. */
@@ -70,11 +67,8 @@ record LogModel(List<RecordBatch> records) {
         .isEqualTo(sumBytes(listBatches(log.getCommitOffset(), Long.MAX_VALUE)));
     findHighestIds(log.getCommitOffset())
         .forEach(
-            (clientId, requestId) -> {
-              byte[] id = new Entry(clientId, 0, 0).getClientIdBytes();
-              assertThat(log.getHighestRequestId(id, 0, id.length)).isEqualTo(requestId);
-            });
-    TreeMap<String, Long> trimmedIds = findHighestIds(startOffset);
+            (clientId, requestId) ->
+                assertThat(fixture.findHighestRequestId(log, clientId)).hasValue(requestId));
     for (RecordBatch batch : listBatches(0, Long.MAX_VALUE)) {
       long offset = batch.getFirstOffset();
       for (Entry entry : TestBatches.listEntries(batch)) {
@@ -82,11 +76,20 @@ record LogModel(List<RecordBatch> records) {
         if (offset >= startOffset && offset < log.getCommitOffset()) {
           var expected = new StoredEntry(offset, batch, batch.findEntryIndex(offset));
           assertThat(result).isEqualTo(new LookupResult.Found(expected));
-        } else if (entry.requestId() <= trimmedIds.getOrDefault(entry.clientId(), -1L)) {
+        } else if (offset < startOffset) {
           assertThat(result).isEqualTo(new LookupResult.Expired());
         } else {
           assertThat(result).isEqualTo(new LookupResult.Absent());
         }
+        byte[] id = entry.getClientIdBytes();
+        assertThat(
+                offset < log.getCommitOffset()
+                    && log.isNewRequest(id, 0, id.length, entry.requestId()))
+            .isFalse();
+        // No two clients share a request id.
+        String otherClientId = entry.clientId().equals("client-0") ? "client-1" : "client-0";
+        assertThat(fixture.findRequest(log, otherClientId, entry.requestId()))
+            .isEqualTo(new LookupResult.Absent());
         offset++;
       }
     }

@@ -89,6 +89,8 @@ final class ModelRun {
       fixture.store.deleteLog(LOG_IDS[index]);
       setModel(index, LogModel.EMPTY);
       trimOffsets[index] = 0;
+    } else if (choice < 78) {
+      model.importRequestIds(fixture, log, random.nextBoolean());
     } else if (choice < 85) {
       startCheckedOperations(index);
     } else {
@@ -143,7 +145,7 @@ final class ModelRun {
     if (random.nextBoolean()) {
       log.trimTo(offset);
     } else {
-      log.importTrimState(offset, committed.exportTrimState(offset));
+      log.importStartOffset(offset);
     }
   }
 
@@ -283,7 +285,10 @@ final class ModelRun {
       LogStore log = getLog(index);
       log.trimTo(trimOffsets[index]);
       long trimOffset = trimOffsets[index];
-      fixture.runUntil(() -> log.getStartOffset() >= trimOffset && log.isComplete());
+      fixture.runUntil(() -> log.getStartOffset() >= trimOffset);
+      getModel(index).importRequestIds(fixture, log, /* exact= */ false);
+      getModel(index).importRequestIds(fixture, log, /* exact= */ true);
+      fixture.runUntil(log::isComplete);
       assertThat(log.getMissingRanges()).isEmpty();
       getModel(index).verifyCompleteLog(fixture, log);
     }

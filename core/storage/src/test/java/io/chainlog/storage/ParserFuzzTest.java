@@ -3,9 +3,8 @@ package io.chainlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.dedup.ClientTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -34,21 +33,34 @@ final class ParserFuzzTest {
 
   @MethodSource("createSeededInputs")
   @ParameterizedTest
-  void acceptsOrRejectsAnyTrimStatePage(byte[] page) {
-    var table = new ClientTable(1);
-    try {
-      table.importTrimmedIds(page);
-    } catch (MalformedDataException _) {
-      return;
+  void acceptsOrRejectsAnyClientPage(byte[] edits) {
+    var source = new StoreFixture(1, StorageOptions.DEFAULT);
+    LogStore sourceLog = source.store.openLog(1);
+    source.appendUpTo(sourceLog, 9);
+    sourceLog.commitTo(9);
+    var target = new StoreFixture(2, StorageOptions.DEFAULT);
+    LogStore log = target.store.openLog(1);
+    log.skipTo(sourceLog.getEpochHistory(), 9);
+    target.importRequestIds(log, /* exact= */ false, source, sourceLog);
+    RequestIndex.ClientImport clientImport = log.startClientImport(/* exact= */ true);
+    ClientPage page =
+        source.awaitResult(done -> sourceLog.exportClientPage(clientImport.getNextRequest(), done));
+    for (int index = Math.max(1, edits.length - 4); index < edits.length; index += 2) {
+      page.rows()[(edits[index - 1] & 0xff) % page.rows().length] = edits[index];
     }
-    table.exportTrimmedIds().forEach(new ClientTable(2)::importTrimmedIds);
+
+    target.<Boolean>awaitResult(done -> clientImport.importPage(page, done));
+
+    assertThat(target.findRequest(log, "c", 6)).isNotInstanceOf(LookupResult.Found.class);
+    assertThat(log.hasHighestRequestIds()).as("the index is still readable").isTrue();
+    assertThat(target.failures).isEmpty();
   }
 
   /** Each edit in {@code input} overwrites, truncates or deletes one file of a valid store. */
   @MethodSource("createSeededInputs")
   @ParameterizedTest
   void startsAndGivesNoWrongAnswerAfterAnyEdits(byte[] input) throws IOException {
-    var fixture = new StoreFixture(1, new StorageOptions(2000, 100, 1, 99, 1, 1 << 20));
+    var fixture = new StoreFixture(1, new StorageOptions(2000, 100, 1, 99, 1 << 20, 1, 1 << 20));
     LogStore original = fixture.store.openLog(1);
     for (int endOffset = 1; endOffset <= 24; endOffset++) {
       fixture.appendUpTo(original, endOffset);
@@ -74,8 +86,8 @@ final class ParserFuzzTest {
 
   @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
   @FuzzTest(maxDuration = "30s")
-  void fuzzTrimStatePage(byte[] page) {
-    acceptsOrRejectsAnyTrimStatePage(page);
+  void fuzzClientPage(byte[] edits) {
+    acceptsOrRejectsAnyClientPage(edits);
   }
 
   @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")

@@ -3,6 +3,7 @@ package io.chainlog.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -143,6 +145,24 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
 
   LookupResult findRequest(LogStore log, String clientId, long requestId) {
     return awaitResult(done -> log.findRequest(clientId.getBytes(UTF_8), requestId, done));
+  }
+
+  OptionalLong findHighestRequestId(LogStore log, String clientId) {
+    return awaitResult(done -> log.findHighestRequestId(clientId.getBytes(UTF_8), done));
+  }
+
+  /** Imports the highest or the exact ids that {@code log} lacks from a log of another store. */
+  void importRequestIds(LogStore log, boolean exact, StoreFixture source, LogStore sourceLog) {
+    RequestIndex.ClientImport clientImport = log.startClientImport(exact);
+    for (int failureCount = 0; clientImport != null && clientImport.getNextRequest() != null; ) {
+      ClientPage page =
+          source.awaitResult(
+              done -> sourceLog.exportClientPage(clientImport.getNextRequest(), done));
+      if (!this.<Boolean>awaitResult(done -> clientImport.importPage(page, done))) {
+        assertThat(++failureCount).as("rejected pages").isLessThan(100);
+        runFor(100);
+      }
+    }
   }
 
   List<String> listFiles(String suffix) {

@@ -20,7 +20,8 @@ final class StoreTest {
   private static final int RESERVED_BYTES = 1 << 20;
 
   private final StoreFixture fixture =
-      new StoreFixture(1, new StorageOptions(32 << 10, 500, 1, 100, RESERVED_BYTES, 1 << 20));
+      new StoreFixture(
+          1, new StorageOptions(32 << 10, 500, 1, 100, 1 << 20, RESERVED_BYTES, 1 << 20));
   private final LogStore log = fixture.store.openLog(1);
 
   @Test
@@ -43,7 +44,7 @@ final class StoreTest {
 
   @Test
   void cachesRetainedBatchesUpToEightTimesItsSize() {
-    var options = new StorageOptions(1 << 20, 500, 2L * BATCH_BYTES, 100, 1, 1 << 20);
+    var options = new StorageOptions(1 << 20, 500, 2L * BATCH_BYTES, 100, 1 << 20, 1, 1 << 20);
     var cachingFixture = new StoreFixture(1, options);
     LogStore cachedLog = cachingFixture.store.openLog(1);
     cachedLog.retainCachedBatches(1);

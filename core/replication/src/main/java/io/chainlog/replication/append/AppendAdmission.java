@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The deduplication rule (P2) and the ordering rule (P7) for one append. The log's uncommitted
- * entries are in the sequencer and its committed entries in the store. An id above the client's
- * highest committed id needs no disk access; any other id needs an exact lookup.
+ * entries are in the sequencer and its committed entries in the store. A rising id of a cached
+ * client needs no disk access; any other id needs an exact lookup.
  */
 final class AppendAdmission {
   enum Outcome {
@@ -57,8 +57,7 @@ final class AppendAdmission {
               : createReuseRefusal(connection, append, originalOffset));
       return Outcome.FINISHED;
     }
-    long highestRequestId = append.findHighestRequestId(replica.getLog());
-    if (append.getRequestId() <= highestRequestId && !(ownLookup instanceof AppendLookup.Absent)) {
+    if (!(ownLookup instanceof AppendLookup.Absent) && !append.isNewIn(replica.getLog())) {
       return answerFromLookup(connection, append, ownLookup);
     }
     // Checked after deduplication, because the limit may have been lowered since the original.
@@ -81,11 +80,10 @@ final class AppendAdmission {
     }
     long previousId = append.getPreviousRequestId();
     if (previousId != Request.NO_REQUEST_ID
-        && previousId != highestRequestId
-        && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND) {
-      // An expired id may never have been in the log.
-      if (previousId > highestRequestId
-          || predecessorLookup instanceof AppendLookup.Absent
+        && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND
+        && !append.isPredecessorCommittedIn(replica.getLog())) {
+      // The retry of an expired id was refused, and may have followed a dropped append.
+      if (predecessorLookup instanceof AppendLookup.Absent
           || predecessorLookup instanceof AppendLookup.Expired) {
         return refuseAppend(
             connection,
@@ -108,7 +106,7 @@ final class AppendAdmission {
           connection,
           append,
           ErrorCode.REQUEST_EXPIRED,
-          "the id is at or below the client's highest trimmed request id");
+          "the id was used by an entry that is no longer in the log");
     }
     if (!(lookup instanceof AppendLookup.Found original)) {
       return Outcome.NEEDS_OWN_LOOKUP;

@@ -97,7 +97,6 @@ final class ClientQueues {
    * an earlier append in the queue, because nothing else can add that id to the log meanwhile.
    */
   private void lookAhead(ArrayDeque<HeldAppend> queue) {
-    long highestRequestId = queue.element().append.findHighestRequestId(log);
     var earlierRequestIds = new LinkedHashSet<Long>();
     queue.stream()
         .limit(LOOKAHEAD_COUNT)
@@ -109,7 +108,7 @@ final class ClientQueues {
                   && !held.lookupPending
                   && uncommitted.findOffset(held.append, requestId)
                       == UncommittedEntries.NOT_FOUND) {
-                if (requestId > highestRequestId) {
+                if (held.append.isNewIn(log)) {
                   held.ownLookup = new AppendLookup.Absent();
                 } else {
                   startOwnLookup(held);
@@ -124,20 +123,23 @@ final class ClientQueues {
 
   private void startLookup(HeldAppend held, long requestId, Consumer<AppendLookup> resultSetter) {
     held.lookupPending = true;
-    log.findRequest(
-        held.append.copyClientIdBytes(),
-        requestId,
-        result -> {
-          resultSetter.accept(AppendLookup.convertResult(result, held.append));
-          if (result instanceof LookupResult.Undetermined) {
-            replica
-                .getNode()
-                .getScheduler()
-                .schedule(NodeContext.TICK_NANOS, () -> finishLookup(held));
-          } else {
-            finishLookup(held);
-          }
-        });
+    replica
+        .getRequestIds()
+        .getLocator()
+        .findRequest(
+            held.append.copyClientIdBytes(),
+            requestId,
+            result -> {
+              resultSetter.accept(AppendLookup.convertResult(result, held.append));
+              if (result instanceof LookupResult.Undetermined) {
+                replica
+                    .getNode()
+                    .getScheduler()
+                    .schedule(NodeContext.TICK_NANOS, () -> finishLookup(held));
+              } else {
+                finishLookup(held);
+              }
+            });
   }
 
   private void finishLookup(HeldAppend held) {

@@ -19,11 +19,6 @@ public final class CopySource {
   private final NodeContext node;
   private final LogStore log;
 
-  /** Kept between the requests for its pages. */
-  private List<byte[]> trimState = List.of();
-
-  private long trimStateOffset = -1;
-
   public CopySource(ReplicaContext replica) {
     this.node = replica.getNode();
     this.log = replica.getLog();
@@ -61,29 +56,6 @@ public final class CopySource {
         toOffset,
         Math.min(fetch.maxBytes(), BulkPacer.CHUNK_BYTES),
         batches -> sendBatches(requester, fetch, batches));
-  }
-
-  public void handleFetchTrimState(NodeIdentity requester, PeerMessage.FetchTrimState fetch) {
-    if (trimStateOffset < 0
-        || (fetch.pageIndex() == 0 && trimStateOffset != log.getStartOffset())) {
-      trimState = log.exportTrimState();
-      trimStateOffset = log.getStartOffset();
-    }
-    if (fetch.pageIndex() >= 0 && fetch.pageIndex() < trimState.size()) {
-      node.sendMessage(
-          requester,
-          new PeerMessage.TrimStatePage(
-              log.getLogId(),
-              fetch.epoch(),
-              fetch.fetchId(),
-              trimStateOffset,
-              trimState.size(),
-              trimState.get(fetch.pageIndex())));
-    }
-    if (fetch.pageIndex() >= trimState.size() - 1) {
-      trimState = List.of();
-      trimStateOffset = -1;
-    }
   }
 
   private void sendBatches(

@@ -37,7 +37,6 @@ public final class RangeCopier {
   private final LogStore log;
   private final BulkPacer pacer;
   private final CopySources sources;
-  private final TrimStateCopier trimStates;
   private final RateMeter copiedBytes;
   private final List<CopyStream> streams = new ArrayList<>();
 
@@ -58,7 +57,6 @@ public final class RangeCopier {
     this.log = replica.getLog();
     this.pacer = node.getBulkPacer();
     this.sources = new CopySources(node, log);
-    this.trimStates = new TrimStateCopier(node, log);
     this.copiedBytes = new RateMeter(node.getNowNanos());
     this.limitedUntilNanos = node.getNowNanos();
   }
@@ -94,12 +92,8 @@ public final class RangeCopier {
     CopySources.Source source = sources.recordReport(sender, report);
     if (report.startOffset() > missingRanges.getFirst().fromOffset()
         && report.startOffset() <= source.commonOffset()) {
-      trimStates.startImport(sender, configuration.epoch(), report.startOffset());
+      node.getDestroyer().importSourceTrim(log, sender, report.startOffset());
     }
-  }
-
-  public void handleTrimStatePage(NodeIdentity sender, PeerMessage.TrimStatePage page) {
-    trimStates.handlePage(sender, page);
   }
 
   public void handleFetchReply(NodeIdentity sender, PeerMessage.FetchReply reply) {

@@ -11,7 +11,6 @@ import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.destruction.DestructionRecorder;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -99,14 +98,13 @@ public final class DataDestroyer {
   }
 
   /**
-   * Trims to the start offset of a copy's source, and imports its trimmed request ids. The trim
-   * offset must cover {@code startOffset}, unless the source itself defines the current history,
-   * which can be trimmed further than a restored controller knows.
+   * Trims to the start offset of a copy's source. The trim offset must cover {@code startOffset},
+   * unless the source itself defines the current history, which can be trimmed further than a
+   * restored controller knows.
    *
    * @return false if nothing was imported
    */
-  public boolean importSourceTrim(
-      LogStore log, NodeIdentity source, long startOffset, List<byte[]> pages) {
+  public boolean importSourceTrim(LogStore log, NodeIdentity source, long startOffset) {
     ChainConfiguration chain = configurations.apply(log.getLogId());
     if (chain == null
         || !hasCurrentHistory(chain, log)
@@ -115,7 +113,7 @@ public final class DataDestroyer {
       return false;
     }
     recordTrim(DestructionReason.SOURCE_TRIM, chain, log, startOffset);
-    log.importTrimState(startOffset, pages);
+    log.importStartOffset(startOffset);
     return true;
   }
 

@@ -74,13 +74,8 @@ final class ReadQueries {
       case Request.GetOffsetRange _ ->
           connection.sendResponse(
               new Response.OffsetRange(correlationId, log.getStartOffset(), log.getCommitOffset()));
-      case Request.GetHighestRequestId query when log.isComplete() -> {
-        byte[] clientId = query.clientId().getBytes(StandardCharsets.UTF_8);
-        connection.sendResponse(
-            new Response.QueryResult(
-                correlationId, log.getHighestRequestId(clientId, 0, clientId.length)));
-      }
-      case Request.FindRequest query when log.isComplete() -> findRequest(connection, query);
+      case Request.GetHighestRequestId query -> findHighestRequestId(connection, query);
+      case Request.FindRequest query -> findRequest(connection, query);
       case Request.FindTimestamp query -> findTimestamp(connection, query);
       default -> refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
     }
@@ -149,33 +144,54 @@ final class ReadQueries {
     }
   }
 
+  private void findHighestRequestId(
+      ClientConnection connection, Request.GetHighestRequestId query) {
+    if (!beginDiskQuery(connection, query.correlationId())) {
+      return;
+    }
+    log.findHighestRequestId(
+        query.clientId().getBytes(StandardCharsets.UTF_8),
+        highestId -> {
+          diskQueryCount--;
+          if (highestId.isPresent()) {
+            connection.sendResponse(
+                new Response.QueryResult(query.correlationId(), highestId.getAsLong()));
+          } else {
+            refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
+          }
+        });
+  }
+
   private void findRequest(ClientConnection connection, Request.FindRequest query) {
     int correlationId = query.correlationId();
     if (!beginDiskQuery(connection, correlationId)) {
       return;
     }
-    log.findRequest(
-        query.clientId().getBytes(StandardCharsets.UTF_8),
-        query.requestId(),
-        result -> {
-          diskQueryCount--;
-          switch (result) {
-            case LookupResult.Found found ->
-                connection.sendResponse(
-                    new Response.QueryResult(correlationId, found.entry().offset()));
-            case LookupResult.Absent _ ->
-                connection.sendResponse(new Response.QueryResult(correlationId, -1));
-            case LookupResult.Expired _ ->
-                replica.refuseRequest(
-                    connection,
-                    correlationId,
-                    ErrorCode.REQUEST_EXPIRED,
-                    "requestId=%d is at or below the client's highest trimmed request id"
-                        .formatted(query.requestId()));
-            case LookupResult.Undetermined _ ->
-                refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
-          }
-        });
+    replica
+        .getRequestIds()
+        .getLocator()
+        .findRequest(
+            query.clientId().getBytes(StandardCharsets.UTF_8),
+            query.requestId(),
+            result -> {
+              diskQueryCount--;
+              switch (result) {
+                case LookupResult.Found found ->
+                    connection.sendResponse(
+                        new Response.QueryResult(correlationId, found.entry().offset()));
+                case LookupResult.Absent _ ->
+                    connection.sendResponse(new Response.QueryResult(correlationId, -1));
+                case LookupResult.Expired _ ->
+                    replica.refuseRequest(
+                        connection,
+                        correlationId,
+                        ErrorCode.REQUEST_EXPIRED,
+                        "the entry of requestId=%d is no longer in the log"
+                            .formatted(query.requestId()));
+                case LookupResult.Undetermined _ ->
+                    refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
+              }
+            });
   }
 
   private void findTimestamp(ClientConnection connection, Request.FindTimestamp query) {

@@ -3,7 +3,9 @@ package io.chainlog.storage.engine;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.dedup.LogClients;
 import io.chainlog.storage.format.MirroredFileReader;
 import io.chainlog.storage.format.MirroredFileWriter;
 import io.chainlog.storage.format.StoreFile;
@@ -26,7 +28,8 @@ record Checkpoint(
     long nextFileNumber,
     List<DataFile> dataFiles,
     List<HintRun> hintRuns,
-    List<StoreFile> clientFiles,
+    List<ClientRun> clientRuns,
+    int nextIndexId,
     List<LogSnapshot> logs) {
   /**
    * The version of the whole directory. A store writes a checkpoint before any record, so an
@@ -46,8 +49,10 @@ record Checkpoint(
       long endOffset,
       long lastTimestampMs,
       boolean damagedSuffix,
+      LogClients.Snapshot clients,
       List<LogPosition> markers,
       List<OffsetRange> uncoveredRanges,
+      List<OffsetRange> gapRanges,
       List<Segment> segments) {
 
     static LogSnapshot copyLog(LogState log) {
@@ -58,8 +63,10 @@ record Checkpoint(
           log.endOffset,
           log.lastTimestampMs,
           log.damagedSuffix,
+          log.clients.takeSnapshot(),
           log.history.markers(),
           log.uncoveredOffsets.listRanges(),
+          log.gapOffsets.listRanges(),
           new ArrayList<>(log.segments.getSegments()));
     }
   }
@@ -90,13 +97,17 @@ record Checkpoint(
         writer,
         hintRuns,
         (run, buffer) -> buffer.putLong(run.file().number()).putLong(run.rowCount()));
-    writeList(writer, clientFiles, (clientFile, buffer) -> buffer.putLong(clientFile.number()));
+    writeList(
+        writer,
+        clientRuns,
+        (run, buffer) -> buffer.putLong(run.file().number()).putLong(run.byteCount()));
+    writer.beginItem(Integer.BYTES).putInt(nextIndexId);
     writeList(writer, logs, (log, buffer) -> writeLog(writer, log, buffer, fileIndexes));
     writer.finishFile();
   }
 
   /**
-   * Returns the state in a checkpoint file, without clients and without uncommitted batches.
+   * Returns the state in a checkpoint file, without uncommitted batches.
    *
    * @throws io.chainlog.protocol.MalformedDataException if the file is incomplete or damaged
    * @throws IOException if its format version is not supported
@@ -121,8 +132,7 @@ record Checkpoint(
         readList(
             reader,
             buffer -> new HintRun(state.getFile(Kind.HINTS, buffer.getLong()), buffer.getLong())));
-    state.clientFiles.addAll(
-        readList(reader, buffer -> state.getFile(Kind.CLIENTS, buffer.getLong())));
+    readClientRuns(reader, state);
     readList(reader, buffer -> readLog(reader, state, buffer, dataFiles));
     return state;
   }
@@ -140,10 +150,14 @@ record Checkpoint(
         writer,
         log.markers,
         (marker, buffer) -> buffer.putLong(marker.epoch()).putLong(marker.offset()));
-    writeList(
-        writer,
-        log.uncoveredRanges,
-        (range, buffer) -> buffer.putLong(range.fromOffset()).putLong(range.toOffset()));
+    writeRanges(writer, log.uncoveredRanges);
+    writer
+        .beginItem(MAX_ITEM_BYTES)
+        .putInt(log.clients.indexId())
+        .putLong(log.clients.indexedEndOffset());
+    writeRanges(writer, log.clients.rangesWithoutHighestIds());
+    writeRanges(writer, log.clients.rangesWithoutExactIds());
+    writeRanges(writer, log.gapRanges);
     writeList(
         writer,
         log.segments,
@@ -165,20 +179,74 @@ record Checkpoint(
   private static LogState readLog(
       MirroredFileReader reader, StoreState state, ByteBuffer header, List<DataFile> dataFiles)
       throws IOException {
-    LogState log = state.openLog(header.getInt());
-    log.startOffset = header.getLong();
-    log.commitOffset = header.getLong();
-    log.endOffset = header.getLong();
-    log.lastTimestampMs = header.getLong();
-    log.damagedSuffix = header.get() == 1;
-    log.history =
-        new EpochHistory(
-            readList(reader, buffer -> new LogPosition(buffer.getLong(), buffer.getLong())));
-    readList(reader, buffer -> new OffsetRange(buffer.getLong(), buffer.getLong()))
-        .forEach(range -> log.uncoveredOffsets.addRange(range.fromOffset(), range.toOffset()));
+    int logId = header.getInt();
+    long startOffset = header.getLong();
+    long commitOffset = header.getLong();
+    long endOffset = header.getLong();
+    long lastTimestampMs = header.getLong();
+    boolean damagedSuffix = header.get() == 1;
+    List<LogPosition> markers =
+        readList(reader, buffer -> new LogPosition(buffer.getLong(), buffer.getLong()));
+    List<OffsetRange> uncoveredRanges = readRanges(reader);
+    // Version 1 has only the highest ids of the entries that it holds.
+    LogClients.Snapshot clients =
+        state.recoveredFormatVersion == 1
+            ? new LogClients.Snapshot(
+                logId,
+                commitOffset,
+                uncoveredRanges,
+                List.of(new OffsetRange(startOffset, commitOffset)))
+            : readClients(reader);
+    LogState log = state.addLog(logId, LogClients.restoreSnapshot(clients, commitOffset));
+    log.startOffset = startOffset;
+    log.commitOffset = commitOffset;
+    log.endOffset = endOffset;
+    log.lastTimestampMs = lastTimestampMs;
+    log.damagedSuffix = damagedSuffix;
+    log.history = new EpochHistory(markers);
+    uncoveredRanges.forEach(
+        range -> log.uncoveredOffsets.addRange(range.fromOffset(), range.toOffset()));
+    if (state.recoveredFormatVersion > 1) {
+      readRanges(reader)
+          .forEach(range -> log.gapOffsets.addRange(range.fromOffset(), range.toOffset()));
+    }
     readList(reader, buffer -> Segment.decodeSegment(buffer, dataFiles.get(buffer.getInt())))
         .forEach(log.segments::addSegment);
     return log;
+  }
+
+  private static void readClientRuns(MirroredFileReader reader, StoreState state)
+      throws IOException {
+    if (state.recoveredFormatVersion == 1) {
+      state.version1ClientFiles.addAll(
+          readList(reader, buffer -> state.getFile(Kind.CLIENTS, buffer.getLong())));
+      return;
+    }
+    state.clients.replaceRuns(
+        List.of(),
+        readList(
+            reader,
+            buffer ->
+                new ClientRun(state.getFile(Kind.CLIENT_RUN, buffer.getLong()), buffer.getLong())));
+    state.nextIndexId = reader.readItem().getInt();
+  }
+
+  private static LogClients.Snapshot readClients(MirroredFileReader reader) throws IOException {
+    ByteBuffer header = reader.readItem();
+    return new LogClients.Snapshot(
+        header.getInt(), header.getLong(), readRanges(reader), readRanges(reader));
+  }
+
+  private static void writeRanges(MirroredFileWriter writer, List<OffsetRange> ranges)
+      throws IOException {
+    writeList(
+        writer,
+        ranges,
+        (range, buffer) -> buffer.putLong(range.fromOffset()).putLong(range.toOffset()));
+  }
+
+  private static List<OffsetRange> readRanges(MirroredFileReader reader) throws IOException {
+    return readList(reader, buffer -> new OffsetRange(buffer.getLong(), buffer.getLong()));
   }
 
   private static <T> void writeList(

@@ -1,6 +1,6 @@
 package io.chainlog.storage.engine;
 
-import io.chainlog.storage.dedup.ClientSnapshot;
+import io.chainlog.storage.dedup.ClientIndex;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.dedup.HintTable;
 import io.chainlog.storage.format.RowFileWriter;
@@ -23,15 +23,12 @@ import org.jspecify.annotations.Nullable;
  * in memory, and the deletion of what only earlier checkpoints referred to.
  */
 final class CheckpointJob {
-  private static final int MAX_CLIENT_FILE_COUNT = 16;
-
   private final StoreState state;
   private final StoreFile file;
   private final Checkpoint checkpoint;
   private final Map<DataFile, List<BatchRun>> runsOfNewFiles = new LinkedHashMap<>();
-  private final List<ClientSnapshot> clientSnapshots = new ArrayList<>();
+  private final ClientIndex.@Nullable FrozenIds frozenIds;
   private final List<StoreFile> obsoleteFiles;
-  private @Nullable StoreFile clientFile;
   private @Nullable FrozenHints frozenHints;
 
   private record FrozenHints(HintTable table, HintRun run) {}
@@ -41,9 +38,14 @@ final class CheckpointJob {
     this.state = state;
     this.file = state.allocateFile(Kind.CHECKPOINT);
     List<DataFile> dataFiles = selectLiveFiles(streamFile);
+    state.logs.values().forEach(log -> log.clients.startCheckpoint(log.commitOffset));
     var logs = state.logs.values().stream().map(Checkpoint.LogSnapshot::copyLog).toList();
     logs.forEach(log -> reserveIndexRows(log.segments()));
-    snapshotClients();
+    this.frozenIds = state.clients.startCheckpoint(state.allocateFile(Kind.CLIENT_RUN));
+    var clientRuns = new ArrayList<>(state.clients.getRuns());
+    if (frozenIds != null) {
+      clientRuns.add(frozenIds.run());
+    }
     var hintRuns = new ArrayList<>(state.hints.getRuns());
     if (state.hints.getActiveHintCount() > 0) {
       HintTable table = state.hints.freezeTable(hintTableEntries);
@@ -58,7 +60,8 @@ final class CheckpointJob {
             state.nextFileNumber,
             dataFiles,
             hintRuns,
-            List.copyOf(state.clientFiles),
+            clientRuns,
+            state.nextIndexId,
             logs);
     this.obsoleteFiles = List.copyOf(state.retiredFiles);
     state.retiredFiles.clear();
@@ -85,8 +88,8 @@ final class CheckpointJob {
     if (frozenHints != null) {
       frozenHints.run.writeTable(directory, frozenHints.table);
     }
-    if (clientFile != null) {
-      ClientSnapshot.writeFile(directory, clientFile, clientSnapshots);
+    if (frozenIds != null) {
+      frozenIds.writer().writeRun(directory);
     }
     directory.syncDirectory();
     checkpoint.writeFile(directory, file);
@@ -103,6 +106,8 @@ final class CheckpointJob {
     if (frozenHints != null) {
       state.hints.replaceFrozenTable(frozenHints.run);
     }
+    state.clients.completeCheckpoint(frozenIds);
+    state.logs.values().forEach(log -> log.clients.completeCheckpoint());
   }
 
   /** Deletes obsolete files, and frees the space that was preallocated for ended files. */
@@ -141,32 +146,6 @@ final class CheckpointJob {
             .computeIfAbsent(segment.getDataFile(), _ -> new ArrayList<>())
             .add(segment.run());
       }
-    }
-  }
-
-  private void snapshotClients() {
-    long clientCount =
-        state.logs.values().stream().mapToLong(log -> log.clients.getClientCount()).sum();
-    boolean full =
-        state.needsAllClients
-            || state.clientFiles.size() >= MAX_CLIENT_FILE_COUNT
-            || state.clientItemCount > 2 * clientCount;
-    state.needsAllClients = false;
-    if (full) {
-      state.clientFiles.forEach(old -> state.retiredFiles.addAll(List.of(old, old.getCompanion())));
-      state.clientFiles.clear();
-      state.clientItemCount = 0;
-    }
-    for (LogState log : state.logs.values()) {
-      ClientSnapshot snapshot = log.clients.takeSnapshot(log.logId, full);
-      if (snapshot.getClientCount() > 0) {
-        clientSnapshots.add(snapshot);
-        state.clientItemCount += snapshot.getClientCount();
-      }
-    }
-    if (!clientSnapshots.isEmpty()) {
-      clientFile = state.allocateFile(Kind.CLIENTS);
-      state.clientFiles.add(clientFile);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageExecutor.Lane;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,15 +44,9 @@ final class Checkpointer {
     return sequence <= completedCount;
   }
 
-  /** Returns the checkpoint and the client files, with their mirrors, unless they are changing. */
+  /** Returns the checkpoint and its mirror, unless they are changing. */
   List<StoreFile> listMirroredFiles() {
-    var files = new ArrayList<StoreFile>();
-    if (!running && lastFile != null) {
-      files.add(lastFile);
-      files.addAll(store.state.clientFiles);
-      List.copyOf(files).forEach(file -> files.add(file.getCompanion()));
-    }
-    return files;
+    return running || lastFile == null ? List.of() : List.of(lastFile, lastFile.getCompanion());
   }
 
   void requestCheckpoint(Priority priority) {
@@ -68,6 +61,7 @@ final class Checkpointer {
   /** Returns whether copies and rebuilds must wait, so that what is in memory stays bounded. */
   boolean isOverdue() {
     return store.copyWriter.isFileFull()
+        || store.state.clients.needsCheckpoint()
         || store.state.hints.getActiveHintCount() >= store.options.hintTableEntries();
   }
 

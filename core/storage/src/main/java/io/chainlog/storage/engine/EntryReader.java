@@ -59,7 +59,10 @@ final class EntryReader {
 
   private long recentBytes;
 
-  /** Passes null if the entry is trimmed or missing. The callback may run inside this call. */
+  /**
+   * Passes null if the entry is trimmed, missing or given up. The callback may run inside this
+   * call.
+   */
   void readEntry(SharedFileLog log, long offset, Consumer<@Nullable StoredEntry> callback) {
     StoredEntry entry = findRecentEntry(log, offset);
     if (entry != null) {
@@ -98,7 +101,10 @@ final class EntryReader {
         offset + 1,
         1,
         batches -> {
-          callback.accept(batches.isEmpty() ? null : addBatch(log, batches.getFirst(), offset));
+          callback.accept(
+              batches.isEmpty() || batches.getFirst().isGap()
+                  ? null
+                  : addBatch(log, batches.getFirst(), offset));
         });
   }
 

@@ -6,13 +6,18 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.dedup.ClientTable;
+import io.chainlog.storage.dedup.ClientIndex;
+import io.chainlog.storage.dedup.ClientQuery;
 import io.chainlog.storage.dedup.HintIndex;
+import io.chainlog.storage.dedup.LogClients;
 import io.chainlog.storage.index.BatchQueue;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.RangeSet;
 import io.chainlog.storage.index.SegmentMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one log and its transitions, which normal operation and recovery share. */
 final class LogState {
@@ -22,10 +27,13 @@ final class LogState {
   /** All uncommitted batches, after the committed ones that are still cached. */
   final BatchQueue batches = new BatchQueue();
 
-  /** The committed offsets whose entries the deduplication state lacks. */
+  /** The committed offsets from the start offset on whose entries have no hints. */
   final RangeSet uncoveredOffsets = new RangeSet();
 
-  final ClientTable clients;
+  /** The offsets of gap batches, whose entries an operator has given up. */
+  final RangeSet gapOffsets = new RangeSet();
+
+  final LogClients clients;
   EpochHistory history = EpochHistory.EMPTY;
   long startOffset;
   long commitOffset;
@@ -34,10 +42,12 @@ final class LogState {
   long uncommittedBytes;
   boolean damagedSuffix;
   private final HintIndex hints;
+  private final ClientIndex clientIndex;
 
-  LogState(int logId, long hashSeed, HintIndex hints) {
+  LogState(int logId, LogClients clients, ClientIndex clientIndex, HintIndex hints) {
     this.logId = logId;
-    this.clients = new ClientTable(hashSeed);
+    this.clients = clients;
+    this.clientIndex = clientIndex;
     this.hints = hints;
   }
 
@@ -91,52 +101,75 @@ final class LogState {
         checkBoundary(batch, offset);
         break;
       }
-      uncoveredOffsets.addRange(commitOffset, batch.getFirstOffset());
-      coverBatch(batch);
+      skipEntries(batch.getFirstOffset());
+      indexEntries(batch, /* addsIds= */ true, /* addsHints= */ true);
       uncommittedBytes -= batch.getByteCount();
       commitOffset = batch.getEndOffset();
     }
-    uncoveredOffsets.addRange(commitOffset, offset);
+    skipEntries(offset);
     commitOffset = Math.max(commitOffset, offset);
     endOffset = Math.max(endOffset, offset);
   }
 
-  /** Adds the entries of a committed batch to the deduplication state. */
-  void coverBatch(RecordBatch batch) {
-    byte[] bytes = batch.getBytes();
-    long offset = batch.getFirstOffset();
-    for (int index = RecordBatch.HEADER_BYTES;
-        index < bytes.length;
-        index += EntryFormat.getEntryLength(bytes, index)) {
-      int idIndex = index + EntryFormat.HEADER_BYTES;
-      int idLength = EntryFormat.getClientIdLength(bytes, index);
-      long clientHash = clients.hashClientId(bytes, idIndex, idLength);
-      long requestId = EntryFormat.getRequestId(bytes, index);
-      clients.raiseHighestId(clients.addClient(clientHash, bytes, idIndex, idLength), requestId);
-      hints.addHint(HintIndex.computeKey(logId, clientHash, requestId), offset++);
+  /** Adds what the deduplication state lacks of a committed batch, and returns whether it did. */
+  boolean coverBatch(RecordBatch batch) {
+    long fromOffset = batch.getFirstOffset();
+    long toOffset = batch.getEndOffset();
+    if (batch.isGap()) {
+      // A gap needs no hints, and says nothing about the ids of the entries that it replaces.
+      gapOffsets.addRange(fromOffset, toOffset);
+      uncoveredOffsets.removeRange(fromOffset, toOffset);
+      return true;
     }
-    uncoveredOffsets.removeRange(batch.getFirstOffset(), batch.getEndOffset());
+    boolean addsIds = !clients.exactIds.coversRange(fromOffset, toOffset);
+    boolean addsHints = uncoveredOffsets.overlapsRange(fromOffset, toOffset);
+    if (!addsIds && !addsHints) {
+      return false;
+    }
+    indexEntries(batch, addsIds, addsHints);
+    clients.coverRange(fromOffset, toOffset);
+    uncoveredOffsets.removeRange(fromOffset, toOffset);
+    return true;
   }
 
-  /** Removes the committed batch at the start offset, and keeps its request ids as trimmed. */
-  void trimBatch(RecordBatch batch) {
-    byte[] bytes = batch.getBytes();
-    for (int index = RecordBatch.HEADER_BYTES;
-        index < bytes.length;
-        index += EntryFormat.getEntryLength(bytes, index)) {
-      int idIndex = index + EntryFormat.HEADER_BYTES;
-      int idLength = EntryFormat.getClientIdLength(bytes, index);
-      long clientHash = clients.hashClientId(bytes, idIndex, idLength);
-      int client = clients.addClient(clientHash, bytes, idIndex, idLength);
-      clients.raiseTrimmedId(client, EntryFormat.getRequestId(bytes, index));
-    }
-    segments.removeBatch(batch);
-    raiseStartOffset(batch.getEndOffset());
+  /** Returns the parts of committed {@code ranges} whose entries this replica cannot read. */
+  List<OffsetRange> selectRangesWithoutEntries(List<OffsetRange> ranges) {
+    var unreadableRanges = new ArrayList<>(listRemovedRanges());
+    unreadableRanges.addAll(listMissingRanges());
+    return RangeSet.intersectRanges(ranges, unreadableRanges);
+  }
+
+  /** Returns the first part of committed {@code ranges} whose entries this replica holds. */
+  @Nullable OffsetRange findFirstHeldRange(List<OffsetRange> ranges) {
+    List<OffsetRange> heldRanges =
+        ranges.isEmpty()
+            ? ranges
+            : RangeSet.subtractRanges(ranges, selectRangesWithoutEntries(ranges));
+    return heldRanges.isEmpty() ? null : heldRanges.getFirst();
+  }
+
+  /**
+   * Returns the offsets whose entries are gone from the log, so that no hint or copy has their ids.
+   */
+  List<OffsetRange> listRemovedRanges() {
+    RangeSet offsets = RangeSet.copyRanges(gapOffsets.listRanges());
+    offsets.addRange(0, startOffset);
+    return offsets.listRanges();
+  }
+
+  /** Returns whether the hints and the client index together decide every request. */
+  boolean decidesAllRequests() {
+    return uncoveredOffsets.isEmpty()
+        && clients.highestIds.isComplete()
+        && (clients.exactIds.isComplete()
+            || RangeSet.intersectRanges(clients.exactIds.listUncoveredRanges(), listRemovedRanges())
+                .isEmpty());
   }
 
   void raiseStartOffset(long offset) {
     segments.removeRange(startOffset, offset);
     uncoveredOffsets.removeRange(startOffset, offset);
+    gapOffsets.removeRange(startOffset, offset);
     startOffset = offset;
   }
 
@@ -144,6 +177,35 @@ final class LogState {
   void evictCommittedBatches() {
     for (int count = batches.findIndex(commitOffset); count > 0; count--) {
       batches.removeFirst();
+    }
+  }
+
+  private void skipEntries(long toOffset) {
+    uncoveredOffsets.addRange(commitOffset, toOffset);
+    clients.uncoverRange(commitOffset, toOffset);
+  }
+
+  private void indexEntries(RecordBatch batch, boolean addsIds, boolean addsHints) {
+    byte[] bytes = batch.getBytes();
+    long offset = batch.getFirstOffset();
+    boolean isCommit = offset >= commitOffset;
+    for (int index = RecordBatch.HEADER_BYTES;
+        index < bytes.length;
+        index += EntryFormat.getEntryLength(bytes, index)) {
+      int idIndex = index + EntryFormat.HEADER_BYTES;
+      int idLength = EntryFormat.getClientIdLength(bytes, index);
+      long clientHash = clientIndex.hashClientId(bytes, idIndex, idLength);
+      long requestId = EntryFormat.getRequestId(bytes, index);
+      if (addsIds) {
+        int row = clientIndex.openRow(clients, clientHash, bytes, idIndex, idLength);
+        if (clientIndex.addId(clients, row, idLength, requestId) && isCommit) {
+          byte[] clientId = Arrays.copyOfRange(bytes, idIndex, idIndex + idLength);
+          clientIndex.requestPrefetch(new ClientQuery(clients, clientId, requestId));
+        }
+      }
+      if (addsHints) {
+        hints.addHint(HintIndex.computeKey(logId, clientHash, requestId), offset++);
+      }
     }
   }
 

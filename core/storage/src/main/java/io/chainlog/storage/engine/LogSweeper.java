@@ -2,20 +2,25 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.index.Segment;
+import io.chainlog.storage.engine.Checkpointer.Priority;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
-/** The two background reads of one log: trimming, and the rebuild of lost deduplication state. */
+/** The two background tasks of one log: trimming, and the rebuild of its deduplication state. */
 final class LogSweeper {
   /** Bounds the time for which one step's entries occupy the core thread. */
   private static final int STEP_BYTES = 512 << 10;
+
+  /** Limits a rebuild for which nothing waits to about 50 MB/s. */
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final SharedFileStore store;
   private final SharedFileLog log;
   private final LogState state;
   private long trimOffset;
 
-  /** The end of the last batch that was read but reached past the trim offset. */
+  /** The end of the first batch, if it was read and reached past the trim offset. */
   private long nextBoundaryOffset;
 
   private boolean trimming;
@@ -28,51 +33,88 @@ final class LogSweeper {
   }
 
   void trimTo(long offset) {
-    trimOffset = Math.max(trimOffset, Math.min(offset, state.commitOffset));
-    if (!trimming && state.startOffset < trimOffset && nextBoundaryOffset <= trimOffset) {
-      trimming = true;
-      long fromOffset = state.startOffset;
-      log.readBatches(
-          fromOffset, trimOffset, STEP_BYTES, batches -> trimBatches(fromOffset, batches));
+    long limitOffset = raiseTrimOffset(offset);
+    if (trimming || limitOffset <= state.startOffset || limitOffset < nextBoundaryOffset) {
+      return;
+    }
+    for (OffsetRange range : state.listMissingRanges()) {
+      if (range.fromOffset() < limitOffset && limitOffset <= range.toOffset()) {
+        raiseStartOffset(limitOffset == range.toOffset() ? limitOffset : range.fromOffset());
+        return;
+      }
+    }
+    trimming = true;
+    log.readBatches(limitOffset - 1, limitOffset, 1, this::trimAtBatch);
+  }
+
+  void trimToBoundary(long offset) {
+    if (raiseTrimOffset(offset) >= offset) {
+      raiseStartOffset(offset);
     }
   }
 
   /** Covers the next held batches that the deduplication state lacks, if there are any. */
   void continueRebuild() {
-    if (rebuilding || state.uncoveredOffsets.isEmpty() || store.checkpointer.isOverdue()) {
+    if (rebuilding
+        || (state.uncoveredOffsets.isEmpty() && state.clients.exactIds.isComplete())
+        || store.checkpointer.isOverdue()) {
       return;
     }
-    for (OffsetRange range : state.uncoveredOffsets.listRanges()) {
-      Segment segment = state.segments.findNextSegment(range.fromOffset());
-      if (segment != null && segment.fromOffset() < range.toOffset()) {
-        rebuilding = true;
-        long fromOffset = Math.max(range.fromOffset(), segment.fromOffset());
-        log.readBatches(fromOffset, range.toOffset(), STEP_BYTES, this::coverBatches);
-        return;
-      }
+    var ranges = new ArrayList<>(state.uncoveredOffsets.listRanges());
+    ranges.addAll(state.clients.exactIds.listUncoveredRanges());
+    OffsetRange range = state.findFirstHeldRange(ranges);
+    if (range != null) {
+      rebuilding = true;
+      boolean isUrgent = !state.decidesAllRequests() || range.fromOffset() < trimOffset;
+      Runnable read =
+          () ->
+              log.readBatches(range.fromOffset(), range.toOffset(), STEP_BYTES, this::coverBatches);
+      store.scheduler.schedule(isUrgent ? 0 : STEP_DELAY_NANOS, () -> log.runUnlessDeleted(read));
     }
   }
 
-  private void trimBatches(long fromOffset, List<RecordBatch> batches) {
+  /**
+   * Returns the offset to which the log may be trimmed now: no entry goes before its id is indexed.
+   */
+  private long raiseTrimOffset(long offset) {
+    trimOffset = Math.max(trimOffset, Math.min(offset, state.commitOffset));
+    OffsetRange unindexed = state.findFirstHeldRange(state.clients.exactIds.listUncoveredRanges());
+    return unindexed == null ? trimOffset : Math.min(trimOffset, unindexed.fromOffset());
+  }
+
+  private void trimAtBatch(List<RecordBatch> batches) {
     trimming = false;
-    for (RecordBatch batch : batches) {
-      if (batch.getEndOffset() > trimOffset) {
+    if (!batches.isEmpty()) {
+      RecordBatch batch = batches.getFirst();
+      trimToBoundary(
+          batch.getEndOffset() > trimOffset ? batch.getFirstOffset() : batch.getEndOffset());
+      if (state.startOffset == batch.getFirstOffset()) {
         nextBoundaryOffset = batch.getEndOffset();
-      } else if (batch.getFirstOffset() == state.startOffset) {
-        state.trimBatch(batch);
       }
-    }
-    if (state.startOffset > fromOffset) {
-      store.checkpointer.requestCheckpoint(Checkpointer.Priority.LATER);
       trimTo(trimOffset);
     }
   }
 
+  private void raiseStartOffset(long offset) {
+    if (offset <= state.startOffset) {
+      return;
+    }
+    boolean changesCoverage = state.uncoveredOffsets.overlapsRange(state.startOffset, offset);
+    if (changesCoverage) {
+      log.recordCoverageChange();
+    }
+    state.raiseStartOffset(offset);
+    store.checkpointer.requestCheckpoint(
+        changesCoverage && state.decidesAllRequests() ? Priority.NOW : Priority.LATER);
+  }
+
   private void coverBatches(List<RecordBatch> batches) {
     rebuilding = false;
+    store.checkpointer.requestCheckpoint(
+        state.decidesAllRequests() ? Priority.LATER : Priority.SOON);
     batches.forEach(state::coverBatch);
-    store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
     store.checkpointer.startIfDue();
+    trimTo(trimOffset);
     continueRebuild();
   }
 }

@@ -3,7 +3,8 @@ package io.chainlog.storage.engine;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.dedup.ClientSnapshot;
+import io.chainlog.storage.dedup.ClientFileMigration;
+import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.ScannedRecord;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the state from the newest readable checkpoint and the stream after it. It syncs what it
- * reads and writes nothing to an existing store, so it can be interrupted at any point.
+ * reads and changes no file of an existing store, so it can be interrupted at any point.
  */
 final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
@@ -51,7 +52,6 @@ final class Recovery {
       return createStore(random);
     }
     checkFilesExist(state);
-    loadClients(state);
     for (LogState log : state.logs.values()) {
       loadUncommittedBatches(log);
     }
@@ -64,6 +64,7 @@ final class Recovery {
     new StreamReplay(directory, state).replayFiles(fileNames, lastStreamNumber);
     state.logs.values().forEach(Recovery::discardDamagedSuffix);
     retireUnusedFiles(state);
+    migrateClientFiles(state);
     return state;
   }
 
@@ -103,7 +104,7 @@ final class Recovery {
     StoreFile file = state.allocateFile(Kind.CHECKPOINT);
     directory.createFile(state.getFile(Kind.STREAM, 0).name());
     directory.syncDirectory();
-    new Checkpoint(0, 0, state.nextFileNumber, List.of(), List.of(), List.of(), List.of())
+    new Checkpoint(0, 0, state.nextFileNumber, List.of(), List.of(), List.of(), 0, List.of())
         .writeFile(directory, file);
     directory.syncDirectory();
     state.retiredFiles.addAll(List.of(file, file.getCompanion()));
@@ -122,24 +123,25 @@ final class Recovery {
         state.abandonHintRun(run);
       }
     }
-  }
-
-  private void loadClients(StoreState state) throws IOException {
-    try {
-      for (StoreFile file : state.clientFiles) {
-        state.clientItemCount +=
-            ClientSnapshot.mergeFile(directory, file, logId -> state.openLog(logId).clients);
-      }
-      state.logs.values().forEach(log -> log.clients.clearChanges());
-    } catch (MalformedDataException e) {
-      LOGGER.warn("rebuilding the clients of all logs: {}", e.getMessage());
-      state.needsAllClients = true;
-      for (LogState log : state.logs.values()) {
-        // Only a peer has the trimmed request ids, so the trimmed range becomes missing.
-        log.startOffset = 0;
-        log.uncoveredOffsets.addRange(0, log.commitOffset);
+    for (ClientRun run : state.clients.getRuns()) {
+      if (run.listCopies().stream().noneMatch(copy -> fileNames.contains(copy.name()))) {
+        state.abandonClientRun(run);
       }
     }
+  }
+
+  /** The new runs take unused file numbers, and the first checkpoint replaces the old files. */
+  private void migrateClientFiles(StoreState state) throws IOException {
+    var migration = new ClientFileMigration(directory, () -> state.allocateFile(Kind.CLIENT_RUN));
+    for (StoreFile file : state.version1ClientFiles) {
+      try {
+        migration.convertFile(file);
+      } catch (MalformedDataException e) {
+        LOGGER.warn("rebuilding the client index: {}", e.getMessage());
+        state.uncoverAllClients();
+      }
+    }
+    state.clients.replaceRuns(List.of(), migration.finishRuns());
   }
 
   private void loadUncommittedBatches(LogState log) throws IOException {
@@ -200,7 +202,7 @@ final class Recovery {
     var usedFiles = new HashSet<StoreFile>();
     state.dataFiles.forEach(
         dataFile -> usedFiles.addAll(List.of(dataFile.file, dataFile.indexFile)));
-    state.clientFiles.forEach(file -> usedFiles.addAll(List.of(file, file.getCompanion())));
+    state.clients.getRuns().forEach(run -> usedFiles.addAll(run.listCopies()));
     state.hints.getRuns().forEach(run -> usedFiles.add(run.file()));
     for (StoreFile file : files) {
       if (file.storageId() == state.storageId && !usedFiles.contains(file)) {

@@ -1,12 +1,15 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.StoredEntry;
+import io.chainlog.storage.dedup.ClientQuery;
 import io.chainlog.storage.dedup.HintIndex;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.format.RowTable;
+import io.chainlog.storage.index.RangeSet;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -18,8 +21,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the committed entry of a request. It checks the hints in memory and then those in runs,
- * each by reading its entry. Concurrent lookups share one task, so a miss costs no thread handoff.
+ * Finds the committed entry of a request. Unless the client index proves it absent, it checks the
+ * hints in memory and then those in runs, each by reading its entry. Concurrent lookups share one
+ * task.
  */
 final class RequestFinder {
   private static final int MAX_TASK_COUNT = 4;
@@ -39,7 +43,17 @@ final class RequestFinder {
 
   void findRequest(
       SharedFileLog log, byte[] clientId, long requestId, Consumer<LookupResult> callback) {
-    log.deferTask(() -> new Lookup(log, clientId, requestId, callback).checkNextOffset());
+    var query = new ClientQuery(log.state.clients, clientId, requestId);
+    long commitOffset = log.getCommitOffset();
+    Runnable continuation =
+        () -> {
+          if (query.isCommitted() || !query.listUndecidedRanges().isEmpty()) {
+            new Lookup(log, query, commitOffset, callback).checkNextOffset();
+          } else {
+            callback.accept(new LookupResult.Absent());
+          }
+        };
+    store.clientFinder.submitQuery(query, () -> log.runUnlessDeleted(continuation));
   }
 
   private void startTask() {
@@ -91,25 +105,35 @@ final class RequestFinder {
 
     @Nullable HintRun unreadableRun;
 
-    /** Whether the request is absent if no hint leads to it. */
-    boolean exact;
+    final ClientQuery query;
 
-    Lookup(SharedFileLog log, byte[] clientId, long requestId, Consumer<LookupResult> callback) {
+    /** The commit offset before {@code query} started. */
+    final long initialCommitOffset;
+
+    /** The offsets that may hold the entry although no hint leads to it. */
+    final RangeSet unsearchedOffsets;
+
+    Lookup(
+        SharedFileLog log,
+        ClientQuery query,
+        long initialCommitOffset,
+        Consumer<LookupResult> callback) {
       this.log = log;
-      this.clientId = clientId;
-      this.requestId = requestId;
+      this.query = query;
+      this.clientId = query.clientId;
+      this.requestId = query.requestId;
+      this.initialCommitOffset = initialCommitOffset;
       this.callback = callback;
-      long clientHash = log.state.clients.hashClientId(clientId, 0, clientId.length);
+      long clientHash = store.state.clients.hashClientId(clientId, 0, clientId.length);
       this.key = HintIndex.computeKey(log.getLogId(), clientHash, requestId);
-      this.exact = log.state.uncoveredOffsets.isEmpty();
-      if (requestId <= log.getHighestRequestId(clientId, 0, clientId.length)) {
-        store.state.hints.findRecentOffsets(key, offsets);
-        this.runs = store.state.hints.getRuns();
-        // A guess is checked like a hint. Within a recent batch it needs no disk access.
-        long guessedOffset = requestId + lastOffsetDifference;
-        if (entryReader.findRecentEntry(log, guessedOffset) != null) {
-          offsets.add(guessedOffset);
-        }
+      this.unsearchedOffsets = RangeSet.copyRanges(log.state.uncoveredOffsets.listRanges());
+      unsearchedOffsets.addRange(log.getCommitOffset(), log.state.clients.getIndexedEndOffset());
+      store.state.hints.findRecentOffsets(key, offsets);
+      this.runs = store.state.hints.getRuns();
+      // A guess is checked like a hint. Within a recent batch it needs no disk access.
+      long guessedOffset = requestId + lastOffsetDifference;
+      if (entryReader.findRecentEntry(log, guessedOffset) != null) {
+        offsets.add(guessedOffset);
       }
     }
 
@@ -124,13 +148,31 @@ final class RequestFinder {
       if (!runs.isEmpty()) {
         waitingLookups.add(this);
         startTask();
-      } else if (!exact) {
-        callback.accept(new LookupResult.Undetermined());
-      } else if (requestId <= log.state.clients.getHighestTrimmedId(clientId)) {
-        callback.accept(new LookupResult.Expired());
       } else {
-        callback.accept(new LookupResult.Absent());
+        callback.accept(createResultWithoutEntry());
       }
+    }
+
+    private LookupResult createResultWithoutEntry() {
+      List<OffsetRange> removedRanges = log.state.listRemovedRanges();
+      if (query.isCommitted()) {
+        List<OffsetRange> ranges =
+            RangeSet.subtractRanges(unsearchedOffsets.listRanges(), removedRanges);
+        return ranges.isEmpty()
+            ? new LookupResult.Expired()
+            : new LookupResult.Undetermined(/* committed= */ true, ranges);
+      }
+      removedRanges.forEach(
+          range -> unsearchedOffsets.addRange(range.fromOffset(), range.toOffset()));
+      RangeSet possibleOffsets =
+          RangeSet.copyRanges(
+              RangeSet.intersectRanges(
+                  unsearchedOffsets.listRanges(), query.listUndecidedRanges()));
+      if (possibleOffsets.isEmpty()) {
+        return new LookupResult.Absent();
+      }
+      possibleOffsets.addRange(initialCommitOffset, Long.MAX_VALUE);
+      return new LookupResult.Undetermined(/* committed= */ false, possibleOffsets.listRanges());
     }
 
     void completeRunSearch() {
@@ -146,7 +188,7 @@ final class RequestFinder {
 
     private void checkEntry(long offset, @Nullable StoredEntry entry) {
       if (entry == null) {
-        exact &= offset < log.getStartOffset();
+        unsearchedOffsets.addRange(offset, offset + 1);
       } else if (isRequestedEntry(entry.batch().getBytes(), entry.entryIndex())) {
         lastOffsetDifference = offset - requestId;
         callback.accept(new LookupResult.Found(entry));

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.format.FileVerifier;
 import io.chainlog.storage.format.StoreFile;
@@ -112,16 +113,23 @@ final class Scrubber {
                       directory, run.file(), HintRun.COLUMN_COUNT, run.rowCount()),
               () -> store.hintMerger.repairRun(run)));
     }
+    for (ClientRun run : state.clients.getRuns()) {
+      for (StoreFile copy : run.listCopies()) {
+        targets.add(
+            new Target(
+                copy,
+                () -> state.clients.getRuns().contains(run),
+                () -> FileVerifier.createTreeVerifier(directory, copy),
+                () -> store.clientMerger.repairRun(run)));
+      }
+    }
     for (StoreFile file : store.checkpointer.listMirroredFiles()) {
       targets.add(
           new Target(
               file,
               () -> store.checkpointer.listMirroredFiles().contains(file),
               () -> FileVerifier.createChunkVerifier(directory, file),
-              () -> {
-                state.needsAllClients = true;
-                store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
-              }));
+              () -> store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW)));
     }
     return targets;
   }

@@ -1,5 +1,7 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.ClientPage;
+import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -7,9 +9,11 @@ import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
+import io.chainlog.storage.dedup.ClientQuery;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.index.DataFile;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -21,6 +25,7 @@ final class SharedFileLog implements LogStore {
   private final SharedFileStore store;
   private final LogReader reader;
   private final LogSweeper sweeper;
+  private final ClientImporter clientImporter;
   private LogPosition durablePosition;
 
   /** What the running round makes durable. A truncation lowers it. */
@@ -48,6 +53,7 @@ final class SharedFileLog implements LogStore {
     this.recordedCommitOffset = state.commitOffset;
     this.reader = new LogReader(store, this, state);
     this.sweeper = new LogSweeper(store, this, state);
+    this.clientImporter = new ClientImporter(store, this, state);
   }
 
   @Override
@@ -209,7 +215,7 @@ final class SharedFileLog implements LogStore {
 
   @Override
   public boolean isComplete() {
-    return state.uncoveredOffsets.isEmpty() && store.checkpointer.isDurable(fillCheckpointSequence);
+    return state.decidesAllRequests() && store.checkpointer.isDurable(fillCheckpointSequence);
   }
 
   @Override
@@ -226,8 +232,49 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
-  public long getHighestRequestId(byte[] buffer, int clientIdIndex, int clientIdLength) {
-    return state.clients.getHighestId(buffer, clientIdIndex, clientIdLength);
+  public boolean hasHighestRequestIds() {
+    return state.clients.highestIds.isComplete();
+  }
+
+  @Override
+  public boolean isNewRequest(
+      byte[] buffer, int clientIdIndex, int clientIdLength, long requestId) {
+    return store.state.clients.isNewId(
+        state.clients, buffer, clientIdIndex, clientIdLength, requestId);
+  }
+
+  @Override
+  public boolean isLatestRequest(
+      byte[] buffer, int clientIdIndex, int clientIdLength, long requestId) {
+    return store.state.clients.isLatestId(
+        state.clients, buffer, clientIdIndex, clientIdLength, requestId);
+  }
+
+  @Override
+  public void findHighestRequestId(byte[] clientId, Consumer<OptionalLong> callback) {
+    var query = new ClientQuery(state.clients, clientId, Long.MAX_VALUE);
+    Runnable answer =
+        () ->
+            callback.accept(
+                query.hasHighestId()
+                    ? OptionalLong.of(query.getHighestId())
+                    : OptionalLong.empty());
+    store.clientFinder.submitQuery(query, () -> runUnlessDeleted(answer));
+  }
+
+  @Override
+  public @Nullable ClientImport startClientImport(boolean exact) {
+    return clientImporter.startImport(exact);
+  }
+
+  @Override
+  public void exportClientPage(ClientPageRequest request, Consumer<ClientPage> callback) {
+    store.clientExporter.exportPage(this, request, callback);
+  }
+
+  @Override
+  public void abandonRequestIds(long fromOffset, long toOffset) {
+    clientImporter.abandonIds(new OffsetRange(fromOffset, toOffset));
   }
 
   @Override
@@ -256,20 +303,15 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
-  public List<byte[]> exportTrimState() {
-    return state.clients.exportTrimmedIds();
+  public void importStartOffset(long startOffset) {
+    if (startOffset <= state.commitOffset) {
+      sweeper.trimToBoundary(startOffset);
+    }
   }
 
-  @Override
-  public void importTrimState(long startOffset, List<byte[]> pages) {
-    if (startOffset > state.startOffset && startOffset <= state.commitOffset) {
-      pages.forEach(state.clients::importTrimmedIds);
-      if (state.uncoveredOffsets.overlapsRange(state.startOffset, startOffset)) {
-        fillCheckpointSequence = store.checkpointer.getNextSequence();
-      }
-      state.raiseStartOffset(startOffset);
-      store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
-    }
+  /** Records that the deduplication state covers more offsets, which is not durable yet. */
+  void recordCoverageChange() {
+    fillCheckpointSequence = store.checkpointer.getNextSequence();
   }
 
   /** Points the log at a copy of a batch that is missing or that moves out of another file. */
@@ -281,9 +323,9 @@ final class SharedFileLog implements LogStore {
     state.segments.removeBatch(batch);
     state.segments.addBatch(batch, dataFile, position);
     state.lastTimestampMs = Math.max(state.lastTimestampMs, batch.getTimestampMs());
-    if (state.uncoveredOffsets.overlapsRange(batch.getFirstOffset(), batch.getEndOffset())) {
-      state.coverBatch(batch);
-      fillCheckpointSequence = store.checkpointer.getNextSequence();
+    boolean wasIncomplete = !state.decidesAllRequests();
+    if (state.coverBatch(batch) && wasIncomplete) {
+      recordCoverageChange();
     }
   }
 

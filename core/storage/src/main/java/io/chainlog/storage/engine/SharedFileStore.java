@@ -46,6 +46,9 @@ public final class SharedFileStore implements NodeStore {
   final RequestFinder requestFinder;
   final Compactor compactor;
   final HintMerger hintMerger;
+  final ClientFinder clientFinder;
+  final ClientMerger clientMerger;
+  final ClientExporter clientExporter;
   private final Scrubber scrubber;
   private final DestructionRecorder destructionRecorder = new DestructionRecorder();
   private final ReplaceableTimer tickTimer;
@@ -79,6 +82,10 @@ public final class SharedFileStore implements NodeStore {
     this.requestFinder = new RequestFinder(this);
     this.compactor = new Compactor(this);
     this.hintMerger = new HintMerger(this);
+    this.clientFinder = new ClientFinder(state, directory, tasks);
+    this.clientMerger = new ClientMerger(this, state, options.dataFileBytes());
+    this.clientExporter = new ClientExporter(this);
+    state.clients.setCacheBytes(options.clientCacheBytes());
     this.scrubber = new Scrubber(this, random.nextInt(Integer.MAX_VALUE));
     state.logs.forEach((logId, log) -> logs.put(logId, new SharedFileLog(this, log)));
   }
@@ -209,6 +216,7 @@ public final class SharedFileStore implements NodeStore {
     }
     ticksSinceSync = 0;
     cache.evictBatches();
+    clientFinder.startTask();
     getListener().handleSync();
   }
 
@@ -218,6 +226,8 @@ public final class SharedFileStore implements NodeStore {
       getListener().handleSync();
     }
     hintMerger.startMerges();
+    clientMerger.startMerges();
+    clientExporter.handleCheckpoint();
     resumeBackgroundWork();
   }
 

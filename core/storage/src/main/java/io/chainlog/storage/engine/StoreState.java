@@ -1,7 +1,10 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.storage.dedup.ClientIndex;
+import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintIndex;
 import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.dedup.LogClients;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.DataFile;
 import java.util.ArrayList;
@@ -21,8 +24,10 @@ final class StoreState {
   final Set<DataFile> dataFiles = new LinkedHashSet<>();
   final HintIndex hints = new HintIndex();
 
-  /** One file of all clients, followed by files of changes. */
-  final List<StoreFile> clientFiles = new ArrayList<>();
+  final ClientIndex clients;
+
+  /** The client files of a checkpoint of format version 1, until recovery has converted them. */
+  final List<StoreFile> version1ClientFiles = new ArrayList<>();
 
   /** Files that the last checkpoint may refer to, which are deleted after the next one. */
   final List<StoreFile> retiredFiles = new ArrayList<>();
@@ -38,14 +43,15 @@ final class StoreState {
   /** The next number for a file of any kind but the stream's. */
   long nextFileNumber;
 
-  /** Whether the next checkpoint must write all clients, because no list of changes will do. */
-  boolean needsAllClients;
+  /** The next number under which a new replica's rows are stored in the client index. */
+  int nextIndexId;
 
-  /** The items in all client files, which recovery must merge. */
-  long clientItemCount;
+  /** The client runs that this process has abandoned. */
+  long lostClientRunCount;
 
   StoreState(long storageId) {
     this.storageId = storageId;
+    this.clients = new ClientIndex(storageId);
   }
 
   StoreFile getFile(StoreFile.Kind kind, long number) {
@@ -63,14 +69,21 @@ final class StoreState {
   }
 
   LogState openLog(int logId) {
-    return logs.computeIfAbsent(logId, _ -> new LogState(logId, storageId, hints));
+    LogState log = logs.get(logId);
+    return log != null ? log : addLog(logId, clients.createClients(nextIndexId));
+  }
+
+  LogState addLog(int logId, LogClients logClients) {
+    var log = new LogState(logId, logClients, clients, hints);
+    nextIndexId = Math.max(nextIndexId, logClients.indexId + 1);
+    logs.put(logId, log);
+    return log;
   }
 
   void deleteLog(int logId) {
     LogState log = logs.remove(logId);
     if (log != null) {
       log.segments.removeRange(0, Long.MAX_VALUE);
-      needsAllClients = true;
     }
   }
 
@@ -92,5 +105,25 @@ final class StoreState {
       logs.values()
           .forEach(log -> log.uncoveredOffsets.addRange(log.startOffset, log.commitOffset));
     }
+  }
+
+  /** Drops a damaged run if it is still in use. All ids must then be read or imported again. */
+  void abandonClientRun(ClientRun run) {
+    if (clients.getRuns().contains(run)) {
+      LOGGER.warn(
+          "file={} and its mirror are damaged, rebuilding the client index", run.file().name());
+      clients.replaceRuns(List.of(run), List.of());
+      retireClientRun(run);
+      lostClientRunCount++;
+      uncoverAllClients();
+    }
+  }
+
+  void uncoverAllClients() {
+    logs.values().forEach(log -> log.clients.uncoverRange(0, log.commitOffset));
+  }
+
+  void retireClientRun(ClientRun run) {
+    retiredFiles.addAll(run.listCopies());
   }
 }

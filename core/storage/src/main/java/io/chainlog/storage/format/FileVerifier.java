@@ -52,6 +52,13 @@ public final class FileVerifier {
         });
   }
 
+  /** Creates a verifier of one copy of a tree file. */
+  public static FileVerifier createTreeVerifier(StorageDirectory directory, StoreFile file) {
+    var pages = new TreeFileReader(directory, List.of(file));
+    return new FileVerifier(
+        position -> pages.verifyPage((int) (position / TreePage.BYTES)) ? TreePage.BYTES : 0);
+  }
+
   /** Creates a verifier of one copy of a mirrored file. */
   public static FileVerifier createChunkVerifier(StorageDirectory directory, StoreFile file) {
     var chunks = new MirroredFileReader(directory, List.of(file));

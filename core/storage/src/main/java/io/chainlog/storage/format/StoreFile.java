@@ -22,10 +22,13 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
     COPY(3, "copy.data"),
     COPY_INDEX(4, "copy.index"),
     HINTS(5, "hints"),
+    /** Only format version 1 has these two kinds. */
     CLIENTS(6, "clients"),
     CLIENTS_MIRROR(7, "clients.mirror"),
     CHECKPOINT(8, "checkpoint"),
-    CHECKPOINT_MIRROR(9, "checkpoint.mirror");
+    CHECKPOINT_MIRROR(9, "checkpoint.mirror"),
+    CLIENT_RUN(10, "ids"),
+    CLIENT_RUN_MIRROR(11, "ids.mirror");
 
     private final int code;
     private final String extension;
@@ -65,6 +68,7 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
           case STREAM -> Kind.STREAM_INDEX;
           case COPY -> Kind.COPY_INDEX;
           case CLIENTS -> Kind.CLIENTS_MIRROR;
+          case CLIENT_RUN -> Kind.CLIENT_RUN_MIRROR;
           case CHECKPOINT -> Kind.CHECKPOINT_MIRROR;
           default -> throw new IllegalStateException("file=" + name + " has no companion");
         };

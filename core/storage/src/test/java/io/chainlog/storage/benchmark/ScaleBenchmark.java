@@ -50,6 +50,7 @@ final class ScaleBenchmark {
             defaults.checkpointDelayMs(),
             defaults.cacheBytes(),
             defaults.hintTableEntries(),
+            defaults.clientCacheBytes(),
             defaults.reservedDiskBytes(),
             defaults.scrubBytesPerSecond());
     long startNanos = System.nanoTime();

@@ -39,7 +39,7 @@ final class WarmUpCluster implements AutoCloseable {
 
         @Override
         public StorageOptions getStorageOptions() {
-          return new StorageOptions(1 << 20, 500, 16 << 10, 1024, 4 << 20, 512 << 10);
+          return new StorageOptions(1 << 20, 500, 16 << 10, 1024, 1 << 20, 4 << 20, 512 << 10);
         }
       };
 

@@ -22,6 +22,13 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
               isCurrentEnd(sent, range.latestOffset())
                   && range.startOffset() <= sent.log().getTrimOffset();
           case Response.QueryResult result -> isValidResult(sent, result.value());
+          case Response.Refused refused
+              when refused.code() == ErrorCode.REQUEST_EXPIRED
+                  && sent.request() instanceof Request.FindRequest query -> {
+            CommittedEntry entry =
+                sent.log().findEntry(new RequestKey(query.clientId(), query.requestId()));
+            yield entry != null && entry.offset() < sent.log().getTrimOffset();
+          }
           case Response.Refused refused ->
               refused.code() != ErrorCode.OFFSET_OUT_OF_RANGE || isPastEnd(sent);
           default -> true;
@@ -67,9 +74,7 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
       case Request.FindRequest query -> {
         CommittedEntry entry = log.findEntry(new RequestKey(query.clientId(), query.requestId()));
         yield value == -1
-            ? entry == null
-                || entry.offset() >= sent.committedAtSend()
-                || entry.offset() < log.getTrimOffset()
+            ? entry == null || entry.offset() >= sent.committedAtSend()
             : entry != null && entry.offset() == value;
       }
       case Request.FindTimestamp query -> isFirstAtTimestamp(sent, query.timestampMs(), value);

@@ -34,8 +34,7 @@ final class RequestOccupiesOneOffset extends Invariant {
           original);
     } else if (refused.code() == ErrorCode.REQUEST_EXPIRED) {
       requireThat(
-          key.requestId() <= log.findHighestRequestId(key.clientId(), log.getTrimOffset())
-              && (original == null || original.offset() < log.getTrimOffset()),
+          original != null && original.offset() < log.getTrimOffset(),
           "%s refused %s as expired with trimOffset=%d and original=%s",
           node,
           key,

@@ -12,8 +12,8 @@ import java.util.Set;
 
 /**
  * P8: a process answers for a log only after a controller has listed that very incarnation as
- * serving, a head lacks no committed entry, and no controller publishes a second version of an
- * epoch.
+ * serving or as head, a head lacks no committed entry, and no controller publishes a second version
+ * of an epoch.
  */
 final class ReturningNodeCatchesUp extends Invariant {
   private record Replica(int logId, NodeIdentity identity) {}
@@ -35,7 +35,10 @@ final class ReturningNodeCatchesUp extends Invariant {
         known,
         chain);
     for (ChainMember member : chain.members()) {
-      if (member.state() == ChainMember.State.SERVING) {
+      boolean isHead =
+          chain.mode() == ChainConfiguration.Mode.RUNNING
+              && member.equals(chain.members().getFirst());
+      if (isHead || member.state() == ChainMember.State.SERVING) {
         servingReplicas.add(new Replica(chain.logId(), member.identity()));
       }
     }

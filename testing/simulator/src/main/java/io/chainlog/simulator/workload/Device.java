@@ -12,6 +12,7 @@ import io.chainlog.simulator.invariant.RequestKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /** An application that appends to one log through the client library, and checks its results. */
 public final class Device {
@@ -20,7 +21,7 @@ public final class Device {
   private final String clientId;
   private final LogName logName;
   private final ReferenceLog log;
-  private final long requestIdMask;
+  private final LongUnaryOperator requestIdOfAppend;
   private final List<RequestKey> retryableKeys = new ArrayList<>();
   private final List<RequestKey> refusedKeys = new ArrayList<>();
   private long submittedCount;
@@ -28,20 +29,20 @@ public final class Device {
   private int acknowledgedCount;
 
   /**
-   * The id of the n-th append is {@code n ^ requestIdMask}, so only a mask of 0 keeps the order.
+   * Creates a device. {@code requestIdOfAppend} maps the number of each append to a distinct id.
    */
   public Device(
       SimulatedCluster cluster,
       ClientMachine machine,
       String clientId,
       int logIndex,
-      long requestIdMask) {
+      LongUnaryOperator requestIdOfAppend) {
     this.cluster = cluster;
     this.client = machine.createClient(clientId);
     this.clientId = clientId;
     this.logName = new LogName(Operator.TOPIC, logIndex);
     this.log = cluster.getChecker().getLog(cluster.getChains().get(logIndex).logId());
-    this.requestIdMask = requestIdMask;
+    this.requestIdOfAppend = requestIdOfAppend;
   }
 
   public int getPendingCount() {
@@ -53,7 +54,7 @@ public final class Device {
   }
 
   public void submitAppend() {
-    var key = new RequestKey(clientId, submittedCount++ ^ requestIdMask);
+    var key = new RequestKey(clientId, requestIdOfAppend.applyAsLong(submittedCount++));
     cluster.getChecker().recordSubmission(log.getLogId(), key);
     sendAppend(
         key,

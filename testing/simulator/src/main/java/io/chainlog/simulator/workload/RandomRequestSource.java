@@ -19,6 +19,10 @@ final class RandomRequestSource {
   static final String MACHINE = "wire-client";
 
   private static final int CLIENT_COUNT = 3;
+
+  /** These clients are rarely in the client cache of a store. */
+  private static final int RARE_CLIENT_COUNT = 100;
+
   private static final int REQUEST_ID_RANGE = 60;
 
   private final SimulatedCluster cluster;
@@ -87,7 +91,10 @@ final class RandomRequestSource {
     if (log.getCommitOffset() > 0 && loop.drawChance(0.3)) {
       return log.getEntry(random.nextLong(log.getCommitOffset())).key();
     }
-    // The range moves, so that some ids stay above the highest trimmed one.
+    if (loop.drawChance(0.1)) {
+      return new RequestKey(MACHINE + random.nextInt(RARE_CLIENT_COUNT), random.nextInt(2));
+    }
+    // The range moves, so that some ids stay above the highest one.
     long lowestId = loop.drawChance(0.5) ? 0 : loop.getNowNanos() / EventLoop.convertMillis(50);
     return new RequestKey(
         MACHINE + random.nextInt(CLIENT_COUNT), lowestId + random.nextLong(REQUEST_ID_RANGE));

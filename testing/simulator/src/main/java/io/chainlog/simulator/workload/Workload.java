@@ -6,6 +6,7 @@ import io.chainlog.simulator.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** The clients of a random run: devices and readers on the client library, and random requests. */
 public final class Workload {
@@ -34,14 +35,13 @@ public final class Workload {
       machines.add(new ClientMachine(cluster, "client" + index, appendTimeout));
     }
     for (int index = logCount + random.nextInt(2); index > 0; index--) {
-      long requestIdMask = loop.drawChance(0.3) ? random.nextLong(64) : 0;
       devices.add(
           new Device(
               cluster,
               loop.drawElement(machines),
               "device" + index,
               index % logCount,
-              requestIdMask));
+              drawRequestIdScheme()));
     }
     if (loop.drawChance(0.6)) {
       readers.add(new TailingReader(cluster, loop.drawElement(machines), random.nextInt(logCount)));
@@ -69,7 +69,9 @@ public final class Workload {
   public void submitFinalAppends() {
     var machine = new ClientMachine(cluster, "final-client", ClientOptions.UNLIMITED_TIMEOUT);
     for (int logIndex = 0; logIndex < cluster.getShape().logCount(); logIndex++) {
-      var device = new Device(cluster, machine, "final-device" + finalDevices.size(), logIndex, 0);
+      var device =
+          new Device(
+              cluster, machine, "final-device" + finalDevices.size(), logIndex, number -> number);
       finalDevices.add(device);
       device.submitAppend();
     }
@@ -83,6 +85,20 @@ public final class Workload {
 
   public void checkRefusedAppends() {
     devices.forEach(Device::checkRefusedAppends);
+  }
+
+  /** Draws consecutive, shuffled, sparse or random ids, or consecutive ids in random blocks. */
+  private LongUnaryOperator drawRequestIdScheme() {
+    long shuffleMask = loop.getRandom().nextLong(64);
+    // Multiplication by an odd number is a permutation modulo any power of two.
+    long multiplier = loop.getRandom().nextLong() | 1;
+    return switch (loop.getRandom().nextInt(8)) {
+      case 0, 1 -> number -> number ^ shuffleMask;
+      case 2 -> number -> number * (2 + shuffleMask);
+      case 3 -> number -> (number * multiplier) & Long.MAX_VALUE;
+      case 4 -> number -> ((((1 + number / 16) * multiplier) << 4) & Long.MAX_VALUE) + number % 16;
+      default -> number -> number;
+    };
   }
 
   private void runLoadTimer() {

@@ -202,7 +202,7 @@ class FencingScenarioTest extends Scenario {
 
   private void assertNoResendAfterMiddleCrash(SimulatedNode lateNode) {
     var machine = new ClientMachine(cluster, "device-machine", ClientOptions.UNLIMITED_TIMEOUT);
-    var device = new Device(cluster, machine, "device", 0, 0);
+    var device = new Device(cluster, machine, "device", 0, number -> number);
     nodeB.pauseProcess();
     for (int count = 0; count < 1_200; count++) {
       device.submitAppend();

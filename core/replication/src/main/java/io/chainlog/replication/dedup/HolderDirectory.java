@@ -1,0 +1,16 @@
+package io.chainlog.replication.dedup;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import java.util.List;
+
+/** The other replicas of one log, which may be members, learners or neither. */
+public interface HolderDirectory {
+  /** Returns the epoch of the present configuration. */
+  long getEpoch();
+
+  /** Returns the other members, and then the other holders. */
+  List<NodeIdentity> listHolders();
+
+  void sendMessage(NodeIdentity holder, PeerMessage message);
+}

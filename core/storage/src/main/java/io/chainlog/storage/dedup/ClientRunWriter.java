@@ -1,0 +1,101 @@
+package io.chainlog.storage.dedup;
+
+import io.chainlog.storage.dedup.ClientKey.Kind;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.format.TreeFileWriter;
+import io.chainlog.storage.format.TreeRow;
+import io.chainlog.storage.io.StorageDirectory;
+import java.io.IOException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one run in bounded steps, which block. After an exception it starts again. */
+public final class ClientRunWriter {
+  private static final int STEP_BYTES = 256 << 10;
+
+  interface SourceFactory {
+    IdRange.Source openSource() throws IOException;
+  }
+
+  private record Progress(IdRowEncoder rows, TreeFileWriter output) {}
+
+  private final StoreFile file;
+  private final SourceFactory sourceFactory;
+  private @Nullable Progress progress;
+  private long byteCount;
+
+  ClientRunWriter(StoreFile file, SourceFactory sourceFactory) {
+    this.file = file;
+    this.sourceFactory = sourceFactory;
+  }
+
+  /** Prepares the union of the reader's runs, without the rows of deleted replicas. */
+  public static ClientRunWriter prepareMerge(
+      StoreFile file, ClientRunReader reader, Set<Integer> liveIndexIds) {
+    return new ClientRunWriter(
+        file,
+        () -> {
+          reader.seekRange(ClientKey.createSectionStart(0, Kind.HIGHEST), 0);
+          return () -> {
+            IdRange range = reader.readRange();
+            while (range != null && !liveIndexIds.contains(range.key().getIndexId())) {
+              int nextIndexId = range.key().getIndexId() + 1;
+              reader.seekRange(ClientKey.createSectionStart(nextIndexId, Kind.HIGHEST), 0);
+              range = reader.readRange();
+            }
+            return range;
+          };
+        });
+  }
+
+  /** Prepares a run in which every id up to its client's highest imported id is committed. */
+  public static ClientRunWriter prepareExpiry(StoreFile file, ClientRunReader reader, int indexId) {
+    ClientKey start = ClientKey.createSectionStart(indexId, Kind.IMPORTED_HIGHEST);
+    return new ClientRunWriter(
+        file,
+        () -> {
+          reader.seekRange(start, 0);
+          return () -> {
+            for (IdRange range; (range = reader.readRangeInSection(start)) != null; ) {
+              if (range.key().getKind() == Kind.IMPORTED_HIGHEST) {
+                return range.deriveRange(indexId, Kind.EXACT);
+              }
+            }
+            return null;
+          };
+        });
+  }
+
+  /** Returns the output. Its size is 0 until the last step has run. */
+  public ClientRun getRun() {
+    return new ClientRun(file, byteCount);
+  }
+
+  /** Runs all steps. */
+  public void writeRun(StorageDirectory directory) throws IOException {
+    for (boolean finished = false; !finished; ) {
+      finished = writeRows(directory);
+    }
+  }
+
+  /** Runs one step, and returns whether the run is complete and synced. */
+  public boolean writeRows(StorageDirectory directory) throws IOException {
+    Progress current = progress;
+    progress = null;
+    if (current == null) {
+      var rows = new IdRowEncoder(sourceFactory.openSource());
+      current = new Progress(rows, new TreeFileWriter(directory, file));
+    }
+    for (int stepBytes = 0; stepBytes < STEP_BYTES; ) {
+      TreeRow row = current.rows.encodeRow();
+      if (row == null) {
+        byteCount = current.output.finishFile();
+        return true;
+      }
+      current.output.addRow(row);
+      stepBytes += row.key().length + row.value().length;
+    }
+    progress = current;
+    return false;
+  }
+}

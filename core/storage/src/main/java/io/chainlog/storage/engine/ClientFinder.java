@@ -1,0 +1,82 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.storage.dedup.ClientQuery;
+import io.chainlog.storage.dedup.ClientRunReader;
+import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the queries of the client index. Concurrent queries share one task and its pages. */
+final class ClientFinder {
+  private static final int MAX_TASK_COUNT = 4;
+  private static final int MAX_QUERIES_PER_TASK = 256;
+
+  private record WaitingQuery(ClientQuery query, Runnable callback) {}
+
+  private final StoreState state;
+  private final StorageDirectory directory;
+  private final TaskRunner tasks;
+  private final ArrayDeque<WaitingQuery> waitingQueries = new ArrayDeque<>();
+  private int taskCount;
+
+  ClientFinder(StoreState state, StorageDirectory directory, TaskRunner tasks) {
+    this.state = state;
+    this.directory = directory;
+    this.tasks = tasks;
+  }
+
+  /** Runs {@code callback} once {@code query} has its results, never inside this call. */
+  void submitQuery(ClientQuery query, Runnable callback) {
+    waitingQueries.add(new WaitingQuery(query, callback));
+    startTask();
+  }
+
+  /** Starts the waiting queries. Prefetches run only while no other query does. */
+  void startTask() {
+    if (taskCount == 0 && waitingQueries.isEmpty()) {
+      for (ClientQuery query;
+          waitingQueries.size() < MAX_QUERIES_PER_TASK
+              && (query = state.clients.pollPrefetch()) != null; ) {
+        waitingQueries.add(new WaitingQuery(query, () -> {}));
+      }
+    }
+    if (taskCount == MAX_TASK_COUNT || waitingQueries.isEmpty()) {
+      return;
+    }
+    var group = new ArrayList<WaitingQuery>();
+    while (group.size() < MAX_QUERIES_PER_TASK && !waitingQueries.isEmpty()) {
+      group.add(waitingQueries.remove());
+    }
+    taskCount++;
+    searchRuns(group);
+  }
+
+  private void searchRuns(List<WaitingQuery> group) {
+    List<ClientQuery> queries = group.stream().map(WaitingQuery::query).toList();
+    queries.forEach(state.clients::startQuery);
+    var reader = new ClientRunReader(directory, state.clients.getRuns());
+    tasks.runRead(
+        Lane.READER,
+        () -> {
+          ClientQuery.searchRuns(reader, queries);
+          return group;
+        },
+        this::completeQueries,
+        () -> {
+          // Either the run is damaged, or a merge has replaced it since the search started.
+          state.abandonClientRun(reader.getUnreadableRun());
+          searchRuns(group);
+        });
+  }
+
+  private void completeQueries(List<WaitingQuery> group) {
+    taskCount--;
+    startTask();
+    for (WaitingQuery waiting : group) {
+      state.clients.completeQuery(waiting.query);
+      waiting.callback.run();
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.cluster.ClientPage;
+import io.chainlog.cluster.ClientPageRequest;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.storage.RequestIndex.ClientImport;
+import io.chainlog.storage.dedup.ClientPageCodec;
+import io.chainlog.storage.dedup.ClientRun;
+import io.chainlog.storage.dedup.ClientRunReader;
+import io.chainlog.storage.dedup.ClientRunWriter;
+import io.chainlog.storage.dedup.LogClients;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.index.RangeSet;
+import io.chainlog.storage.io.StorageExecutor.Lane;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one log's client index cover offsets without their entries: from the pages of other
+ * replicas or, once an operator has given the entries up, from the highest ids alone.
+ */
+final class ClientImporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientImporter.class);
+
+  /** Each page becomes a run. Above this number of runs, exact ids wait for the merges. */
+  private static final int MAX_RUN_COUNT = 48;
+
+  private final SharedFileStore store;
+  private final SharedFileLog log;
+  private final LogState state;
+  private final LogClients clients;
+  private boolean abandoning;
+
+  ClientImporter(SharedFileStore store, SharedFileLog log, LogState state) {
+    this.store = store;
+    this.log = log;
+    this.state = state;
+    this.clients = state.clients;
+  }
+
+  @Nullable ClientImport startImport(boolean exact) {
+    List<OffsetRange> ranges = listNeededRanges(exact);
+    return ranges.isEmpty()
+        ? null
+        : new Transfer(new ClientPageRequest(exact, ranges, new byte[0]));
+  }
+
+  void abandonIds(OffsetRange range) {
+    List<OffsetRange> ranges =
+        state.selectRangesWithoutEntries(
+            RangeSet.intersectRanges(clients.exactIds.listUncoveredRanges(), List.of(range)));
+    if (abandoning || ranges.isEmpty()) {
+      return;
+    }
+    abandoning = true;
+    List<OffsetRange> rangesWithoutHighestIds = clients.highestIds.listUncoveredRanges();
+    long lostRunCount = store.state.lostClientRunCount;
+    var reader = new ClientRunReader(store.directory, store.state.clients.getRuns());
+    var writer = ClientRunWriter.prepareExpiry(allocateFile(), reader, clients.indexId);
+    store.clientMerger.writeRun(
+        reader,
+        writer,
+        written -> {
+          abandoning = false;
+          if (!written
+              || lostRunCount != store.state.lostClientRunCount
+              || !rangesWithoutHighestIds.equals(clients.highestIds.listUncoveredRanges())) {
+            store.state.retireClientRun(writer.getRun());
+            return;
+          }
+          LOGGER.warn(
+              "logId={}: gave up the request ids of ranges={}; retries of ranges={} are not detected",
+              state.logId,
+              ranges,
+              RangeSet.intersectRanges(ranges, rangesWithoutHighestIds));
+          addRun(writer.getRun());
+          coverRanges(/* exact= */ false, ranges);
+          coverRanges(/* exact= */ true, ranges);
+        });
+  }
+
+  private List<OffsetRange> listNeededRanges(boolean exact) {
+    if (clients.getCoverage(exact).isComplete()) {
+      return List.of();
+    }
+    List<OffsetRange> rangesWithoutHighestIds = clients.highestIds.listUncoveredRanges();
+    if (!exact) {
+      return rangesWithoutHighestIds;
+    }
+    List<OffsetRange> ranges =
+        RangeSet.subtractRanges(clients.exactIds.listUncoveredRanges(), rangesWithoutHighestIds);
+    // The rebuild reads the ids of held entries, and lookups use their hints meanwhile.
+    return state.selectRangesWithoutEntries(ranges).isEmpty() ? List.of() : ranges;
+  }
+
+  private StoreFile allocateFile() {
+    return store.state.allocateFile(StoreFile.Kind.CLIENT_RUN);
+  }
+
+  private void addRun(ClientRun run) {
+    store.state.clients.replaceRuns(List.of(), List.of(run));
+    store.clientMerger.startMerges();
+  }
+
+  private void coverRanges(boolean exact, List<OffsetRange> ranges) {
+    ranges.forEach(clients.getCoverage(exact)::coverWrittenRange);
+    log.recordCoverageChange();
+    store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
+  }
+
+  /** Covers the ranges that the source of every page has covered. */
+  private final class Transfer implements ClientImport {
+    private final ClientPageRequest firstRequest;
+    private @Nullable ClientPageRequest nextRequest;
+    private long lostRunCount = store.state.lostClientRunCount;
+
+    Transfer(ClientPageRequest firstRequest) {
+      this.firstRequest = firstRequest;
+      this.nextRequest = firstRequest;
+    }
+
+    @Override
+    public @Nullable ClientPageRequest getNextRequest() {
+      return nextRequest;
+    }
+
+    @Override
+    public boolean isUseful() {
+      List<OffsetRange> neededRanges = listNeededRanges(firstRequest.exact());
+      return nextRequest != null
+          && (nextRequest.resumeKey().length == 0
+              ? nextRequest.ranges().equals(neededRanges)
+              : !RangeSet.intersectRanges(nextRequest.ranges(), neededRanges).isEmpty());
+    }
+
+    @Override
+    public void importPage(ClientPage page, Consumer<Boolean> callback) {
+      boolean exact = firstRequest.exact();
+      List<OffsetRange> ranges =
+          RangeSet.intersectRanges(Objects.requireNonNull(nextRequest).ranges(), page.ranges());
+      boolean mustWait =
+          exact && (store.isDiskFull() || store.state.clients.getRuns().size() > MAX_RUN_COUNT);
+      if (mustWait || ranges.isEmpty() || !log.containsPosition(page.endPosition())) {
+        log.deferTask(() -> callback.accept(false));
+        return;
+      }
+      var writer =
+          ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows());
+      store.tasks.runRead(
+          Lane.COPY,
+          () -> {
+            writer.writeRun(store.directory);
+            return writer.getRun();
+          },
+          run -> {
+            clients.raiseIndexedEndOffset(page.endPosition().offset());
+            addRun(run);
+            advanceRequest(new ClientPageRequest(exact, ranges, page.resumeKey()));
+            log.runUnlessDeleted(() -> callback.accept(true));
+          },
+          () -> {
+            LOGGER.warn("logId={}: ignoring a malformed page of a client index", state.logId);
+            store.state.retireClientRun(writer.getRun());
+            log.runUnlessDeleted(() -> callback.accept(false));
+          });
+    }
+
+    private void advanceRequest(ClientPageRequest request) {
+      if (lostRunCount != store.state.lostClientRunCount) {
+        // The lost run may have held an earlier page.
+        lostRunCount = store.state.lostClientRunCount;
+        nextRequest = firstRequest;
+      } else if (request.resumeKey().length > 0) {
+        nextRequest = request;
+      } else {
+        nextRequest = null;
+        coverRanges(request.exact(), request.ranges());
+      }
+    }
+  }
+}

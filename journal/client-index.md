@@ -1,0 +1,35 @@
+# An exact client index in bounded memory
+
+## Problem
+
+1.0.0 kept two numbers for each client of each log in one hash table: the highest request id and the highest trimmed one.
+
+- The table never evicted. Nodes ran out of memory at 12 million client ids, and again after every restart.
+- Every id at or below the highest trimmed one was refused as expired. With random ids that was 4,992 of 5,000 new events.
+- Every id below the highest searched all hint files, also when a process counted upwards from a random first id.
+- The table was built only from entries, so a replacement could not be head until it had copied the whole log.
+
+## Options
+
+They were compared by arithmetic. Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| A row for each client and block of ids, and a set of trimmed ids written by the trim | A client with random ids has one row for each entry, so the table that a joiner needs is as large as the log's entry count. A trim still reads everything that it removes. |
+| At most eight id intervals for each client, merged when there are more | Small, but after a few restarts a new random block falls inside a merged interval and reads the disk for every append. It cannot say which ids were trimmed. |
+| Keep the hints of trimmed entries | 16 bytes an entry for ever, and a hash collision refuses a new event. |
+| **The exact set of all committed ids**, as ranges in sorted runs, with the highest ids in a section of their own | Chosen. |
+
+The set only grows, which removes most of the protocol. Runs merge by union, an import needs no snapshot and may change its source,
+and a trim does not concern it. "Expired" is "in the set, and no entry has it". The search that proves an id absent also finds the next
+used id, so the cache can hold a range of free ids below the highest.
+
+The cost is disk space that retention does not free: nothing for consecutive ids, and one to seven bytes an entry otherwise, twice
+because the runs are mirrored. No exact representation of sparse ids avoids that.
+
+## Wrong guesses
+
+- The first plan imported only the exact set. For ids with gaps that is gigabytes on a 2 TB log, so the highest ids go first, and
+  the holders answer lookups until the rest has arrived.
+- A free range was cached from the id after the client's latest. When that id was the one just found committed, it became "free". The
+  random test of id kinds and the store's model test both found it on their first run.
