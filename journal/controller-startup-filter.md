@@ -45,6 +45,19 @@ checksum error, all controllers can have one at once, and all would then be empt
 cuts the log there, which is a rollback and so already handled. Other damage sets the directory aside. The `identity`
 file stays, so a group that has lost a majority waits for the operator and never forms a new cluster.
 
+"A rollback and so already handled" was wrong for two controllers at once: the filter tolerates one rollback that nobody can
+see, and one flipped bit on each of two controllers lost a committed decision. Damage that can be seen now counts as an empty
+disk. The options for telling it from a torn write:
+
+| Option | Result |
+| --- | --- |
+| Every bad entry is damage | Safe, but after a power loss one torn write and one dead machine leave five controllers without a leader. |
+| Damage only if an intact entry follows | Misses a flipped bit in the last entry. |
+| Also if the bad entry has its first byte and its checksum | Chosen. A torn entry with both ends and a lost middle counts as damage, which only costs availability. |
+
+Ratis cuts the segment when it starts, so a second restart would see an intact log. A `refilling` file keeps the evidence.
+It also closes an older hole: an emptied controller that restarted halfway through its refill counted as intact.
+
 ## Restoring a majority
 
 Rewriting the log with a new member list and a higher term was the first plan. It would let a lost controller return with

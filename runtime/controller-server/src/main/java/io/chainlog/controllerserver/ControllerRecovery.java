@@ -1,8 +1,8 @@
 package io.chainlog.controllerserver;
 
 import io.chainlog.controllerserver.filter.EntryId;
-import io.chainlog.controllerserver.storage.ControllerDirectory;
-import io.chainlog.controllerserver.storage.DirectoryIdentity;
+import io.chainlog.controllerserver.raft.ControllerDirectory;
+import io.chainlog.controllerserver.raft.DirectoryIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -32,6 +32,7 @@ public final class ControllerRecovery {
         long groupId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         directory.replaceIdentity(
             new DirectoryIdentity(identity.controllerId(), groupId, lastEntry.term()));
+        directory.acceptIntactPrefix();
       }
       return List.of(
           "The log of %s, which ends at term %d and index %d, becomes the whole history."

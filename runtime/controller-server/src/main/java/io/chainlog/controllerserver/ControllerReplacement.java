@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
-import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 
 /** Runs an operator's request to replace one member of the Raft group, on the leader. */
 final class ControllerReplacement {
@@ -69,7 +69,7 @@ final class ControllerReplacement {
 
   private static Failure describeFailure(ControllerPeer added, Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof ReconfigurationTimeoutException
+    return cause instanceof TimeoutException
         ? new Failure(
             Code.FAILED_PRECONDITION,
             "controller '%s' does not answer at %s; start it with the new controller list first"

@@ -133,6 +133,11 @@ final class CoreDriver implements ReplicatedState {
   }
 
   @Override
+  public CompletableFuture<Void> probeProgress() {
+    return CompletableFuture.runAsync(() -> {}, scheduler);
+  }
+
+  @Override
   public void handleFailure(Throwable failure) {
     failureHandler.accept(failure);
   }

@@ -1,5 +1,6 @@
 package io.chainlog.server;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -12,6 +13,7 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
 import io.chainlog.controllerserver.warmup.CoreWarmUp;
 import io.chainlog.node.warmup.NodeWarmUp;
+import org.slf4j.LoggerFactory;
 
 /**
  * Logs to standard error at the level in {@code CHAINLOG_LOG_LEVEL}. It is code because parsing an
@@ -20,6 +22,8 @@ import io.chainlog.node.warmup.NodeWarmUp;
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
   /** The system property that holds the level to use when the environment sets none. */
   public static final String DEFAULT_LEVEL_PROPERTY = "chainlog.log.level";
+
+  private static final int MAX_QUEUED_LINES = 8192;
 
   // Control characters are replaced so that a client id or topic name cannot forge a line.
   private static final String PATTERN =
@@ -34,10 +38,17 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     encoder.setContext(context);
     encoder.setPattern(PATTERN);
     encoder.start();
-    var appender = new ConsoleAppender<ILoggingEvent>();
+    var console = new ConsoleAppender<ILoggingEvent>();
+    console.setContext(context);
+    console.setTarget("System.err");
+    console.setEncoder(encoder);
+    console.start();
+    // A blocked standard error drops lines, and never blocks the thread of a state machine.
+    var appender = new AsyncAppender();
     appender.setContext(context);
-    appender.setTarget("System.err");
-    appender.setEncoder(encoder);
+    appender.setNeverBlock(true);
+    appender.setQueueSize(MAX_QUEUED_LINES);
+    appender.addAppender(console);
     appender.addFilter(
         new Filter<>() {
           @Override
@@ -56,7 +67,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     Level defaultLevel = Level.toLevel(System.getProperty(DEFAULT_LEVEL_PROPERTY), Level.INFO);
     Level level = Level.toLevel(System.getenv("CHAINLOG_LOG_LEVEL"), defaultLevel);
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
-    root.addAppender(appender);
+    // A command that is no server logs only errors, and exits without a flush.
+    root.addAppender(defaultLevel.equals(Level.ERROR) ? console : appender);
     root.setLevel(level.isGreaterOrEqual(Level.WARN) ? level : Level.WARN);
     // Ratis warns about every retry to a stopped peer. The controller logs what matters itself.
     context
@@ -64,5 +76,12 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
     context.getLogger("io.chainlog").setLevel(level);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Waits for at most a second until the queued lines are written. */
+  public static void flushLog() {
+    if (LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
+      context.stop();
+    }
   }
 }

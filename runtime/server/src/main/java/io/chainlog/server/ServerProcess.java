@@ -27,6 +27,7 @@ public final class ServerProcess {
                     runReportingFailure(
                         () -> {
                           server.close();
+                          LoggingConfigurator.flushLog();
                           return 0;
                         })),
             "shutdown"));
@@ -68,6 +69,7 @@ public final class ServerProcess {
     try {
       return action.call();
     } catch (Exception | Error e) {
+      LoggingConfigurator.flushLog();
       System.err.println(ErrorMessages.formatErrorLine(e));
       return 1;
     }

@@ -48,7 +48,11 @@ public final class Main {
     // Library warnings would break the rule that a failure prints one line.
     boolean runsServer = arguments.length > 1 && arguments[1].equals("run");
     System.setProperty(LoggingConfigurator.DEFAULT_LEVEL_PROPERTY, runsServer ? "INFO" : "ERROR");
-    System.exit(createCommandLine(List.of(arguments)).execute(arguments));
+    int status = createCommandLine(List.of(arguments)).execute(arguments);
+    if (runsServer) {
+      LoggingConfigurator.flushLog();
+    }
+    System.exit(status);
   }
 
   static CommandLine createCommandLine(List<String> arguments) {

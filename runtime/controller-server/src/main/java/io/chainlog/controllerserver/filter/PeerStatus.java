@@ -6,7 +6,7 @@ package io.chainlog.controllerserver.filter;
  * @param groupId identifies one history of the Raft log; 0 until a first command has committed
  * @param term its current term, which is on its disk
  * @param leader whether it is the leader of {@code term}
- * @param refilling whether it started with an empty log and has not caught up since
+ * @param refilling whether it started with an empty or damaged log and has not caught up since
  * @param restored whether an operator declared its log, as it is now, to be the whole history
  */
 public record PeerStatus(

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class StartupFilter {
   private static final long UNKNOWN_TERM = -1;
 
-  private final boolean startedEmpty;
+  private final boolean lostEntries;
   private long groupId;
 
   /** No leader of a higher term was elected before this process started. */
@@ -37,10 +37,13 @@ public final class StartupFilter {
   private long minimumTerm;
   private EntryId minimumEntry = EntryId.NONE;
 
-  /** Creates a closed filter. {@code groupId} and {@code lastEntry} are those on the disk. */
-  public StartupFilter(long groupId, EntryId lastEntry) {
+  /**
+   * Creates a closed filter. {@code groupId} and {@code lastEntry} are those on the disk. {@code
+   * lostEntries} tells that the log is known to lack entries that it had.
+   */
+  public StartupFilter(long groupId, EntryId lastEntry, boolean lostEntries) {
     this.groupId = groupId;
-    this.startedEmpty = lastEntry.equals(EntryId.NONE);
+    this.lostEntries = lostEntries || lastEntry.equals(EntryId.NONE);
   }
 
   /**
@@ -136,7 +139,7 @@ public final class StartupFilter {
 
   /** See {@link PeerStatus#refilling}. */
   public boolean isRefilling(EntryId lastEntry) {
-    return startedEmpty && !isCaughtUp(lastEntry);
+    return lostEntries && !isCaughtUp(lastEntry);
   }
 
   public long getGroupId() {

@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.protocol.exceptions.AlreadyClosedException;
@@ -27,12 +28,25 @@ final class FilteredLogAppender extends GrpcLogAppender {
   private static final long NO_REWIND = -1;
 
   private final RpcFilter filter;
+  private final GrpcServicesImpl transport;
   private final AtomicLong rewindIndex = new AtomicLong(NO_REWIND);
 
   FilteredLogAppender(
-      RaftServer.Division division, LeaderState leader, FollowerInfo follower, RpcFilter filter) {
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower,
+      RpcFilter filter,
+      GrpcServicesImpl transport) {
+    // The constructor of the superclass calls getServerRpc.
+    this.transport = transport;
     super(division, leader, follower);
     this.filter = filter;
+  }
+
+  /** The superclass would cast the {@link OutboundTransport}. */
+  @Override
+  public GrpcServicesImpl getServerRpc() {
+    return transport;
   }
 
   /**
@@ -93,6 +107,7 @@ final class FilteredLogAppender extends GrpcLogAppender {
   @Override
   public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
       String requestId, SnapshotInfo snapshot) {
+    ((RatisStateMachine) getServer().getStateMachine()).repairLatestSnapshot();
     return Iterables.transform(
         super.newInstallSnapshotRequests(requestId, snapshot),
         request ->

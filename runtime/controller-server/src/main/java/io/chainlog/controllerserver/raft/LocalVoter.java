@@ -4,9 +4,6 @@ import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
-import io.chainlog.controllerserver.storage.ControllerDirectory;
-import io.chainlog.controllerserver.storage.DirectoryIdentity;
-import io.chainlog.controllerserver.storage.RaftFiles;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -23,6 +20,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
 
@@ -39,7 +37,9 @@ final class LocalVoter {
   LocalVoter(RaftServer.Division division, ControllerDirectory directory) {
     this.division = division;
     this.directory = directory;
-    filter = new StartupFilter(directory.getIdentity().groupId(), getLastEntry());
+    filter =
+        new StartupFilter(
+            directory.getIdentity().groupId(), getLastEntry(), directory.isRefilling());
   }
 
   RaftServer.Division getDivision() {
@@ -83,6 +83,18 @@ final class LocalVoter {
       filter.initializeGroupId(groupId);
       storeGroupId();
     }
+  }
+
+  /** Records that the log is complete again, once the entries that it has now are durable. */
+  void recordCatchUp() throws IOException, InterruptedException {
+    long index = getLastEntry().index();
+    RaftLog log = division.getRaftLog();
+    while (directory.isRefilling()
+        && Math.max(log.getFlushIndex(), log.getSnapshotIndex())
+            < Math.min(index, getLastEntry().index())) {
+      Thread.sleep(1);
+    }
+    directory.clearRefillMarker();
   }
 
   boolean isCaughtUp() {

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.controllerserver.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.server.DivisionInfo;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A thread that runs the startup filter's query rounds, and then the {@link LeaderWatch}, the
- * {@link CommitWatchdog} and the probes of the channels.
+ * {@link CommitWatchdog}, the {@link StateWatchdog} and the probes of the channels.
  */
 final class PeerMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
@@ -31,6 +33,7 @@ final class PeerMonitor implements AutoCloseable {
   private final LocalVoter voter;
   private final List<String> configuredIds;
   private final LeaderWatch leaderWatch;
+  private final StateWatchdog stateWatchdog;
   private final Consumer<Throwable> failureHandler;
   private final StatusClient client;
   private final Thread thread =
@@ -44,16 +47,23 @@ final class PeerMonitor implements AutoCloseable {
       LocalVoter voter,
       List<String> configuredIds,
       LeaderWatch leaderWatch,
+      StateWatchdog stateWatchdog,
       Consumer<Throwable> failureHandler) {
     this.voter = voter;
     this.configuredIds = configuredIds;
     this.leaderWatch = leaderWatch;
+    this.stateWatchdog = stateWatchdog;
     this.failureHandler = failureHandler;
     client = new StatusClient(voter.getDivision().getRaftServer());
   }
 
   void startThread() {
     thread.start();
+  }
+
+  /** Fails unless the process at the Raft address of {@code peer} has its id. */
+  CompletableFuture<PeerStatus> probePeer(ControllerPeer peer) throws IOException {
+    return client.queryAddress(new StatusQuery(voter.createStatus(), false, 0), peer);
   }
 
   /** Returns why the filter is closed, or empty if it is open. */
@@ -75,11 +85,13 @@ final class PeerMonitor implements AutoCloseable {
         Thread.sleep(ROUND_INTERVAL_MS);
         checkRaftRunning();
       }
+      voter.recordCatchUp();
       LOGGER.info("Caught up with the other controllers at {}", voter.getLastEntry());
       var watchdog = new CommitWatchdog();
       while (!closed) {
         leaderWatch.runCheck(voter, client);
         watchdog.runCheck(voter);
+        stateWatchdog.runCheck();
         probeChannels();
         checkRaftRunning();
       }

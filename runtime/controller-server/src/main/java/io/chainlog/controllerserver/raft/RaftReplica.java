@@ -3,15 +3,17 @@ package io.chainlog.controllerserver.raft;
 import io.chainlog.controllerserver.ControllerConfig;
 import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.controllerserver.ControllerPeer;
-import io.chainlog.controllerserver.storage.ControllerDirectory;
-import io.chainlog.controllerserver.storage.RaftFiles;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Level;
 import org.apache.ratis.protocol.ClientId;
@@ -24,6 +26,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -44,6 +47,10 @@ public final class RaftReplica implements Closeable {
       java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
 
   private static final long HANDOVER_TIMEOUT_MS = 1000;
+  private static final long MEMBER_CHANGE_TIMEOUT_MS = 30_000;
+
+  /** Ratis deposes a leader that appends an entry of more than 4 MiB. */
+  private static final int MAX_COMMAND_BYTES = (4 << 20) - 1024;
 
   /** About 7 minutes of a leader's 10 commands a second. */
   public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 4096;
@@ -114,6 +121,7 @@ public final class RaftReplica implements Closeable {
             voter,
             config.peers().stream().map(ControllerPeer::id).toList(),
             filter.getLeaderWatch(),
+            new StateWatchdog(state::probeProgress, filter, this::transferLeadership),
             state::handleFailure);
   }
 
@@ -168,6 +176,10 @@ public final class RaftReplica implements Closeable {
 
   /** Appends a command if this replica leads. Only its application shows that it committed. */
   public void submitCommand(byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException(
+          "command length=%d exceeds %d".formatted(command.length, MAX_COMMAND_BYTES));
+    }
     var request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -190,6 +202,10 @@ public final class RaftReplica implements Closeable {
     if (voter.getGroupId() == 0) {
       voter.initializeGroupId(groupId);
     }
+  }
+
+  LocalVoter getVoter() {
+    return voter;
   }
 
   public long getGroupId() {
@@ -243,9 +259,42 @@ public final class RaftReplica implements Closeable {
 
   /**
    * Changes the voters by joint consensus, once each new one has caught up. They are added as
-   * voters: a promoted listener cannot vote until the leader changes.
+   * voters: a promoted listener cannot vote until the leader changes. It fails with {@link
+   * TimeoutException} if a new voter does not answer.
    */
   public CompletableFuture<Void> changeMembers(List<ControllerPeer> members) {
+    var probes = new ArrayList<CompletableFuture<?>>();
+    try {
+      for (ControllerPeer member : members) {
+        if (!getMembers().contains(member)) {
+          probes.add(monitor.probePeer(member));
+        }
+      }
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(new TimeoutException(failure.getMessage())))
+        .thenCompose(
+            _ ->
+                setConfiguration(members)
+                    .orTimeout(MEMBER_CHANGE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .whenComplete((_, failure) -> abortMemberChange(failure)));
+  }
+
+  /** Ratis checks its own timeout only while idle, so only the end of the term aborts a change. */
+  private void abortMemberChange(@Nullable Throwable failure) {
+    if (failure instanceof TimeoutException) {
+      try {
+        voter.stepDown();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  private CompletableFuture<Void> setConfiguration(List<ControllerPeer> members) {
     try {
       return server
           .setConfigurationAsync(
@@ -298,6 +347,9 @@ public final class RaftReplica implements Closeable {
   }
 
   private static CompletableFuture<Void> checkReply(RaftClientReply reply) {
+    if (reply.getException() instanceof ReconfigurationTimeoutException timeout) {
+      return CompletableFuture.failedFuture(new TimeoutException(timeout.getMessage()));
+    }
     return reply.isSuccess()
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(reply.getException());

@@ -1,7 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.controllerserver.storage.Snapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +23,13 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Passes the events of Ratis on to a {@link ReplicatedState}, and stores its snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
+
   private final ReplicatedState state;
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
 
@@ -33,6 +37,11 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile LogEntryProto configurationEntry = LogEntryProto.getDefaultInstance();
 
   private volatile boolean hasSnapshot;
+
+  /** The content of the latest snapshot file, from which damage to that file is repaired. */
+  private volatile @Nullable CachedSnapshot cachedSnapshot;
+
+  private record CachedSnapshot(Path file, SnapshotFile content) {}
 
   RatisStateMachine(ReplicatedState state) {
     this.state = state;
@@ -97,9 +106,11 @@ final class RatisStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex lastApplied = getLastAppliedTermIndex();
     var snapshot =
-        new Snapshot(configurationEntry, ByteString.copyFrom(state.createSnapshot().join()));
+        new SnapshotFile(configurationEntry, ByteString.copyFrom(state.createSnapshot().join()));
     Path file = snapshots.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex()).toPath();
     MD5Hash digest = snapshot.writeSnapshot(file);
+    cachedSnapshot = new CachedSnapshot(file, snapshot);
+    SnapshotFile.deleteDamagedSiblings(file);
     snapshots.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file, digest), lastApplied));
     hasSnapshot = true;
@@ -126,11 +137,25 @@ final class RatisStateMachine extends BaseStateMachine {
     state.handleFailure(new IOException("cannot write the Raft log: " + cause, cause));
   }
 
+  /** Rewrites the latest snapshot if it is damaged. Ratis would send it without verification. */
+  synchronized void repairLatestSnapshot() {
+    CachedSnapshot cached = cachedSnapshot;
+    if (cached != null && !SnapshotFile.isIntact(cached.file())) {
+      LOGGER.warn("Rewriting the damaged snapshot {}", cached.file());
+      try {
+        var _ = cached.content().writeSnapshot(cached.file());
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
   private void loadLatestSnapshot() throws IOException {
     SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
     if (latest != null) {
       hasSnapshot = true;
-      Snapshot snapshot = Snapshot.readSnapshot(latest.getFile().getPath());
+      SnapshotFile snapshot = SnapshotFile.readSnapshot(latest.getFile().getPath());
+      cachedSnapshot = new CachedSnapshot(latest.getFile().getPath(), snapshot);
       configurationEntry = snapshot.configurationEntry();
       state.restoreSnapshot(snapshot.coreState().toByteArray());
       setLastAppliedTermIndex(latest.getTermIndex());

@@ -20,6 +20,9 @@ public interface ReplicatedState {
 
   void handleLeadershipLoss();
 
+  /** Completes once all earlier calls have run. */
+  CompletableFuture<Void> probeProgress();
+
   /** The replica cannot go on, and the process must exit. */
   void handleFailure(Throwable failure);
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Predicate;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -30,7 +31,6 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerRpc;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */
@@ -38,7 +38,6 @@ final class RpcFilter {
   private final ControllerInstrumentation instrumentation;
   private final LeaderWatch leaderWatch = new LeaderWatch();
   private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
-  private final PeerChannels channels = new PeerChannels();
 
   /** The Raft log takes one writer, and a replaced stream may still deliver requests. */
   private final Object appendLock = new Object();
@@ -46,7 +45,13 @@ final class RpcFilter {
   /** Null while Ratis starts, when every request is refused. */
   private volatile @Nullable LocalVoter startedVoter;
 
+  private volatile boolean stateStalled;
   private @Nullable Candidacy candidacy;
+
+  /** The next stage of a request: the local server, or the transport to a peer. */
+  interface Call<Q, R> {
+    R sendRequest(Q request) throws IOException;
+  }
 
   private record Candidacy(long term, VoteTally tally, CountDownLatch majorityReached) {}
 
@@ -56,6 +61,11 @@ final class RpcFilter {
 
   void attachVoter(LocalVoter voter) {
     startedVoter = voter;
+  }
+
+  /** A replica whose state machine is stalled still votes, but is no candidate. */
+  void setStateStalled(boolean isStalled) {
+    stateStalled = isStalled;
   }
 
   LeaderWatch getLeaderWatch() {
@@ -83,13 +93,14 @@ final class RpcFilter {
   }
 
   /** Sends a vote request of Ratis, or a status query. Each has its own thread. */
-  RequestVoteReplyProto sendVoteRequest(RaftServerRpc rpc, RequestVoteRequestProto request)
+  RequestVoteReplyProto sendVoteRequest(
+      Call<RequestVoteRequestProto, RequestVoteReplyProto> rpc, RequestVoteRequestProto request)
       throws IOException {
     LocalVoter voter = getVoter();
     if (RpcExtensions.decodeStatus(request, StatusQuery.class).isPresent()) {
       return callPeer(rpc, request);
     }
-    if (!voter.testFilter(allowsVote(request))) {
+    if (stateStalled || !voter.testFilter(allowsVote(request))) {
       return createRefusal(request);
     }
     if (request.getPreVote()) {
@@ -125,12 +136,14 @@ final class RpcFilter {
     return reply.toBuilder().clearLastEntry().build();
   }
 
-  CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request)
+  CompletableFuture<AppendEntriesReplyProto> handleAppend(
+      Call<AppendEntriesRequestProto, CompletableFuture<AppendEntriesReplyProto>> server,
+      AppendEntriesRequestProto request)
       throws IOException {
     LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
     CompletableFuture<AppendEntriesReplyProto> appended;
     synchronized (appendLock) {
-      appended = getServer(voter).appendEntriesAsync(request);
+      appended = server.sendRequest(request);
     }
     voter.syncTerm();
     return appended.thenApply(
@@ -150,7 +163,13 @@ final class RpcFilter {
 
   InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
     LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
-    InstallSnapshotReplyProto reply = getServer(voter).installSnapshot(request);
+    InstallSnapshotReplyProto reply;
+    try {
+      reply = getServer(voter).installSnapshot(request);
+    } catch (CorruptedFileException exception) {
+      voter.getFiles().deletePartialSnapshots();
+      throw exception;
+    }
     if (request.getSnapshotChunk().getDone()) {
       voter.getFiles().syncSnapshots();
     }
@@ -236,13 +255,15 @@ final class RpcFilter {
     }
   }
 
-  private RequestVoteReplyProto callPeer(RaftServerRpc rpc, RequestVoteRequestProto request)
+  private RequestVoteReplyProto callPeer(
+      Call<RequestVoteRequestProto, RequestVoteReplyProto> rpc, RequestVoteRequestProto request)
       throws IOException {
     RaftRpcRequestProto header = prepareHeader(request.getServerRequest());
-    return channels.callPeer(
-        rpc,
-        request.toBuilder().setServerRequest(header).build(),
-        getVoter().getDivision().getInfo().isLeader());
+    return rpc.sendRequest(request.toBuilder().setServerRequest(header).build());
+  }
+
+  boolean hasLeaderRole() throws IOException {
+    return getVoter().getDivision().getInfo().isLeader();
   }
 
   private LocalVoter getVoter() throws IOException {

@@ -1,11 +1,14 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.controllerserver.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -13,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 
@@ -50,8 +54,29 @@ final class StatusClient implements AutoCloseable {
     return ids.stream()
         .distinct()
         .filter(id -> !id.equals(query.sender().id()))
-        .map(id -> executor.submit(() -> queryPeer(query, id)))
+        .map(id -> executor.submit(() -> queryPeer(query, RaftPeerId.valueOf(id), id)))
         .toList();
+  }
+
+  /** Queries a controller that is no member yet. */
+  CompletableFuture<PeerStatus> queryAddress(StatusQuery query, ControllerPeer peer) {
+    // Ratis keeps the first address of an id, so an unverified address gets an id of its own.
+    var channelId = RaftPeerId.valueOf("probe@" + peer.raftAddress());
+    server
+        .getServerRpc()
+        .addRaftPeers(
+            RaftPeer.newBuilder().setId(channelId).setAddress(peer.raftAddress()).build());
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return queryPeer(query, channelId, peer.id());
+          } catch (IOException exception) {
+            // Resets the backoff of the channel for the next attempt.
+            server.getServerRpc().handleException(channelId, exception, true);
+            throw new UncheckedIOException(exception);
+          }
+        },
+        executor);
   }
 
   @Override
@@ -59,10 +84,11 @@ final class StatusClient implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private PeerStatus queryPeer(StatusQuery query, String peerId) throws IOException {
+  private PeerStatus queryPeer(StatusQuery query, RaftPeerId channelId, String peerId)
+      throws IOException {
     var request =
         RequestVoteRequestProto.newBuilder()
-            .setServerRequest(LocalVoter.createHeader(server.getId(), RaftPeerId.valueOf(peerId)))
+            .setServerRequest(LocalVoter.createHeader(server.getId(), channelId))
             .setPreVote(true)
             .setUnknownFields(RpcExtensions.encodeStatus(query))
             .build();

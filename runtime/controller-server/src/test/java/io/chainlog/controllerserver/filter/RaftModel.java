@@ -204,7 +204,7 @@ final class RaftModel {
     Voter(int index, Disk disk) {
       this.index = index;
       this.disk = disk;
-      filter = new StartupFilter(0, getLastEntry());
+      filter = new StartupFilter(0, getLastEntry(), false);
     }
 
     EntryId getLastEntry() {

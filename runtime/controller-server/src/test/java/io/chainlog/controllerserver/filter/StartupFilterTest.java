@@ -51,7 +51,7 @@ class StartupFilterTest {
   @Test
   void lowersBoundWhenPeerLosesUnsyncedEntry() {
     var own = new EntryId(1, 5);
-    var filter = new StartupFilter(7, own);
+    var filter = new StartupFilter(7, own, false);
     PeerStatus self = createStatus("a", 7, own, THREE_VOTERS);
     PeerStatus third = createStatus("c", 7, own, THREE_VOTERS);
     PeerStatus ahead = createStatus("b", 7, new EntryId(1, 6), THREE_VOTERS);
@@ -66,7 +66,7 @@ class StartupFilterTest {
   @Test
   void usesMemberListOfLongestLog() {
     var own = new EntryId(1, 5);
-    var filter = new StartupFilter(7, own);
+    var filter = new StartupFilter(7, own, false);
     var replaced = new Membership(List.of(List.of("a", "b", "d")));
     List<PeerStatus> replies =
         List.of(
@@ -79,7 +79,7 @@ class StartupFilterTest {
   @Test
   void ignoresPeerOfAnotherCluster() {
     var own = new EntryId(1, 5);
-    var filter = new StartupFilter(7, own);
+    var filter = new StartupFilter(7, own, false);
     List<PeerStatus> replies =
         List.of(createStatus("b", 7, own, THREE_VOTERS), createStatus("c", 8, own, THREE_VOTERS));
     assertThat(filter.completeRound(createStatus("a", 7, own, THREE_VOTERS), replies).orElseThrow())

@@ -3,8 +3,9 @@ package io.chainlog.controllerserver.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.controllerserver.storage.ControllerDirectory;
+import io.chainlog.controllerserver.ControllerRecovery;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -74,6 +75,84 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void waitsForOnlyIntactCopyOfCommandAcrossRestarts() throws IOException {
+    try (var group = new TestGroup(root, 5)) {
+      group.startAll();
+      group.assertNothingLost();
+      group.stopReplica("c3");
+      group.stopReplica("c4");
+      group.commitCommands(5);
+      group.stopAll();
+      corruptCommand(group.getDirectory("c0"), "#4");
+      corruptCommand(group.getDirectory("c1"), "#5");
+      group.startReplica("c0");
+      group.startReplica("c1");
+      group.stopAll();
+
+      for (String id : List.of("c0", "c1", "c3", "c4")) {
+        group.startReplica(id);
+      }
+      group.assertNoLeader();
+
+      group.startAll();
+      group.assertNothingLost();
+      assertThat(findFile(group.getDirectory("c0"), "damaged-\\d+")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void startsOnlyControllerWithDamagedEntryOnlyAfterRestore() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(5);
+      group.stopAll();
+      corruptCommand(root, "#3");
+
+      assertThatThrownBy(group::startAll).hasMessageContaining("controller restore");
+      ControllerRecovery.restoreMajority(group.getDirectory("c0"), false);
+      group.startAll();
+
+      assertThat(group.getReplica(group.waitForLeader()).commands).hasSize(3);
+    }
+  }
+
+  @Test
+  void refillsFollowerAfterDamageToSnapshotsOfRunningPeers() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.commitCommands(3);
+      // A new term closes the first segment, so that a snapshot can replace it.
+      group.stopAll();
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5);
+      String follower = group.findFollowers().getFirst();
+      group.assertNothingLost();
+      for (String id : List.of("c0", "c1", "c2")) {
+        damageFile(findFile(group.getDirectory(id), "snapshot\\.\\d+_\\d+"), Damage.FLIP_BIT);
+      }
+      group.stopReplica(follower);
+      group.wipeDirectory(follower);
+      group.startAll();
+
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void deletesSupersededSnapshotWithMalformedChecksumFile() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5);
+      Path checksumFile = findFile(root, "snapshot.*md5");
+      damageFile(checksumFile, Damage.TRUNCATE);
+
+      group.commitCommands(3 * TestGroup.SNAPSHOT_INTERVAL_ENTRIES);
+
+      assertThat(checksumFile).doesNotExist();
+    }
+  }
+
+  @Test
   void refusesToStartOnlyControllerWithDamagedSnapshot() throws IOException {
     try (var group = new TestGroup(root, 1)) {
       group.startAll();
@@ -108,6 +187,13 @@ class DamagedDirectoryTest {
         .hasMessageContaining("belongs to controller 'c0'");
     assertThatThrownBy(() -> ControllerDirectory.openDirectory(root, "c0", true))
         .hasMessageContaining("it contains 'a'");
+  }
+
+  private static void corruptCommand(Path directory, String fragment) throws IOException {
+    Path segment = findFile(directory, "log_inprogress_\\d+");
+    byte[] content = Files.readAllBytes(segment);
+    content[new String(content, StandardCharsets.ISO_8859_1).indexOf(fragment)] ^= 1;
+    Files.write(segment, content);
   }
 
   /** Returns the newest file with a matching name. */

@@ -2,11 +2,17 @@ package io.chainlog.controllerserver.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.controllerserver.ControllerPeer;
+import io.chainlog.controllerserver.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +100,48 @@ class LivenessTest {
       leader.appendFailureCount.set(4);
       group.assertNothingLost();
       assertThat(leader.appendFailureCount.get()).isLessThan(4);
+    }
+  }
+
+  @Test
+  void replacesLeaderWhoseStateMachineHangs() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      String stalledId = group.waitForLeader();
+
+      group.getReplica(stalledId).progress = new CompletableFuture<>();
+      TestGroup.waitUntil(() -> !group.waitForLeader().equals(stalledId));
+      group.assertNothingLost();
+      group.stopReplica(group.waitForLeader());
+
+      assertThat(group.waitForLeader()).isNotEqualTo(stalledId);
+    }
+  }
+
+  @Test
+  void replacesMemberAfterAttemptWithWrongAddress() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      String removedId = group.findFollowers().getFirst();
+      group.stopReplica(removedId);
+      group.peers.removeIf(peer -> peer.id().equals(removedId));
+      List<ControllerPeer> candidates =
+          FreePorts.createPeers(2).stream()
+              .map(peer -> new ControllerPeer("c3", peer.pollAddress(), peer.raftAddress()))
+              .toList();
+      var wrongMembers = new ArrayList<>(group.peers);
+      wrongMembers.add(candidates.getFirst());
+      group.peers.add(candidates.getLast());
+      group.startAll();
+      RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
+
+      assertThatThrownBy(leader.changeMembers(wrongMembers)::get)
+          .hasCauseInstanceOf(TimeoutException.class);
+      leader.changeMembers(group.peers).get();
+
+      group.assertNothingLost();
     }
   }
 }

@@ -90,6 +90,7 @@ final class TestGroup implements AutoCloseable {
             .toList();
     var config = new ControllerConfig(id, getDirectory(id), dialedPeers, "", "", security);
     running.put(id, new TestReplica(config, SNAPSHOT_INTERVAL_ENTRIES));
+    running.get(id).replica.joinGroup();
   }
 
   void stopReplica(String id) throws IOException {

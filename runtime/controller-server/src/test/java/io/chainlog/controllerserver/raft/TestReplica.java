@@ -17,6 +17,7 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
   final RaftReplica replica;
   volatile Throwable failure;
   volatile boolean isolated;
+  volatile CompletableFuture<Void> progress = CompletableFuture.completedFuture(null);
 
   /** The number of next requests of log appenders that throw an unexpected exception. */
   final AtomicInteger appendFailureCount = new AtomicInteger();
@@ -29,7 +30,6 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
     replica =
         RaftReplica.openReplica(
             new RaftReplica.Options(config, security, this, snapshotIntervalEntries), this);
-    replica.joinGroup();
   }
 
   boolean isLeader() {
@@ -76,6 +76,11 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
 
   @Override
   public void handleLeadershipLoss() {}
+
+  @Override
+  public CompletableFuture<Void> probeProgress() {
+    return progress;
+  }
 
   @Override
   public void handleFailure(Throwable cause) {

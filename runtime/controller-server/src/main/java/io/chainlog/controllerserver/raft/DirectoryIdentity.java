@@ -1,4 +1,4 @@
-package io.chainlog.controllerserver.storage;
+package io.chainlog.controllerserver.raft;
 
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.chainlog.controllerserver.storage;
+package io.chainlog.controllerserver.raft;
 
 import io.chainlog.platform.DurableFiles;
 import java.io.ByteArrayInputStream;
@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.MD5FileUtil;
 
@@ -19,19 +20,46 @@ import org.apache.ratis.util.MD5FileUtil;
  * @param configurationEntry the last member list, of which Ratis's own copy has no checksum
  * @param coreState carries the core's own format version
  */
-public record Snapshot(LogEntryProto configurationEntry, ByteString coreState) {
+record SnapshotFile(LogEntryProto configurationEntry, ByteString coreState) {
   /** Reads and verifies {@code file}. */
-  public static Snapshot readSnapshot(Path file) throws IOException {
+  static SnapshotFile readSnapshot(Path file) throws IOException {
     byte[] content = Files.readAllBytes(file);
     if (!computeDigest(content).equals(MD5FileUtil.readStoredMd5ForFile(file.toFile()))) {
       throw new IOException("snapshot " + file + " does not match its checksum");
     }
     var input = new ByteArrayInputStream(content);
-    return new Snapshot(LogEntryProto.parseDelimitedFrom(input), ByteString.readFrom(input));
+    return new SnapshotFile(LogEntryProto.parseDelimitedFrom(input), ByteString.readFrom(input));
+  }
+
+  static boolean isIntact(Path file) {
+    try {
+      var _ = readSnapshot(file);
+      return true;
+    } catch (IOException | IllegalArgumentException | IllegalStateException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Deletes the damaged snapshots that {@code latestFile} supersedes. Ratis deletes no snapshot
+   * while one has a malformed checksum file.
+   */
+  static void deleteDamagedSiblings(Path latestFile) throws IOException {
+    try (var files = Files.newDirectoryStream(latestFile.resolveSibling("."), "snapshot.*")) {
+      for (Path file : files) {
+        Path name = file.getFileName();
+        if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(name.toString()).matches()
+            && !name.equals(latestFile.getFileName())
+            && !isIntact(file)) {
+          Files.delete(file);
+          Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath());
+        }
+      }
+    }
   }
 
   /** Writes {@code file} after its checksum, so that no crash leaves it without one. */
-  public MD5Hash writeSnapshot(Path file) throws IOException {
+  MD5Hash writeSnapshot(Path file) throws IOException {
     var output = new ByteArrayOutputStream();
     configurationEntry.writeDelimitedTo(output);
     coreState.writeTo(output);

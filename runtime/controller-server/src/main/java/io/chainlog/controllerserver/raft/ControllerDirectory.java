@@ -1,4 +1,4 @@
-package io.chainlog.controllerserver.storage;
+package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DirectoryLock;
@@ -21,13 +21,15 @@ import org.slf4j.LoggerFactory;
  * lock            held while a process uses the directory
  * identity        see {@link DirectoryIdentity}
  * raft/           see {@link RaftFiles}
- * damaged-TIME/   a former raft/ that failed verification; never read again or deleted
+ * refilling       exists while the log may lack entries that this controller acknowledged
+ * damaged-TIME/   a former raft/ or segment that failed verification; never read again or deleted
  * </pre>
  */
 public final class ControllerDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerDirectory.class);
   private static final String IDENTITY_FILE = "identity";
   private static final String RAFT_DIRECTORY = "raft";
+  private static final String REFILL_MARKER = "refilling";
 
   private final Path root;
   private final DirectoryLock lock;
@@ -96,13 +98,29 @@ public final class ControllerDirectory implements Closeable {
     Files.setOwner(file, owner);
   }
 
-  public RaftFiles getRaftFiles() {
+  RaftFiles getRaftFiles() {
     return raftFiles;
   }
 
   /** Returns the last entry of the log, or throws if the log is damaged. */
   public EntryId verifyLog() throws IOException {
     return raftFiles.verifyFiles();
+  }
+
+  boolean isRefilling() {
+    return Files.exists(root.resolve(REFILL_MARKER));
+  }
+
+  void clearRefillMarker() throws IOException {
+    if (Files.deleteIfExists(root.resolve(REFILL_MARKER))) {
+      DurableFiles.syncPath(root);
+    }
+  }
+
+  /** Makes the intact prefix of the log count as the complete log, by an operator's decision. */
+  public void acceptIntactPrefix() throws IOException {
+    cutDamagedSuffix();
+    clearRefillMarker();
   }
 
   @Override
@@ -116,6 +134,11 @@ public final class ControllerDirectory implements Closeable {
       // Without its identity, the log of another cluster could pass for this cluster's.
       if (!empty && !hasIdentity && hasPeers) {
         throw new IOException("the identity file is missing or damaged");
+      }
+      if (!hasPeers && raftFiles.findDamagedSegment().isPresent()) {
+        throw new IOException(
+            raftFiles.findDamagedSegment().get()
+                + "; `chainlog controller restore` resumes from the entries before it");
       }
       if (empty && identity.groupId() != 0 && !hasPeers) {
         throw new IOException("the Raft log is missing");
@@ -134,7 +157,22 @@ public final class ControllerDirectory implements Closeable {
       LOGGER.warn(
           "Moved a damaged Raft log to {}; peers refill it: {}", target, damage.getMessage());
     }
+    if (hasPeers
+        && (raftFiles.findDamagedSegment().isPresent() || verifyLog().equals(EntryId.NONE))) {
+      DurableFiles.writeFile(root.resolve(REFILL_MARKER), new byte[0]);
+      cutDamagedSuffix();
+    }
     raftFiles.prepareStart();
+  }
+
+  private void cutDamagedSuffix() throws IOException {
+    Optional<SegmentDamage> damage = raftFiles.findDamagedSegment();
+    if (damage.isPresent()) {
+      Path target = root.resolve("damaged-" + System.currentTimeMillis());
+      DurableFiles.createPrivateDirectory(target);
+      damage.get().truncateSegment(target);
+      LOGGER.warn("Truncated the Raft log, and kept the segment in {}: {}", target, damage.get());
+    }
   }
 
   private static DirectoryLock lockDirectory(Path root) throws IOException {
@@ -150,7 +188,10 @@ public final class ControllerDirectory implements Closeable {
       Optional<String> foreignName =
           files
               .map(file -> file.getFileName().toString())
-              .filter(name -> !name.matches("lock|raft|identity.*|damaged-.*|lost\\+found|\\..*"))
+              .filter(
+                  name ->
+                      !name.matches(
+                          "lock|raft|refilling.*|identity.*|damaged-.*|lost\\+found|\\..*"))
               .findFirst();
       if (foreignName.isPresent()) {
         throw new IOException(

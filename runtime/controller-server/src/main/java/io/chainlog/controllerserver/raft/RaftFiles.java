@@ -1,4 +1,4 @@
-package io.chainlog.controllerserver.storage;
+package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
@@ -21,6 +21,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.FileUtils;
 
 /**
  * The files of Ratis, with the verification and the syncs that it lacks.
@@ -29,12 +30,12 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
  * GROUP/current/raft-meta        term and vote
  * GROUP/current/raft-meta.conf   member list; rebuilt from the snapshot at every start
  * GROUP/current/log_*            segments with a checksum on each entry
- * GROUP/sm/snapshot.TERM_INDEX   see {@link Snapshot}
+ * GROUP/sm/snapshot.TERM_INDEX   see {@link SnapshotFile}
  * </pre>
  */
-public final class RaftFiles {
+final class RaftFiles {
   /** Ratis's name for the group. It is the same in every cluster; the group id tells them apart. */
-  public static final RaftGroupId RATIS_GROUP =
+  static final RaftGroupId RATIS_GROUP =
       RaftGroupId.valueOf(UUID.fromString("63686169-6e6c-6f67-0000-000000000001"));
 
   private final Path root;
@@ -48,17 +49,17 @@ public final class RaftFiles {
     snapshotDirectory = groupDirectory.resolve("sm");
   }
 
-  public Path getRoot() {
+  Path getRoot() {
     return root;
   }
 
   /** Makes the latest term and vote durable: Ratis renames their file and syncs no directory. */
-  public void syncMetadata() throws IOException {
+  void syncMetadata() throws IOException {
     DurableFiles.syncPath(logDirectory);
   }
 
   /** Makes a received snapshot durable. Ratis does not sync it, and deletes the log before it. */
-  public void syncSnapshots() throws IOException {
+  void syncSnapshots() throws IOException {
     for (Path file : listFiles(snapshotDirectory)) {
       DurableFiles.syncPath(file);
     }
@@ -66,7 +67,7 @@ public final class RaftFiles {
   }
 
   /** Syncs the directories, which exist once Ratis has started. */
-  public void syncDirectories() throws IOException {
+  void syncDirectories() throws IOException {
     for (Path directory :
         List.of(
             logDirectory,
@@ -81,15 +82,15 @@ public final class RaftFiles {
   /**
    * Reads every file that Ratis will need, and returns the last entry.
    *
-   * <p>A bad entry in the last segment only ends the log. A power loss can tear that segment on all
-   * controllers at once, and a log that is cut short is what the startup filter is for.
+   * <p>A bad entry in the last segment only ends the log. {@link #findDamagedSegment} tells whether
+   * it is more than a torn write.
    */
   EntryId verifyFiles() throws IOException {
     try {
       EntryId snapshotEntry = EntryId.NONE;
       Optional<Path> snapshotFile = findLatestSnapshot();
       if (snapshotFile.isPresent()) {
-        var _ = Snapshot.readSnapshot(snapshotFile.get());
+        var _ = SnapshotFile.readSnapshot(snapshotFile.get());
         snapshotEntry = getSnapshotEntry(snapshotFile.get());
       }
       List<EntryId> entries = readEntries();
@@ -109,10 +110,24 @@ public final class RaftFiles {
     }
   }
 
+  /** Returns the damage to the last segment that a power loss cannot have caused. */
+  Optional<SegmentDamage> findDamagedSegment() throws IOException {
+    List<LogSegmentPath> segments = listSegments();
+    return segments.isEmpty()
+        ? Optional.empty()
+        : SegmentDamage.findDamage(segments.getLast().getPath());
+  }
+
+  /** Ratis keeps every snapshot that it has rejected or received in part. */
+  void deletePartialSnapshots() throws IOException {
+    FileUtils.deleteFully(logDirectory.resolveSibling("tmp"));
+  }
+
   /** Replaces the files that have no checksum, and drops a log that the snapshot supersedes. */
   void prepareStart() throws IOException {
     Files.createDirectories(logDirectory);
     Files.createDirectories(snapshotDirectory);
+    deletePartialSnapshots();
     Path membersFile = logDirectory.resolve("raft-meta.conf");
     Files.deleteIfExists(membersFile);
     Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
@@ -126,7 +141,7 @@ public final class RaftFiles {
     if (snapshotFile.isPresent()) {
       Files.write(
           membersFile,
-          Snapshot.readSnapshot(snapshotFile.get()).configurationEntry().toByteArray());
+          SnapshotFile.readSnapshot(snapshotFile.get()).configurationEntry().toByteArray());
       if (endsBefore(readEntries(), getSnapshotEntry(snapshotFile.get()))) {
         for (LogSegmentPath segment : listSegments()) {
           Files.delete(segment.getPath());

@@ -1,0 +1,81 @@
+package io.chainlog.controllerserver.raft;
+
+import io.chainlog.platform.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+
+/**
+ * A bad entry in the last log segment that may have been synced. Ratis takes every bad entry there
+ * for a torn write. A torn entry lacks its first or last sector, and no intact entry follows it.
+ *
+ * <pre>segment := "RaftLog1" (length:varint entry crc32c:i32)* zeros</pre>
+ *
+ * @param intactLength the number of bytes before the bad entry
+ */
+record SegmentDamage(Path segment, int intactLength) {
+  static Optional<SegmentDamage> findDamage(Path segment) throws IOException {
+    byte[] content = Files.readAllBytes(segment);
+    int position = SegmentedRaftLogFormat.getHeaderLength();
+    if (content.length > 0 && content[0] == 0) {
+      // Ratis discards a segment whose header was zeroed.
+      position = 0;
+    }
+    while (isIntactEntry(content, position)) {
+      position = findChecksumPosition(content, position) + Integer.BYTES;
+    }
+    int checksumPosition = findChecksumPosition(content, position);
+    boolean isDamaged =
+        checksumPosition >= 0 && ByteBuffer.wrap(content).getInt(checksumPosition) != 0;
+    for (int later = position + 1; later < content.length && !isDamaged; later++) {
+      isDamaged = isIntactEntry(content, later);
+    }
+    return isDamaged ? Optional.of(new SegmentDamage(segment, position)) : Optional.empty();
+  }
+
+  /** Copies the segment into {@code backupDirectory}, and then truncates it at the bad entry. */
+  void truncateSegment(Path backupDirectory) throws IOException {
+    DurableFiles.writeFile(
+        backupDirectory.resolve(segment.getFileName()), Files.readAllBytes(segment));
+    try (var channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(intactLength).force(true);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "segment %s is damaged at position=%d".formatted(segment.getFileName(), intactLength);
+  }
+
+  private static boolean isIntactEntry(byte[] content, int position) {
+    int checksumPosition = findChecksumPosition(content, position);
+    if (checksumPosition < 0) {
+      return false;
+    }
+    var checksum = new CRC32C();
+    checksum.update(content, position, checksumPosition - position);
+    return (int) checksum.getValue() == ByteBuffer.wrap(content).getInt(checksumPosition);
+  }
+
+  /** Returns -1 unless an entry with the length at {@code position} fits into {@code content}. */
+  private static int findChecksumPosition(byte[] content, int position) {
+    if (position >= content.length || content[position] == 0) {
+      return -1;
+    }
+    var input = CodedInputStream.newInstance(content, position, content.length - position);
+    try {
+      long end =
+          Integer.toUnsignedLong(input.readRawVarint32()) + position + input.getTotalBytesRead();
+      return end + Integer.BYTES <= content.length ? (int) end : -1;
+    } catch (IOException _) {
+      return -1;
+    }
+  }
+}

@@ -1,0 +1,283 @@
+package io.chainlog.controllerserver.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.controllerserver.ControllerConfig;
+import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.controllerserver.FreePorts;
+import io.chainlog.controllerserver.filter.EntryId;
+import io.chainlog.controllerserver.filter.PeerStatus;
+import io.chainlog.transport.security.SecurityConfig;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The filter around a real, otherwise idle Ratis server. Flight recorder events show the syncs. */
+class RpcFilterTest {
+  private static final RaftPeerId LOCAL_ID = RaftPeerId.valueOf("c0");
+  private static final RaftPeerId PEER_ID = RaftPeerId.valueOf("c1");
+
+  @TempDir Path root;
+  private final RpcFilter filter = new RpcFilter(ControllerInstrumentation.NONE);
+  private TestReplica replica;
+  private LocalVoter voter;
+  private RaftServer server;
+
+  @BeforeEach
+  void openFilter() throws IOException {
+    var config =
+        new ControllerConfig(
+            "c0",
+            root.resolve("c0"),
+            FreePorts.createPeers(5),
+            "",
+            "",
+            SecurityConfig.LOOPBACK_ONLY);
+    replica = new TestReplica(config, TestGroup.SNAPSHOT_INTERVAL_ENTRIES);
+    voter = replica.replica.getVoter();
+    server = voter.getDivision().getRaftServer();
+    List<PeerStatus> replies =
+        Stream.of("c1", "c2", "c3", "c4")
+            .map(
+                id ->
+                    new PeerStatus(
+                        id, 0, 0, EntryId.NONE, false, true, false, voter.getMembership()))
+            .toList();
+    assertThat(voter.completeRound(replies)).isEmpty();
+    filter.attachVoter(voter);
+  }
+
+  @AfterEach
+  void closeReplica() throws IOException {
+    replica.close();
+  }
+
+  @Test
+  void syncsVoteBeforeGrantingIt() throws Throwable {
+    assertSync(
+        "/current",
+        () ->
+            assertThat(
+                    filter
+                        .handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 1))
+                        .getServerReply()
+                        .getSuccess())
+                .isTrue());
+  }
+
+  @Test
+  void syncsOwnTermBeforeCountingVote() throws Throwable {
+    server.requestVote(createVoteRequest(PEER_ID, LOCAL_ID, 1));
+
+    assertSync(
+        "/current",
+        () ->
+            filter.sendVoteRequest(
+                _ -> RequestVoteReplyProto.getDefaultInstance(),
+                createVoteRequest(LOCAL_ID, PEER_ID, 1)));
+  }
+
+  @Test
+  void syncsTermOfLeaderBeforeAcknowledging() throws Throwable {
+    assertSync(
+        "/current",
+        () -> filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get());
+  }
+
+  @Test
+  void repeatsVoteRequestsAfterMajorityOfFive() throws Exception {
+    var requestCount = new AtomicInteger();
+    // Both voters grant the first request, and then lose their votes.
+    RpcFilter.Call<RequestVoteRequestProto, RequestVoteReplyProto> voters =
+        _ ->
+            RequestVoteReplyProto.newBuilder()
+                .setServerReply(
+                    RaftRpcReplyProto.newBuilder().setSuccess(requestCount.incrementAndGet() <= 2))
+                .build();
+    var firstVote =
+        new FutureTask<>(
+            () -> filter.sendVoteRequest(voters, createVoteRequest(LOCAL_ID, PEER_ID, 1)));
+    Thread.ofPlatform().start(firstVote);
+
+    var secondVote =
+        filter.sendVoteRequest(voters, createVoteRequest(LOCAL_ID, RaftPeerId.valueOf("c2"), 1));
+
+    assertThat(List.of(firstVote.get(), secondVote))
+        .noneMatch(vote -> vote.getServerReply().getSuccess());
+  }
+
+  @Test
+  void syncsReceivedSnapshotBeforeAcknowledging() throws Throwable {
+    Path source = root.resolve("snapshot.1_9");
+    var members =
+        RaftConfigurationProto.newBuilder()
+            .addAllPeers(
+                ProtoUtils.toRaftPeerProtos(voter.getDivision().getRaftConf().getCurrentPeers()));
+    var configuration =
+        LogEntryProto.newBuilder().setTerm(1).setConfigurationEntry(members).build();
+    MD5Hash digest =
+        new SnapshotFile(configuration, ByteString.copyFromUtf8("command")).writeSnapshot(source);
+    var request =
+        InstallSnapshotRequestProto.newBuilder()
+            .setServerRequest(LocalVoter.createHeader(PEER_ID, LOCAL_ID))
+            .setLeaderTerm(1);
+    request
+        .getSnapshotChunkBuilder()
+        .setRequestId("request")
+        .setDone(true)
+        .setTermIndex(TermIndex.valueOf(1, 9).toProto())
+        .addFileChunksBuilder()
+        .setFilename("sm/snapshot.1_9")
+        .setDone(true)
+        .setFileDigest(ByteString.copyFrom(digest.getDigest()))
+        .setData(ByteString.copyFrom(Files.readAllBytes(source)));
+
+    assertSync("/sm/snapshot.1_9", () -> filter.handleSnapshot(request.build()));
+  }
+
+  @Test
+  void withdrawsAcknowledgementAfterVoteInLaterTerm() throws Exception {
+    var appended = new CompletableFuture<AppendEntriesReplyProto>();
+    var reply = filter.handleAppend(_ -> appended, createHeartbeat(1));
+
+    filter.handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 2));
+    appended.complete(createAcknowledgement(-1));
+
+    assertThat(reply.get().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+    assertThat(reply.get().getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void acknowledgesOnlySyncedEntries() throws Exception {
+    var reply =
+        filter.handleAppend(
+            _ -> CompletableFuture.completedFuture(createAcknowledgement(5)), createHeartbeat(1));
+
+    assertThat(reply.get().getMatchIndex())
+        .isEqualTo(voter.getDivision().getRaftLog().getFlushIndex())
+        .isLessThan(5);
+  }
+
+  @Test
+  void passesOneAppendAtATimeToRatis() throws Exception {
+    var acknowledgement = CompletableFuture.completedFuture(createAcknowledgement(-1));
+    var hasSecondAppendStarted = new AtomicBoolean();
+    var secondAppend =
+        new FutureTask<>(
+            () ->
+                filter
+                    .handleAppend(
+                        _ -> {
+                          hasSecondAppendStarted.set(true);
+                          return acknowledgement;
+                        },
+                        createHeartbeat(1))
+                    .get());
+
+    filter
+        .handleAppend(
+            _ -> {
+              Thread thread = Thread.ofPlatform().start(secondAppend);
+              TestGroup.waitUntil(
+                  () -> thread.getState() == Thread.State.BLOCKED || secondAppend.isDone());
+              assertThat(hasSecondAppendStarted).isFalse();
+              return acknowledgement;
+            },
+            createHeartbeat(1))
+        .get();
+
+    secondAppend.get();
+  }
+
+  @Test
+  void refusesLeaderOfAnotherGroup() throws IOException {
+    voter.initializeGroupId(7);
+    var request =
+        createHeartbeat(1).toBuilder()
+            .setServerRequest(
+                RpcExtensions.addGroupId(LocalVoter.createHeader(PEER_ID, LOCAL_ID), 8))
+            .build();
+
+    // The group id is an unknown field, which must survive serialization.
+    var received = AppendEntriesRequestProto.parseFrom(request.toByteArray());
+
+    assertThatThrownBy(() -> filter.handleAppend(server::appendEntriesAsync, received).get())
+        .hasMessageContaining("group=8");
+  }
+
+  /** A default method that a later Ratis adds would compile, and could bypass the filter. */
+  @ParameterizedTest
+  @ValueSource(classes = {InboundServer.class, OutboundTransport.class})
+  void overridesEveryMethodOfRatis(Class<?> delegate) {
+    assertThat(delegate.getMethods()).noneMatch(Method::isDefault);
+  }
+
+  private void assertSync(String pathSuffix, Executable action) throws Throwable {
+    Path file = root.resolve("syncs.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      action.execute();
+      recording.dump(file);
+    }
+    assertThat(RecordingFile.readAllEvents(file))
+        .filteredOn(
+            event -> event.getThread().getJavaThreadId() == Thread.currentThread().threadId())
+        .anyMatch(event -> event.getString("path").endsWith(pathSuffix));
+  }
+
+  private static RequestVoteRequestProto createVoteRequest(
+      RaftPeerId senderId, RaftPeerId receiverId, long term) {
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(LocalVoter.createHeader(senderId, receiverId))
+        .setCandidateTerm(term)
+        .build();
+  }
+
+  private static AppendEntriesRequestProto createHeartbeat(long term) {
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(LocalVoter.createHeader(PEER_ID, LOCAL_ID))
+        .setLeaderTerm(term)
+        .setLeaderCommit(-1)
+        .build();
+  }
+
+  private static AppendEntriesReplyProto createAcknowledgement(long matchIndex) {
+    return AppendEntriesReplyProto.newBuilder()
+        .setTerm(1)
+        .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
+        .setMatchIndex(matchIndex)
+        .build();
+  }
+}
