@@ -1,16 +1,38 @@
-# The disk queue and reader checkpoints
+# The disk queue, request ids, positions and checkpoints
 
-These were decided by argument; no alternative was built or measured.
+The alternatives were decided by argument; only the chosen designs were built.
 
-## Disk queue
+## Request ids
 
-An event must keep its request id across restarts, and an id must never be given to two events, even after a torn write
-or offline on a new disk. A stored counter needs its own sync or recovery rule. Instead the id is the event's byte
-position in the queue, which only grows: each start opens a new segment after the last byte of the previous one, and
-nothing is truncated. A new directory starts at the time in microseconds. The cost is gaps between ids.
+Release 1.0.0 started automatic ids at the time in microseconds, and made a queued event's byte position its id. Both assumed
+that one process owns a client id and that a directory only moves forward. Two live clients acknowledged 40,000 appends and
+stored 38,000. A queue restored from a backup gave new events old ids.
 
-The record of delivery is not synced, because losing it only causes resends that the log deduplicates. The queue has its
-own client without an append timeout, because an abandoned append would let later ones pass it.
+| Option | Verdict |
+| --- | --- |
+| Fence the older process | Needs a round trip before the first id, which an offline queue cannot make. |
+| Random blocks alone | A collision stays silent when the payloads are equal, as repeated scans are. |
+| Random blocks, and a random producer id in each entry | Chosen. It costs 17 bytes an entry. The same test stores 40,000 of 40,000. |
+
+After a collision a queued event needs a new id that survives a restart. Rewriting its record needs a sync and a recovery rule.
+Instead the alternate id is a function of the record: a restarted queue meets the same refusal and computes the same id.
+
+## The queue with one unavailable log
+
+One window over the journal stopped every log behind the first unanswered event. A file for each log is impossible offline, where
+the log count is unknown. So each log has its own read position in the one journal, and the reader serves the lowest first, which
+merges the positions again. The first design stopped there and was wrong: no segment is ever complete while one log waits, so the
+queue still filled with events that it had sent. Segments are now rewritten without them, once they exceed 2 MiB and an eighth of the
+pending bytes. That also made a stored position for each log unnecessary, because a restart resends at most that much.
+
+The record of delivery is not synced, because losing it only causes resends that the log deduplicates.
+
+## Positions
+
+An epoch cannot identify a history, because a restore issues it again. A topic id does not change with an accepted data loss, and can
+change in an adoption that keeps every entry. The fingerprint of the previous entry covers all three cases and needs no server state, so
+it is all that a position adds to its offset. A subscription starts one entry early and compares it in the same stream, which leaves no
+time between the check and the read.
 
 ## Checkpoints
 
@@ -18,6 +40,9 @@ own client without an append timeout, because an abandoned append would let late
 | --- | --- |
 | In the controllers' table | Every reader would add Raft writes. |
 | The offset as the request id | One query loads it, but it can never move back. |
-| The offset as the payload of the highest request id | Chosen. A load is three requests and a save is two. It needs no new server code or authorization rule. |
+| A table on the head that validates saves | It must be loaded at each failover and held in memory. It cannot see the end of another log, and would refuse the rewinds of a 1.0.0 client. |
+| The value of the highest request id, written with the next id | Chosen. Deduplication makes that a compare-and-set, so the client can fence. |
 
-The topic grows with every save, and checkpoint names cannot be listed without reading it.
+Compaction uses the same compare-and-set to copy each current value, and therefore needs no lock or leadership. With 192,000
+checkpoints on a local cluster of three nodes (one run, on a shared machine), saving took 9.8 s and `checkpoint list` 6.2 s. In 1.0.0
+the listing failed, because it made four concurrent requests for each checkpoint.

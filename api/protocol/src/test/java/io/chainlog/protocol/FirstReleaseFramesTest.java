@@ -1,16 +1,20 @@
 package io.chainlog.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.nio.file.Files;
-import java.util.HexFormat;
-import java.util.function.IntPredicate;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import io.netty.buffer.Unpooled;
-import static org.assertj.core.api.Assertions.assertThat;
-/** The jar of release 1.0.0 encoded these frames: four of each type, and a refusal with each code. */
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The jar of release 1.0.0 encoded these frames: four of each type, and a refusal with each code.
+ */
 class FirstReleaseFramesTest {
   private static final int FIRST_RESPONSE_TYPE = 65;
 
@@ -36,7 +40,8 @@ class FirstReleaseFramesTest {
   void replacesEveryErrorCodeByOneOfTheFirstRelease() throws Exception {
     List<byte[]> frames = readFrames(type -> true);
     for (ErrorCode code : ErrorCode.values()) {
-      var refusal = new Response.Refused(1, code, code.convertCode(ProtocolOptions.NONE).name(), null);
+      var refusal =
+          new Response.Refused(1, code, code.convertCode(ProtocolOptions.NONE).name(), null);
 
       assertThat(frames).as("%s", code).contains(encodeWithoutOptions(refusal));
     }
