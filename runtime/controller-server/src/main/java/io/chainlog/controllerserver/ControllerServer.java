@@ -1,7 +1,6 @@
 package io.chainlog.controllerserver;
 
 import io.chainlog.controllerserver.raft.RaftReplica;
-import io.chainlog.controllerserver.warmup.CoreWarmUp;
 import io.chainlog.http.monitoring.MonitoringEndpoints;
 import io.chainlog.http.server.HttpListener;
 import io.chainlog.platform.EventLoops;
@@ -49,7 +48,7 @@ public final class ControllerServer implements AutoCloseable {
 
   public static ControllerServer startServer(
       ControllerConfig config, ControllerInstrumentation instrumentation) throws IOException {
-    CoreWarmUp.startThread();
+
     var server = new ControllerServer();
     try {
       server.startComponents(config, instrumentation);

@@ -86,6 +86,11 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
+  public long getChainBacklogNanos() {
+    return peerSender.getBacklogNanos();
+  }
+
+  @Override
   public void sendPoll(String controllerAddress, Poll poll) {
     pollSender.sendPoll(controllerAddress, poll);
   }

@@ -1,6 +1,5 @@
 package io.chainlog.node;
 
-import static io.chainlog.node.warmup.ScriptedController.findFreeAddress;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.ReplicaReport;
@@ -89,9 +88,9 @@ final class TestCluster implements AutoCloseable {
             nodeId,
             directory.resolve(nodeId),
             List.of(controller.getAddress()),
-            findFreeAddress(),
-            findFreeAddress(),
-            findFreeAddress(),
+            controller.reserveAddress(),
+            controller.reserveAddress(),
+            controller.reserveAddress(),
             "",
             "",
             security.getConfig(),

@@ -16,6 +16,9 @@ final class CommonSettings {
   static final Setting INSECURE =
       new Setting("insecure", "", "Allow addresses outside loopback without security.");
 
+  static final Setting SKIP_WARM_UP =
+      new Setting("skip-warm-up", "", "Save a few seconds of CPU at startup. The first failover is slower.");
+
   private CommonSettings() {}
 
   static SecurityConfig createSecurityConfig(Settings settings) {

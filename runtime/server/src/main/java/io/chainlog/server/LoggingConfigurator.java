@@ -1,5 +1,6 @@
 package io.chainlog.server;
 
+import io.chainlog.server.warmup.WarmUpLogFilter;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -11,8 +12,8 @@ import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
-import io.chainlog.controllerserver.warmup.CoreWarmUp;
-import io.chainlog.node.warmup.NodeWarmUp;
+
+
 import org.slf4j.LoggerFactory;
 
 /**
@@ -31,6 +32,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
+context.addTurboFilter(new WarmUpLogFilter());
     if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
@@ -49,19 +51,6 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     appender.setNeverBlock(true);
     appender.setQueueSize(MAX_QUEUED_LINES);
     appender.addAppender(console);
-    appender.addFilter(
-        new Filter<>() {
-          @Override
-          public FilterReply decide(ILoggingEvent event) {
-            return event.getThreadName().equals(CoreWarmUp.THREAD_NAME)
-                    || Thread.currentThread()
-                        .getThreadGroup()
-                        .getName()
-                        .equals(NodeWarmUp.THREAD_GROUP_NAME)
-                ? FilterReply.DENY
-                : FilterReply.NEUTRAL;
-          }
-        });
     appender.start();
 
     Level defaultLevel = Level.toLevel(System.getProperty(DEFAULT_LEVEL_PROPERTY), Level.INFO);

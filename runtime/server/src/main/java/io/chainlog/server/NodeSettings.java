@@ -69,7 +69,7 @@ public final class NodeSettings {
             HOST,
             RACK,
             SECURITY_DIRECTORY,
-            INSECURE,
+            INSECURE, CommonSettings.SKIP_WARM_UP,
             MAX_PAYLOAD,
             CLIENT_THREADS),
         "CHAINLOG_NODE_");

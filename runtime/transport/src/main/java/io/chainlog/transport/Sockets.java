@@ -34,6 +34,12 @@ public final class Sockets {
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
+  /**
+   * Without this limit the kernel queues megabytes, so that a backlog is invisible to the node and
+   * a replay goes on using the link after it was slowed.
+   */
+  private static final long MAX_UNSENT_BYTES = 128 << 10;
+
   private final SecurityContext security;
 
   public Sockets(SecurityContext security) {
@@ -111,6 +117,7 @@ public final class Sockets {
         // Keepalive frees the descriptor of a remote host that disappeared without a FIN.
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (Epoll.isAvailable()) {
+          channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
           channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
           channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
         }

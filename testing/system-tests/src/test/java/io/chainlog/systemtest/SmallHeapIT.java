@@ -43,15 +43,14 @@ final class SmallHeapIT {
     var options =
         Clusters.createOptions(directory, 1, CLIENT_COUNT)
             .setControllerCount(1)
-            .putNodeSetting("client-threads", "2");
+            .putNodeSetting("skip-warm-up", "true").putNodeSetting("client-threads", "2");
     List.of(
             "-XX:-UseG1GC",
             "-XX:+UseSerialGC",
             "-Xms48m",
             "-Xmx96m",
             "-Xmn20m",
-            "-XX:MaxDirectMemorySize=256m",
-            "-Dchainlog.skip.warm.up=true")
+            "-XX:MaxDirectMemorySize=256m")
         .forEach(options::addNodeJvmOption);
     cluster = LocalCluster.startCluster(options.build());
     runtime =

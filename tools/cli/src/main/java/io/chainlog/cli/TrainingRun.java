@@ -1,9 +1,10 @@
 package io.chainlog.cli;
 
+import io.chainlog.server.warmup.WarmUp;
 import io.chainlog.controllerserver.ControllerServer;
 import io.chainlog.launcher.Ports;
 import io.chainlog.node.NodeServer;
-import io.chainlog.node.warmup.NodeWarmUp;
+
 import io.chainlog.server.ControllerMain;
 import io.chainlog.server.NodeMain;
 import java.io.IOException;
@@ -38,7 +39,7 @@ public final class TrainingRun {
         run.startServers(index);
       }
       run.runCommands();
-      NodeWarmUp.startThread(/* secure= */ false).join();
+      WarmUp.startNodeWarmUp(/* secure= */ false).join();
     } catch (IOException | InterruptedException | RuntimeException e) {
       System.err.println("The training run failed: " + e);
       status = 1;

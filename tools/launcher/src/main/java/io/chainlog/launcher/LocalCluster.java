@@ -1,5 +1,6 @@
 package io.chainlog.launcher;
 
+import java.util.TreeMap;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -195,9 +196,14 @@ public final class LocalCluster implements AutoCloseable {
       ConfigurationFiles.writeControllerConfiguration(
           controller, controllers, security.addSettings(options.controller().settings()));
     }
+    var nodeSettings = new TreeMap<>(options.node().settings());
+    if (nodes.size() > Runtime.getRuntime().availableProcessors()) {
+      // A warm-up would starve the running nodes at each restart.
+      nodeSettings.putIfAbsent("skip-warm-up", "true");
+    }
     for (LocalProcess node : nodes) {
       ConfigurationFiles.writeNodeConfiguration(
-          node, controllers, security.addSettings(options.node().settings()));
+          node, controllers, security.addSettings(nodeSettings));
     }
     try {
       stopped.parallelStream().forEach(LocalProcess::startProcess);

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Answers reads and queries. Every answer that depends on the end of the log passes the barrier.
@@ -109,7 +110,7 @@ final class ReadQueries {
     NodeContext node = replica.getNode();
     BulkPacer pacer = node.getBulkPacer();
     long deadlineNanos = node.getNowNanos() + PACING_TIMEOUT_NANOS;
-    pacer.submitRead(
+    LongSupplier pacedRead =
         () -> {
           if (node.getNowNanos() - deadlineNanos > 0 || !connection.isWritable()) {
             diskQueryCount--;
@@ -122,7 +123,9 @@ final class ReadQueries {
               maxBytes,
               respond.andThen(batches -> pacer.recordTransfer(expectedBytes, batches)));
           return expectedBytes;
-        });
+        };
+    node.getWorkScheduler()
+        .submitReplay(expectedBytes, deadlineNanos, () -> pacer.submitRead(pacedRead::getAsLong));
   }
 
   private void completeRead(

@@ -8,6 +8,7 @@ import io.chainlog.cluster.peer.PeerHandshake;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.node.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.NodeRuntime;
+import io.chainlog.transport.BacklogTimer;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.OutboundLink;
@@ -27,6 +28,7 @@ final class PeerLink extends OutboundLink {
   private final NodeDescriptor target;
   private final boolean copy;
   private final Consumer<NodeIdentity> disconnectHandler;
+  private BacklogTimer backlogTimer = new BacklogTimer();
   private String lastRefusal = "";
 
   /** Whether the link is in its sender's list of links to flush. */
@@ -46,6 +48,10 @@ final class PeerLink extends OutboundLink {
     this.target = target;
     this.copy = copy;
     this.disconnectHandler = disconnectHandler;
+  }
+
+  long getBacklogNanos() {
+    return backlogTimer.getBacklogNanos();
   }
 
   NodeIdentity getTarget() {
@@ -81,6 +87,8 @@ final class PeerLink extends OutboundLink {
 
   @Override
   protected void initializeChannel(Channel channel) {
+    backlogTimer = new BacklogTimer();
+    channel.pipeline().addLast(backlogTimer);
     expectReply(runtime, channel, this::handleReply);
   }
 

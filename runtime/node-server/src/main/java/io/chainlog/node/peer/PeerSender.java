@@ -53,6 +53,14 @@ public final class PeerSender {
     return true;
   }
 
+  public long getBacklogNanos() {
+    return links.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(PeerLink::getBacklogNanos)
+        .max()
+        .orElse(0);
+  }
+
   /** Writes to each peer what this iteration of the loop has queued for it. */
   public void flushMessages() {
     for (PeerLink link : dirtyLinks) {

@@ -19,8 +19,10 @@ import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +37,8 @@ public class ScriptedController implements AutoCloseable {
   private final Map<String, Poll> polls = new ConcurrentHashMap<>();
   private final Map<Channel, Poll> pollsByChannel = new ConcurrentHashMap<>();
   private final EventLoopGroup group = EventLoops.createGroup("controller", 1);
-  private final ListenAddress address = findFreeAddress();
+  private final List<Socket> portReservations = new ArrayList<>();
+  private final ListenAddress address = reserveAddress();
   private final List<TopicDescriptor> topics;
   private volatile @Nullable TableUpdate table;
   private final Map<String, String> nodeRejections = new ConcurrentHashMap<>();
@@ -47,10 +50,16 @@ public class ScriptedController implements AutoCloseable {
     new Sockets(security).listenForMembers(address, group, this::initializeChannel);
   }
 
-  public static ListenAddress findFreeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return ListenAddress.createLoopback(socket.getLocalPort());
-    }
+  /**
+   * Returns an address that stays free until this controller closes. Linux gives a bound port to no
+   * other socket automatically, and lets one with SO_REUSEADDR listen on it.
+   */
+  public final ListenAddress reserveAddress() throws IOException {
+    var reservation = new Socket();
+    portReservations.add(reservation);
+    reservation.setReuseAddress(true);
+    reservation.bind(new InetSocketAddress("127.0.0.1", 0));
+    return ListenAddress.createLoopback(reservation.getLocalPort());
   }
 
   public String getAddress() {
@@ -96,7 +105,7 @@ public class ScriptedController implements AutoCloseable {
     pushReplies();
   }
 
-  void rejectNode(String nodeId, String reason) {
+  public void rejectNode(String nodeId, String reason) {
     nodeRejections.put(nodeId, reason);
     pushReplies();
   }
@@ -104,6 +113,13 @@ public class ScriptedController implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    try {
+      for (Socket reservation : portReservations) {
+        reservation.close();
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   protected void handleMessage(Channel channel, ControlMessage message) {

@@ -1,5 +1,6 @@
 package io.chainlog.bench.agent;
 
+import io.chainlog.server.ControllerSettings;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.controllerserver.ControllerServer;
@@ -29,9 +30,7 @@ public final class InstrumentedControllerMain implements ControllerInstrumentati
     var instrumentation =
         new InstrumentedControllerMain(
             SwitchWatcher.startWatcher(Objects.requireNonNull(configurationFile.getParent())));
-    ControllerServer server =
-        ControllerServer.startServer(ControllerMain.loadConfig(configurationFile), instrumentation);
-    ServerProcess.runUntilSignal(server, server::awaitTermination);
+ControllerMain.runController(ControllerSettings.createSettings().addFile(configurationFile), instrumentation);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.chainlog.bench.agent;
 
+import io.chainlog.server.NodeSettings;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.node.NodeConfig;
 import io.chainlog.node.NodeInstrumentation;
@@ -32,7 +33,7 @@ public final class InstrumentedNodeMain implements NodeInstrumentation {
         new InstrumentedNodeMain(
             SwitchWatcher.startWatcher(Objects.requireNonNull(configurationFile.getParent())),
             config.dataDirectory());
-    NodeMain.runNode(config, instrumentation);
+    NodeMain.runNode(NodeSettings.createSettings().addFile(configurationFile), instrumentation);
   }
 
   @Override

@@ -35,6 +35,13 @@ public final class SimulatedNode {
     this.diskLatencyNanos = cluster.getShape().diskLatencyNanos();
   }
 
+  /** Sets the processor time of each input of the running process. */
+  public void setInputCostNanos(long inputCostNanos) {
+    if (process != null) {
+      process.getRuntime().setInputCostNanos(inputCostNanos);
+    }
+  }
+
   long getMaxHeapBytes() {
     return maxHeapBytes;
   }

@@ -129,6 +129,14 @@ public final class FaultInjector {
               () -> network.setAnomalyProbability(random.nextDouble(0.3)),
               () -> network.setAnomalyProbability(0));
       case LOSS_OF_ONE_MESSAGE_TYPE -> partitions.dropMessageType(node.getName());
+      case LOW_BANDWIDTH ->
+          timeline.injectTemporarily(
+              () -> network.setBandwidth(node.getName(), loop.drawLogUniform(20_000, 2_000_000)),
+              () -> network.setBandwidth(node.getName(), 0));
+      case SLOW_PROCESSOR ->
+          timeline.injectTemporarily(
+              () -> node.setInputCostNanos(loop.drawLogUniform(50_000, 5_000_000)),
+              () -> node.setInputCostNanos(0));
       case CONGESTION ->
           timeline.injectTemporarily(
               () -> network.setCongestion(EventLoop.convertMillis(loop.drawLogUniform(2, 200))),

@@ -26,6 +26,7 @@ class OverloadScenarioTest extends Scenario {
   void keepsGoodputAndServesALightClientAtFourTimesSaturation() {
     startChain(3);
     network.setBandwidth(nodeA.getName(), LINK_BYTES_PER_SECOND);
+    nodeA.setInputCostNanos(20_000);
     var heavyClient = new WireClient(cluster, "heavy");
 
     long maxWaitMs = measureMaxWaitMs(1000, () -> sendLargeAppends(heavyClient, 3));

@@ -1,5 +1,6 @@
 package io.chainlog.cli.admin;
 
+import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.OutputOptions;
@@ -31,7 +32,7 @@ public final class ControllerCommand {
 
     @Override
     void runServer(Settings settings) throws IOException {
-      ControllerMain.runController(ControllerSettings.createConfig(settings));
+      ControllerMain.runController(settings, ControllerInstrumentation.NONE);
     }
   }
 

@@ -32,7 +32,7 @@ public final class NodeCommand {
 
     @Override
     void runServer(Settings settings) throws IOException {
-      NodeMain.runNode(NodeSettings.createConfig(settings), NodeInstrumentation.NONE);
+      NodeMain.runNode(settings, NodeInstrumentation.NONE);
     }
   }
 

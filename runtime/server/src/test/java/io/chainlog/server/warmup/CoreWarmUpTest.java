@@ -1,4 +1,4 @@
-package io.chainlog.controllerserver.warmup;
+package io.chainlog.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

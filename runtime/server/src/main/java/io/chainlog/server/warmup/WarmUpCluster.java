@@ -1,5 +1,6 @@
-package io.chainlog.node.warmup;
+package io.chainlog.server.warmup;
 
+import io.chainlog.node.warmup.ScriptedController;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.node.NodeConfig;
@@ -71,14 +72,14 @@ final class WarmUpCluster implements AutoCloseable {
   }
 
   void startNode(String nodeId) throws IOException {
-    ListenAddress clientAddress = ScriptedController.findFreeAddress();
+    ListenAddress clientAddress = controller.reserveAddress();
     var config =
         new NodeConfig(
             nodeId,
             directory.resolve(nodeId),
             List.of(controller.getAddress()),
             clientAddress,
-            ScriptedController.findFreeAddress(),
+            controller.reserveAddress(),
             /* httpAddress= */ null,
             /* host= */ "",
             /* rack= */ "",

@@ -1,5 +1,6 @@
-package io.chainlog.controllerserver.warmup;
+package io.chainlog.server.warmup;
 
+import io.chainlog.controllerserver.warmup.SyntheticNode;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -27,10 +28,7 @@ import java.util.concurrent.TimeUnit;
  * I/O. Otherwise a process would load and compile the leader's code during its first election and
  * its first failure, when appends wait for it. See journal/controller-scale.md.
  */
-public final class CoreWarmUp {
-  /** The server's logging drops the lines of this thread, which are about no real node. */
-  public static final String THREAD_NAME = "warm-up";
-
+final class CoreWarmUp {
   private static final int SYNTHETIC_NODES = 24;
   private static final int SYNTHETIC_LOGS = 24;
   private static final int FAILURE_COUNT = 6;
@@ -51,10 +49,6 @@ public final class CoreWarmUp {
   private long timerCount;
 
   private CoreWarmUp() {}
-
-  public static void startThread() {
-    Thread.ofPlatform().name(THREAD_NAME).daemon().start(CoreWarmUp::runWarmUp);
-  }
 
   /** Returns the final status of the synthetic cluster. */
   static ClusterStatus runWarmUp() {

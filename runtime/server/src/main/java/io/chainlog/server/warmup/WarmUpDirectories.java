@@ -1,4 +1,4 @@
-package io.chainlog.node.warmup;
+package io.chainlog.server.warmup;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 

@@ -1,5 +1,6 @@
-package io.chainlog.node.warmup;
+package io.chainlog.server.warmup;
 
+import io.chainlog.node.warmup.ScriptedController;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientRuntime;
@@ -33,15 +34,12 @@ import org.slf4j.LoggerFactory;
  * that becomes head, would load and interpret that code while appends wait for it. See {@code
  * journal/failover.md}.
  */
-public final class NodeWarmUp implements SubscriptionListener {
-  /** The server's logging drops the lines of this thread group, which are about no real node. */
-  public static final String THREAD_GROUP_NAME = "warm-up";
-
+final class NodeWarmUp implements SubscriptionListener {
   static final int CYCLE_COUNT = 8;
   static final int CLIENT_COUNT = 48;
   static final int APPENDS_PER_CLIENT = 8;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
+  
   private static final String SPARE_ID = "spare";
   private static final int LOG_COUNT = 8;
   private static final int PAYLOAD_BYTES = 200;
@@ -57,22 +55,6 @@ public final class NodeWarmUp implements SubscriptionListener {
 
   private NodeWarmUp(WarmUpCluster cluster) {
     this.cluster = cluster;
-  }
-
-  /** Runs in the background for a few seconds. A failure costs only the warm-up's benefit. */
-  public static Thread startThread(boolean secure) {
-    var task = new FutureTask<>(() -> runWarmUp(secure));
-    Runnable supervisor =
-        () -> {
-          Thread.ofPlatform().group(new ThreadGroup(THREAD_GROUP_NAME)).daemon().start(task);
-          try {
-            LOGGER.info("Warmed up with entryCount={}", task.get());
-          } catch (ExecutionException | InterruptedException exception) {
-            LOGGER.warn(
-                "The warm-up failed, so a first failover is slower: {}", exception.toString());
-          }
-        };
-    return Thread.ofPlatform().name("warm-up-result").daemon().start(supervisor);
   }
 
   /** Returns the number of entries that the subscriptions delivered. */

@@ -1,0 +1,36 @@
+package io.chainlog.server.warmup;
+
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.slf4j.Logger;
+/** Runs a process's warm-up in the background. A failure costs only the warm-up's benefit. */
+public final class WarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+
+  private WarmUp() {}
+
+  public static Thread startNodeWarmUp(boolean secure) {
+    return startTask(() -> NodeWarmUp.runWarmUp(secure));
+  }
+
+  public static Thread startControllerWarmUp() {
+    return startTask(CoreWarmUp::runWarmUp);
+  }
+
+  static Thread startTask(Callable<?> warmUp) {
+    var task = new FutureTask<>(warmUp);
+    Runnable supervisor =
+        () -> {
+          Thread.ofPlatform().group(WarmUpLogFilter.THREAD_GROUP).name("warm-up").daemon().start(task);
+          try {
+            task.get();
+            LOGGER.info("The warm-up has finished");
+          } catch (ExecutionException | InterruptedException exception) {
+            LOGGER.warn("The warm-up failed, so a first failover is slower: {}", exception.toString());
+          }
+        };
+    return Thread.ofPlatform().name("warm-up-result").daemon().start(supervisor);
+  }
+}

@@ -1,0 +1,24 @@
+package io.chainlog.server.warmup;
+
+import ch.qos.logback.classic.LoggerContext;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+import ch.qos.logback.core.read.ListAppender;
+
+final class WarmUpLogFilterTest {
+  @Test
+  void hidesWarmUpLinesFromAnOperatorsAppender() throws InterruptedException {
+    var logger = ((LoggerContext) LoggerFactory.getILoggerFactory()).getLogger("filter-test");
+    var appender = new ListAppender<ILoggingEvent>();
+    appender.start();
+    logger.addAppender(appender);
+
+    WarmUp.startTask(Executors.callable(() -> logger.error("synthetic"))).join();
+    logger.error("real");
+
+    assertThat(appender.list).extracting(ILoggingEvent::getMessage).containsExactly("real");
+  }
+}
