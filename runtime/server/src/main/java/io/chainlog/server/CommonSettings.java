@@ -17,7 +17,10 @@ final class CommonSettings {
       new Setting("insecure", "", "Allow addresses outside loopback without security.");
 
   static final Setting SKIP_WARM_UP =
-      new Setting("skip-warm-up", "", "Save a few seconds of CPU at startup. The first failover is slower.");
+      new Setting(
+          "skip-warm-up",
+          "",
+          "Save a few seconds of CPU at startup. The first failover is slower.");
 
   private CommonSettings() {}
 

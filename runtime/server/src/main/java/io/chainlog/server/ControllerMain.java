@@ -1,9 +1,9 @@
 package io.chainlog.server;
 
-import io.chainlog.server.warmup.WarmUp;
-import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.controllerserver.ControllerConfig;
+import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.controllerserver.ControllerServer;
+import io.chainlog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -12,7 +12,11 @@ public final class ControllerMain {
   private ControllerMain() {}
 
   public static void main(String[] arguments) {
-    ServerProcess.runMain(arguments, file -> runController(ControllerSettings.createSettings().addFile(file), ControllerInstrumentation.NONE));
+    ServerProcess.runMain(
+        arguments,
+        file ->
+            runController(
+                ControllerSettings.createSettings().addFile(file), ControllerInstrumentation.NONE));
   }
 
   public static ControllerConfig loadConfig(Path file) {
@@ -20,9 +24,12 @@ public final class ControllerMain {
   }
 
   /** Runs the controller until a signal or a failure ends the process. */
-  public static void runController(Settings settings, ControllerInstrumentation instrumentation) throws IOException {
-ControllerConfig config = ControllerSettings.createConfig(settings);
- if (!settings.isEnabled(CommonSettings.SKIP_WARM_UP)) { WarmUp.startControllerWarmUp(); }
+  public static void runController(Settings settings, ControllerInstrumentation instrumentation)
+      throws IOException {
+    ControllerConfig config = ControllerSettings.createConfig(settings);
+    if (!settings.isEnabled(CommonSettings.SKIP_WARM_UP)) {
+      WarmUp.startControllerWarmUp();
+    }
     ControllerServer server = ControllerServer.startServer(config, instrumentation);
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }

@@ -29,7 +29,15 @@ public final class ControllerSettings {
   /** Returns empty settings that accept a controller's keys. */
   public static Settings createSettings() {
     return new Settings(
-        List.of(ID, DATA_DIRECTORY, PEERS, BIND_HOST, HTTP_ADDRESS, SECURITY_DIRECTORY, INSECURE, CommonSettings.SKIP_WARM_UP),
+        List.of(
+            ID,
+            DATA_DIRECTORY,
+            PEERS,
+            BIND_HOST,
+            HTTP_ADDRESS,
+            SECURITY_DIRECTORY,
+            INSECURE,
+            CommonSettings.SKIP_WARM_UP),
         "CHAINLOG_CONTROLLER_");
   }
 

@@ -1,6 +1,5 @@
 package io.chainlog.server;
 
-import io.chainlog.server.warmup.WarmUpLogFilter;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -9,11 +8,8 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
-import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import ch.qos.logback.core.spi.FilterReply;
-
-
+import io.chainlog.server.warmup.WarmUpLogFilter;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -32,7 +28,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
-context.addTurboFilter(new WarmUpLogFilter());
+    context.addTurboFilter(new WarmUpLogFilter());
     if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }

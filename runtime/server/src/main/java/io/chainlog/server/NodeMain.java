@@ -1,10 +1,9 @@
 package io.chainlog.server;
 
-import io.chainlog.server.warmup.WarmUp;
 import io.chainlog.node.NodeConfig;
 import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeServer;
-
+import io.chainlog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -13,7 +12,9 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    ServerProcess.runMain(arguments, file -> runNode(NodeSettings.createSettings().addFile(file), NodeInstrumentation.NONE));
+    ServerProcess.runMain(
+        arguments,
+        file -> runNode(NodeSettings.createSettings().addFile(file), NodeInstrumentation.NONE));
   }
 
   public static NodeConfig loadConfig(Path file) {
@@ -23,8 +24,8 @@ public final class NodeMain {
   /** Runs the node until a signal or a failure ends the process. */
   public static void runNode(Settings settings, NodeInstrumentation instrumentation)
       throws IOException {
-NodeConfig config = NodeSettings.createConfig(settings);
- boolean warmsUp = !settings.isEnabled(CommonSettings.SKIP_WARM_UP);
+    NodeConfig config = NodeSettings.createConfig(settings);
+    boolean warmsUp = !settings.isEnabled(CommonSettings.SKIP_WARM_UP);
     NodeServer server = NodeServer.startServer(config, instrumentation);
     if (warmsUp) {
       WarmUp.startNodeWarmUp(config.security().isEnabled());

@@ -69,7 +69,8 @@ public final class NodeSettings {
             HOST,
             RACK,
             SECURITY_DIRECTORY,
-            INSECURE, CommonSettings.SKIP_WARM_UP,
+            INSECURE,
+            CommonSettings.SKIP_WARM_UP,
             MAX_PAYLOAD,
             CLIENT_THREADS),
         "CHAINLOG_NODE_");

@@ -43,7 +43,8 @@ final class SmallHeapIT {
     var options =
         Clusters.createOptions(directory, 1, CLIENT_COUNT)
             .setControllerCount(1)
-            .putNodeSetting("skip-warm-up", "true").putNodeSetting("client-threads", "2");
+            .putNodeSetting("skip-warm-up", "true")
+            .putNodeSetting("client-threads", "2");
     List.of(
             "-XX:-UseG1GC",
             "-XX:+UseSerialGC",

@@ -1,12 +1,11 @@
 package io.chainlog.cli;
 
-import io.chainlog.server.warmup.WarmUp;
 import io.chainlog.controllerserver.ControllerServer;
 import io.chainlog.launcher.Ports;
 import io.chainlog.node.NodeServer;
-
 import io.chainlog.server.ControllerMain;
 import io.chainlog.server.NodeMain;
+import io.chainlog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package io.chainlog.launcher;
 
-import java.util.TreeMap;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -20,6 +20,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ public class ScriptedController implements AutoCloseable {
     var reservation = new Socket();
     portReservations.add(reservation);
     reservation.setReuseAddress(true);
-    reservation.bind(new InetSocketAddress("127.0.0.1", 0));
+    reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     return ListenAddress.createLoopback(reservation.getLocalPort());
   }
 

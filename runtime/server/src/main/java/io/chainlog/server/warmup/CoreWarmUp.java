@@ -1,6 +1,5 @@
 package io.chainlog.server.warmup;
 
-import io.chainlog.controllerserver.warmup.SyntheticNode;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -12,6 +11,7 @@ import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.controller.ControllerCore;
 import io.chainlog.controller.ControllerEnvironment;
 import io.chainlog.controller.PollConnection;
+import io.chainlog.controllerserver.warmup.SyntheticNode;
 import io.chainlog.protocol.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

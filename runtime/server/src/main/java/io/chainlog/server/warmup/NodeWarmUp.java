@@ -1,6 +1,5 @@
 package io.chainlog.server.warmup;
 
-import io.chainlog.node.warmup.ScriptedController;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientRuntime;
@@ -11,6 +10,7 @@ import io.chainlog.client.SubscriptionListener;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.node.warmup.ScriptedController;
 import io.chainlog.platform.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,14 +20,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes a private cluster through head changes and rejoins under load. Otherwise a spare, or a tail
@@ -39,7 +36,6 @@ final class NodeWarmUp implements SubscriptionListener {
   static final int CLIENT_COUNT = 48;
   static final int APPENDS_PER_CLIENT = 8;
 
-  
   private static final String SPARE_ID = "spare";
   private static final int LOG_COUNT = 8;
   private static final int PAYLOAD_BYTES = 200;

@@ -1,11 +1,11 @@
 package io.chainlog.server.warmup;
 
-import io.chainlog.node.warmup.ScriptedController;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.node.NodeConfig;
 import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeServer;
+import io.chainlog.node.warmup.ScriptedController;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.memory.MemoryDirectory;

@@ -1,12 +1,13 @@
 package io.chainlog.server.warmup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import static org.assertj.core.api.Assertions.assertThat;
-import ch.qos.logback.core.read.ListAppender;
 
 final class WarmUpLogFilterTest {
   @Test

@@ -1,11 +1,9 @@
 package io.chainlog.bench.agent;
 
-import io.chainlog.server.ControllerSettings;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.controllerserver.ControllerInstrumentation;
-import io.chainlog.controllerserver.ControllerServer;
 import io.chainlog.server.ControllerMain;
-import io.chainlog.server.ServerProcess;
+import io.chainlog.server.ControllerSettings;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -30,7 +28,8 @@ public final class InstrumentedControllerMain implements ControllerInstrumentati
     var instrumentation =
         new InstrumentedControllerMain(
             SwitchWatcher.startWatcher(Objects.requireNonNull(configurationFile.getParent())));
-ControllerMain.runController(ControllerSettings.createSettings().addFile(configurationFile), instrumentation);
+    ControllerMain.runController(
+        ControllerSettings.createSettings().addFile(configurationFile), instrumentation);
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.chainlog.bench.agent;
 
-import io.chainlog.server.NodeSettings;
 import io.chainlog.bench.workload.Fault;
 import io.chainlog.node.NodeConfig;
 import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.server.NodeMain;
+import io.chainlog.server.NodeSettings;
 import io.chainlog.storage.io.StorageDirectory;
 import io.netty.channel.Channel;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.chainlog.cli.admin;
 
-import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.controllerserver.ControllerPeer;
 import io.chainlog.controllerserver.ControllerRecovery;
 import io.chainlog.server.ControllerMain;
