@@ -314,6 +314,7 @@ final class ModelNode implements PollConnection {
                     replica.position.offset(),
                     replica.complete ? List.of() : List.of(new OffsetRange(0, 1)),
                     replica.complete,
+                    replica.complete,
                     replica.damagedSuffix,
                     replica.storedBytes,
                     replica.retentionOffset,

@@ -267,6 +267,7 @@ final class Replica {
         List.copyOf(
             missingRanges.subList(0, Math.min(missingRanges.size(), MAX_REPORTED_RANGE_COUNT))),
         log.isComplete(),
+        log.hasHighestRequestIds(),
         log.hasDamagedSuffix(),
         log.getStoredBytes(),
         appends == null ? 0 : retention.getRetentionOffset(),

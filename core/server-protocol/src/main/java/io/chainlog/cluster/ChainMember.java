@@ -6,7 +6,9 @@ public record ChainMember(NodeIdentity identity, State state) {
   public enum State {
     /** Holds the whole log. */
     SERVING,
-    /** Takes part in commits, and is still copying older entries. It answers no client. */
+    /**
+     * Takes part in commits, and is still copying older entries. It answers clients only as head.
+     */
     SYNCING
   }
 }

@@ -150,13 +150,6 @@ public sealed interface PeerMessage {
       int logId, long epoch, long fetchId, boolean congested, List<RecordBatch> batches)
       implements CopyMessage {}
 
-  /** One of {@code pageCount} pages of the trim state at {@code startOffset}. */
-  @SuppressWarnings("ArrayRecordComponent")
-  @Tag(12)
-  record TrimStatePage(
-      int logId, long epoch, long fetchId, long startOffset, int pageCount, byte[] page)
-      implements CopyMessage {}
-
   /** A message about committed request ids, which any holder answers in any epoch. */
   sealed interface RequestIdMessage extends CopyMessage {}
 

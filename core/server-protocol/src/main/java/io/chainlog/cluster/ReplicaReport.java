@@ -11,6 +11,8 @@ import java.util.List;
  *     only if it holds every entry from {@code startOffset} on
  * @param complete whether its deduplication state covers the whole log and all that it copied is
  *     synced; a range that is damaged later leaves this true until it restarts
+ * @param hasHighestRequestIds whether it knows every client's highest committed request id, so that
+ *     as head it needs no other replica for new appends
  * @param damagedSuffix whether recovery discarded entries that may have been committed
  * @param retentionOffset from a head: the offset to which the topic's retention would trim
  */
@@ -23,6 +25,7 @@ public record ReplicaReport(
     long commitOffset,
     List<OffsetRange> missingRanges,
     boolean complete,
+    boolean hasHighestRequestIds,
     boolean damagedSuffix,
     long storedBytes,
     long retentionOffset,

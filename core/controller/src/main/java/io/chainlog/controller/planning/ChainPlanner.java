@@ -103,7 +103,7 @@ final class ChainPlanner {
   /** Returns whether {@code member} can take over without a fence. */
   static boolean canBecomeHead(ChainView view, ReplicaView member) {
     return member.node().isLive()
-        && member.isComplete()
+        && member.canBeHead()
         && CoverageRule.coversAlone(view.log().epochs(), member.getIdentity());
   }
 
@@ -147,7 +147,8 @@ final class ChainPlanner {
     if (successor == null) {
       return head;
     }
-    if (head.durations().incompleteMs() >= Timeouts.INCOMPLETE_HEAD_MS) {
+    if (head.durations().incompleteMs() >= Timeouts.INCOMPLETE_HEAD_MS
+        && (successor.isComplete() || !head.canBeHead())) {
       reasons.add("head %s lacks deduplication state".formatted(head.getId()));
       return successor;
     }
@@ -260,9 +261,7 @@ final class ChainPlanner {
   private List<ChainMember> listMembers() {
     var next = new ArrayList<ChainMember>();
     for (ReplicaView member : members) {
-      boolean isServing =
-          next.isEmpty()
-              || (view.isMember(member) ? view.isServing(member) : member.holdsWholeLog());
+      boolean isServing = view.isMember(member) ? view.isServing(member) : member.holdsWholeLog();
       next.add(
           new ChainMember(
               member.getIdentity(),

@@ -49,7 +49,12 @@ public record ReplicaView(
     return discarded || (report != null && report.status() == ReplicaReport.Status.DIVERGED);
   }
 
-  /** Returns whether it can deduplicate appends, which a head must. */
+  /** Returns whether it can admit new appends alone. Retries may need another holder. */
+  public boolean canBeHead() {
+    return report != null && report.hasHighestRequestIds();
+  }
+
+  /** Returns whether it can deduplicate every append alone. */
   public boolean isComplete() {
     return report != null && report.complete();
   }

@@ -42,7 +42,7 @@ final class ReportRecorder {
 
   private static void updateMemberStates(ChainView view, LogEditor editor) {
     for (ReplicaView member : view.getRegisteredMembers()) {
-      if (member.findReport(view.getEpoch()) == null || view.isHead(member)) {
+      if (member.findReport(view.getEpoch()) == null) {
         continue;
       }
       // Before it is aligned with the head, a member may not know that it lacks a range.

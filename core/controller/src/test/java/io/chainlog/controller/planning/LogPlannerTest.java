@@ -213,6 +213,7 @@ class LogPlannerTest {
             10,
             isComplete ? List.of() : List.of(new OffsetRange(0, 5)),
             isComplete,
+            isComplete,
             false,
             0,
             0,

@@ -8,7 +8,6 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.MemberRole;
-import io.chainlog.storage.LogStore;
 
 /**
  * The head's handling of appends, from arrival to acknowledgement. It lasts while the replica stays
@@ -20,7 +19,6 @@ import io.chainlog.storage.LogStore;
 public final class AppendPipeline {
   private final ReplicaContext replica;
   private final NodeContext node;
-  private final LogStore log;
   private final AppendSequencer sequencer;
   private final AppendAdmission admission;
   private final AppendBudget.Account heldAccount;
@@ -33,7 +31,6 @@ public final class AppendPipeline {
   public AppendPipeline(ReplicaContext replica, MemberRole role) {
     this.replica = replica;
     this.node = replica.getNode();
-    this.log = replica.getLog();
     this.role = role;
     this.sealNanos = node.getNowNanos();
     this.sequencer = new AppendSequencer(replica);
@@ -150,8 +147,7 @@ public final class AppendPipeline {
     return role.isActive()
         && sequencer.hasCapacity()
         && role.isActingHead()
-        && node.hasMajorityContact()
-        && log.isComplete();
+        && node.hasMajorityContact();
   }
 
   private boolean isDiskFull() {

@@ -9,14 +9,15 @@ import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.StoredEntry;
 import io.chainlog.storage.index.RangeSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Looks a request up in this replica and, if that cannot decide it, in the other holders.
+ * Looks a request up in this replica and, if that cannot decide it or its disk is late, in the
+ * other holders.
  *
  * <p>Each answer names the offsets at which the entry may still be, and the lookup intersects them.
  * The request is absent only once the answers together exclude every offset that was committed when
@@ -25,11 +26,18 @@ import java.util.function.Consumer;
 public final class RequestLocator {
   private static final long ATTEMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_ATTEMPT_COUNT = 10;
+  private static final long LOCAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /**
+   * The lookups for which one check asks the holders. An overloaded disk must not overload them.
+   */
+  private static final int MAX_ATTEMPTS_PER_CHECK = 256;
 
   private final LogStore log;
   private final HolderDirectory holders;
   private final Scheduler scheduler;
-  private final Map<Long, Lookup> lookups = new HashMap<>();
+  private final Map<Long, Lookup> lookups = new LinkedHashMap<>();
+  private boolean checkScheduled;
   private long lastLookupId;
 
   RequestLocator(LogStore log, HolderDirectory holders, Scheduler scheduler) {
@@ -42,20 +50,10 @@ public final class RequestLocator {
 
   /** Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer. */
   public void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback) {
-    long commitOffset = log.getCommitOffset();
-    log.findRequest(
-        clientId,
-        requestId,
-        result -> {
-          if (result instanceof LookupResult.Undetermined) {
-            var lookup = new Lookup(++lastLookupId, clientId, requestId, commitOffset, callback);
-            lookups.put(lookup.lookupId, lookup);
-            lookup.addResult(result);
-            lookup.askHolders();
-          } else {
-            callback.accept(result);
-          }
-        });
+    var lookup = new Lookup(++lastLookupId, clientId, requestId, log.getCommitOffset(), callback);
+    lookups.put(lookup.lookupId, lookup);
+    lookup.searchOwnLog();
+    scheduleCheck();
   }
 
   void handleReply(PeerMessage.LookupReply reply) {
@@ -71,6 +69,24 @@ public final class RequestLocator {
                 new StoredEntry(entry.getFirstOffset(), entry, RecordBatch.HEADER_BYTES)));
   }
 
+  private void scheduleCheck() {
+    if (!checkScheduled && !lookups.isEmpty()) {
+      checkScheduled = true;
+      scheduler.schedule(LOCAL_TIMEOUT_NANOS, this::repeatLateLookups);
+    }
+  }
+
+  private void repeatLateLookups() {
+    checkScheduled = false;
+    long nowNanos = scheduler.getMonotonicNanos();
+    lookups.values().stream()
+        .filter(lookup -> nowNanos - lookup.deadlineNanos >= 0)
+        .limit(MAX_ATTEMPTS_PER_CHECK)
+        .toList()
+        .forEach(Lookup::repeatLookup);
+    scheduleCheck();
+  }
+
   private final class Lookup {
     final long lookupId;
     private final byte[] clientId;
@@ -80,6 +96,8 @@ public final class RequestLocator {
     private List<OffsetRange> possibleRanges = List.of(new OffsetRange(0, Long.MAX_VALUE));
     private boolean committed;
     private int attemptCount;
+    private boolean searchingOwnLog;
+    long deadlineNanos = scheduler.getMonotonicNanos() + LOCAL_TIMEOUT_NANOS;
 
     Lookup(
         long lookupId,
@@ -94,13 +112,28 @@ public final class RequestLocator {
       this.callback = callback;
     }
 
-    void askHolders() {
+    void searchOwnLog() {
+      searchingOwnLog = true;
+      log.findRequest(
+          clientId,
+          requestId,
+          result -> {
+            searchingOwnLog = false;
+            addResult(result);
+            if (attemptCount == 0 && lookups.containsKey(lookupId)) {
+              askHolders();
+            }
+          });
+    }
+
+    private void askHolders() {
+      attemptCount++;
       var message =
           new PeerMessage.Lookup(log.getLogId(), holders.getEpoch(), lookupId, clientId, requestId);
       for (NodeIdentity holder : holders.listHolders()) {
         holders.sendMessage(holder, message);
       }
-      scheduler.schedule(ATTEMPT_NANOS, this::repeatLookup);
+      deadlineNanos = scheduler.getMonotonicNanos() + ATTEMPT_NANOS;
     }
 
     void addResult(LookupResult result) {
@@ -118,11 +151,13 @@ public final class RequestLocator {
       }
     }
 
-    private void repeatLookup() {
-      if (++attemptCount == MAX_ATTEMPT_COUNT) {
+    void repeatLookup() {
+      if (attemptCount == MAX_ATTEMPT_COUNT) {
         finishLookup(new LookupResult.Undetermined(committed, possibleRanges));
       } else if (lookups.containsKey(lookupId)) {
-        log.findRequest(clientId, requestId, this::addResult);
+        if (!searchingOwnLog) {
+          searchOwnLog();
+        }
         askHolders();
       }
     }

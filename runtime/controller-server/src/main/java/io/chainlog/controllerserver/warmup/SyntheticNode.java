@@ -101,6 +101,7 @@ public final class SyntheticNode {
         endOffset,
         List.of(),
         true,
+        true,
         false,
         1L << 30,
         0,

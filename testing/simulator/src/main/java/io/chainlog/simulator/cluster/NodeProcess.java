@@ -110,8 +110,11 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   public void sendToPeer(NodeDescriptor target, PeerMessage message) {
     if (message instanceof PeerMessage.Replicate replicate) {
       cluster.getChecker().recordReplicatedBatch(message.logId(), replicate.batch());
-    } else if (message instanceof PeerMessage.TrimStatePage) {
-      cluster.countState(RareState.TRIM_STATE_COPIED);
+    } else if (message instanceof PeerMessage.ClientPageReply reply
+        && reply.page().resumeKey().length > 0) {
+      cluster.countState(RareState.CLIENT_INDEX_COPIED_IN_PAGES);
+    } else if (message instanceof PeerMessage.LookupReply) {
+      cluster.countState(RareState.LOOKUP_ANSWERED_BY_HOLDER);
     }
     PeerChannels channels = getChannels(target.identity().nodeId());
     var channel = message instanceof PeerMessage.CopyMessage ? channels.copy : channels.replication;

@@ -29,6 +29,10 @@ public final class RareStateCounter {
     if (chain.members().stream().anyMatch(member -> member.state() == ChainMember.State.SYNCING)) {
       countState(RareState.SYNCING_MEMBER);
     }
+    if (chain.mode() == ChainConfiguration.Mode.RUNNING
+        && chain.members().getFirst().state() == ChainMember.State.SYNCING) {
+      countState(RareState.SYNCING_HEAD);
+    }
   }
 
   void countResponse(SentRequest sent, Response response) {

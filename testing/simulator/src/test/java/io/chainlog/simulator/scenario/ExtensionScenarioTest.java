@@ -24,8 +24,8 @@ class ExtensionScenarioTest extends Scenario {
   private Network.Rule copyBlocker;
 
   @RepeatedTest(SEED_COUNT)
-  void waitsWhileOnlyTheCopyingMemberSurvives() {
-    joinCopyingMember();
+  void waitsWhileOnlyAMemberWithoutRequestIdsSurvives() {
+    joinCopyingMember(PeerMessage.CopyMessage.class);
     appendEntries(1);
     nodeA.crashProcess();
     nodeB.crashProcess();
@@ -183,11 +183,15 @@ class ExtensionScenarioTest extends Scenario {
 
   /** Replaces C with D, which joins and cannot copy. */
   private void joinCopyingMember() {
+    joinCopyingMember(PeerMessage.FetchReply.class);
+  }
+
+  private void joinCopyingMember(Class<?> droppedType) {
     startChain(3);
     appendPastCache();
     nodeC.destroyMachine();
     nodeD = cluster.addNode();
-    copyBlocker = dropMessagesTo(nodeD, PeerMessage.FetchReply.class);
+    copyBlocker = dropMessagesTo(nodeD, droppedType);
     waitUntil("D is a member", () -> isListedAs(nodeD, ChainMember.State.SYNCING));
   }
 }
