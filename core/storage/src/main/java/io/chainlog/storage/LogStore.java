@@ -126,7 +126,13 @@ public interface LogStore extends RequestIndex {
   /** Returns whether recovery discarded a damaged suffix that may have been synced. */
   boolean hasDamagedSuffix();
 
-  /** Records that the log again holds all committed entries that the damaged suffix held. */
+  /**
+   * Returns whether recovery discarded a partial write. A power loss leaves one before the sync,
+   * but a sector that the disk zeroed after the sync looks the same.
+   */
+  boolean hasTornSuffix();
+
+  /** Records that the log again holds all committed entries that a damaged or torn suffix held. */
   void clearDamagedSuffix();
 
   /**

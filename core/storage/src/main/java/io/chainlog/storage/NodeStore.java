@@ -59,4 +59,10 @@ public interface NodeStore {
   boolean isDiskFull();
 
   long getFreeDiskBytes();
+
+  /** Returns the failed reads since the start, retries included. */
+  long getReadErrorCount();
+
+  /** Returns the names of the data files that are kept because they may hold what a log lacks. */
+  List<String> listSuspectFiles();
 }

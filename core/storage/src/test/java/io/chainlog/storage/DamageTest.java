@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.StoredRecords.Location;
 import io.chainlog.storage.format.Frame;
-import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.RecordType;
-import io.chainlog.storage.format.ScannedRecord;
-import io.chainlog.storage.format.StoreFile;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +26,7 @@ final class DamageTest {
       new StoreFixture(
           1, new StorageOptions(1 << 20, CHECKPOINT_DELAY_MS, 1, 999, 1 << 20, 1, 1 << 20));
 
-  private record Location(String name, ScannedRecord record) {}
+  private final StoredRecords records = new StoredRecords(fixture.disk);
 
   @BeforeEach
   void appendBatches() {
@@ -75,8 +72,8 @@ final class DamageTest {
   }
 
   @Test
-  void treatsDamageInLastRoundAsTornWrite() throws IOException {
-    damageBatch(9);
+  void treatsZeroedSectorInLastRoundAsTornWrite() throws IOException {
+    records.overwriteRecord(findBatch(9), Frame.BYTES + 70, new byte[64]);
     fixture.restartProcess();
 
     assertThat(getLog().getEndOffset()).isEqualTo(9);
@@ -87,7 +84,8 @@ final class DamageTest {
   @ValueSource(ints = {0, Frame.BYTES / 2})
   void losesNothingWithOneCopyOfMarkerFrame(int index) throws IOException {
     commitTo(8);
-    overwriteRecord(findRecord(record -> record.frame().type() == RecordType.MARKER), index, 32);
+    overwriteRecord(
+        records.findRecord(1, record -> record.frame().type() == RecordType.MARKER), index, 32);
     fixture.restartProcess();
 
     assertHoldsAllBatches();
@@ -110,7 +108,8 @@ final class DamageTest {
     getLog().appendBatch(RecordBatch.createMarker(2, 7));
     fixture.appendUpTo(getLog(), 12);
     commitTo(12);
-    overwriteRecord(findRecord(record -> record.frame().type() == RecordType.TRUNCATE), 0, 128);
+    overwriteRecord(
+        records.findRecord(1, record -> record.frame().type() == RecordType.TRUNCATE), 0, 128);
     fixture.restartProcess();
 
     assertThat(getLog().getEndPosition()).isEqualTo(new LogPosition(1, 10));
@@ -308,25 +307,11 @@ final class DamageTest {
   private void overwriteRecord(Location location, int index, int length) throws IOException {
     var bytes = new byte[length];
     Arrays.fill(bytes, (byte) 0xaa);
-    fixture.disk.writeFile(location.name, location.record.position() + index, List.of(bytes));
-    fixture.disk.syncFile(location.name);
+    records.overwriteRecord(location, index, bytes);
   }
 
   private Location findBatch(long offset) throws IOException {
-    return findRecord(record -> TestBatches.createBatch(1, offset).equals(record.batch()));
-  }
-
-  private Location findRecord(Predicate<ScannedRecord> condition) throws IOException {
-    for (String name : fixture.listFiles(".data")) {
-      var scanner =
-          new RecordScanner(
-              fixture.disk, StoreFile.parseName(name), fixture.disk.getFileSize(name));
-      for (ScannedRecord record; (record = scanner.readRecord()) != null; ) {
-        if (record.frame().logId() == 1 && condition.test(record)) {
-          return new Location(name, record);
-        }
-      }
-    }
-    throw new AssertionError("no record matches");
+    return records.findRecord(
+        1, record -> TestBatches.createBatch(1, offset).equals(record.batch()));
   }
 }

@@ -27,7 +27,7 @@ final class DataFileDumpTest {
     DataFileDump.dumpRecords(path, (_, record) -> batches.add(record.batch()));
 
     assertThat(batches)
-        .containsExactly(null, TestBatches.createBatch(1, 0), TestBatches.createBatch(1, 1));
+        .containsExactly(null, null, TestBatches.createBatch(1, 0), TestBatches.createBatch(1, 1));
   }
 
   @Test

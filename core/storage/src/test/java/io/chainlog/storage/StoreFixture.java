@@ -36,6 +36,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
   final Random random;
   final MemoryDirectory disk = new MemoryDirectory();
   final List<Throwable> failures = new ArrayList<>();
+  String nodeId = "test-node";
   StorageOptions options;
   NodeStore store;
   long readByteCount;
@@ -63,7 +64,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
     failures.clear();
     remainingOperationCount = Long.MAX_VALUE;
     try {
-      store = SharedFileStore.openStore(wrapDisk(), this, this, options, random);
+      store = SharedFileStore.openStore(nodeId, wrapDisk(), this, this, options, random);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -163,6 +164,15 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
         runFor(100);
       }
     }
+  }
+
+  /** Creates or overwrites a file with its content in {@code source}. */
+  void copyFile(MemoryDirectory source, String name) throws IOException {
+    var bytes = new byte[(int) source.getFileSize(name)];
+    source.readFile(name, 0, bytes);
+    disk.createFile(name);
+    disk.writeFile(name, 0, List.of(bytes));
+    disk.syncFile(name);
   }
 
   List<String> listFiles(String suffix) {

@@ -6,6 +6,8 @@ import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.storage.NodeStore;
+import io.chainlog.storage.destruction.DestructionReason;
+import io.chainlog.storage.destruction.DestructionRecorder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -50,6 +52,7 @@ final class NodeProbe implements ProcessProbe {
         "node_unsynced_bytes", "Bytes that wait for a sync.", store.getUnsyncedBytes());
     metrics.addGauge(
         "node_sync_delay_seconds", "Age of the sync in progress.", store.getSyncDelayNanos() / 1e9);
+    addStorageMetrics(metrics);
     for (ReplicaReport report : core.createReports()) {
       TopicDescriptor topic = core.getTable().findTopicOfLog(report.logId());
       if (topic != null) {
@@ -58,6 +61,26 @@ final class NodeProbe implements ProcessProbe {
       }
     }
     return metrics;
+  }
+
+  private void addStorageMetrics(MetricSet metrics) {
+    metrics.addCounter(
+        "node_read_errors", "Failed disk reads, retries included.", store.getReadErrorCount());
+    metrics.addGauge(
+        "node_suspect_files",
+        "Data files that are kept because they may hold entries that a replica lacks.",
+        store.listSuspectFiles().size());
+    DestructionRecorder recorder = store.getDestructionRecorder();
+    metrics.addCounter(
+        "node_deleted_data_files", "Deleted data files.", recorder.getDataFileCount());
+    for (DestructionReason reason : DestructionReason.values()) {
+      metrics.addCounter(
+          "node_removed_entries",
+          "Entries that were truncated, trimmed or deleted.",
+          recorder.getEntryCount(reason),
+          "reason",
+          reason.getLabel());
+    }
   }
 
   private void addReplicaMetrics(MetricSet metrics, ReplicaReport report, String... labels) {

@@ -242,9 +242,7 @@ public final class MemberRole implements EpochRole {
     replica.raiseCommitOffset(commitOffset);
     if (!active) {
       active = true;
-      if (log.hasDamagedSuffix()) {
-        log.clearDamagedSuffix();
-      }
+      log.clearDamagedSuffix();
       node.requestUrgentPoll();
     }
   }

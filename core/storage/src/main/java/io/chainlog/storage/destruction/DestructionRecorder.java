@@ -12,6 +12,8 @@ public final class DestructionRecorder {
 
   private final Map<DestructionReason, Long> entryCounts = new EnumMap<>(DestructionReason.class);
 
+  private long dataFileCount;
+
   /** Records the removal of the offsets in {@code range}, unless it is empty. */
   public void recordEntries(DestructionReason reason, int logId, OffsetRange range, long epoch) {
     if (range.countEntries() > 0) {
@@ -24,6 +26,16 @@ public final class DestructionRecorder {
           range.toOffset(),
           reason.getLabel());
     }
+  }
+
+  /** Records the deletion of a data file in which no log holds or suspects an entry. */
+  public void recordDataFile(String name) {
+    dataFileCount++;
+    LOGGER.info("deleting file={} reason=unreferenced", name);
+  }
+
+  public long getDataFileCount() {
+    return dataFileCount;
   }
 
   public long getEntryCount(DestructionReason reason) {

@@ -1,5 +1,7 @@
 package io.chainlog.storage.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -12,6 +14,7 @@ import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.Segment;
+import io.chainlog.storage.index.SuspectRanges;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,7 +33,10 @@ record Checkpoint(
     List<HintRun> hintRuns,
     List<ClientRun> clientRuns,
     int nextIndexId,
-    List<LogSnapshot> logs) {
+    List<LogSnapshot> logs,
+    String nodeId,
+    List<Long> abandonedStorageIds,
+    List<StoreFile> obsoleteDataFiles) {
   /**
    * The version of the whole directory. A store writes a checkpoint before any record, so an
    * earlier release refuses the directory before it can mistake a newer record for damage.
@@ -41,6 +47,8 @@ record Checkpoint(
   static final int OLDEST_FORMAT_VERSION = 1;
 
   private static final int MAX_ITEM_BYTES = 64;
+  private static final int DAMAGED_SUFFIX_FLAG = 1;
+  private static final int TORN_SUFFIX_FLAG = 2;
 
   record LogSnapshot(
       int logId,
@@ -49,11 +57,13 @@ record Checkpoint(
       long endOffset,
       long lastTimestampMs,
       boolean damagedSuffix,
+      boolean tornSuffix,
       LogClients.Snapshot clients,
       List<LogPosition> markers,
       List<OffsetRange> uncoveredRanges,
       List<OffsetRange> gapRanges,
-      List<Segment> segments) {
+      List<Segment> segments,
+      List<SuspectRanges.Entry> suspectRanges) {
 
     static LogSnapshot copyLog(LogState log) {
       return new LogSnapshot(
@@ -63,11 +73,13 @@ record Checkpoint(
           log.endOffset,
           log.lastTimestampMs,
           log.damagedSuffix,
+          log.tornSuffix,
           log.clients.takeSnapshot(),
           log.history.markers(),
           log.uncoveredOffsets.listRanges(),
           log.gapOffsets.listRanges(),
-          new ArrayList<>(log.segments.getSegments()));
+          new ArrayList<>(log.segments.getSegments()),
+          log.suspectRanges.listEntries());
     }
   }
 
@@ -89,8 +101,8 @@ record Checkpoint(
         dataFiles,
         (dataFile, buffer) -> {
           fileIndexes.put(dataFile, fileIndexes.size());
-          buffer.put((byte) (dataFile.file.kind() == Kind.COPY ? 1 : 0));
-          buffer.putLong(dataFile.file.number()).putInt(dataFile.length);
+          encodeDataFileName(dataFile.file, buffer);
+          buffer.putInt(dataFile.length);
           buffer.putInt(dataFile.batchBytes).putInt(dataFile.rowCount);
         });
     writeList(
@@ -103,6 +115,13 @@ record Checkpoint(
         (run, buffer) -> buffer.putLong(run.file().number()).putLong(run.byteCount()));
     writer.beginItem(Integer.BYTES).putInt(nextIndexId);
     writeList(writer, logs, (log, buffer) -> writeLog(writer, log, buffer, fileIndexes));
+    byte[] nodeIdBytes = nodeId.getBytes(UTF_8);
+    writer
+        .beginItem(Integer.BYTES + nodeIdBytes.length)
+        .putInt(nodeIdBytes.length)
+        .put(nodeIdBytes);
+    writeList(writer, abandonedStorageIds, (storageId, buffer) -> buffer.putLong(storageId));
+    writeList(writer, obsoleteDataFiles, Checkpoint::encodeDataFileName);
     writer.finishFile();
   }
 
@@ -134,6 +153,9 @@ record Checkpoint(
             buffer -> new HintRun(state.getFile(Kind.HINTS, buffer.getLong()), buffer.getLong())));
     readClientRuns(reader, state);
     readList(reader, buffer -> readLog(reader, state, buffer, dataFiles));
+    if (version > 1) {
+      readDirectoryState(reader, state);
+    }
     return state;
   }
 
@@ -145,7 +167,10 @@ record Checkpoint(
       throws IOException {
     header.putInt(log.logId).putLong(log.startOffset).putLong(log.commitOffset);
     header.putLong(log.endOffset).putLong(log.lastTimestampMs);
-    header.put((byte) (log.damagedSuffix ? 1 : 0));
+    header.put(
+        (byte)
+            ((log.damagedSuffix ? DAMAGED_SUFFIX_FLAG : 0)
+                | (log.tornSuffix ? TORN_SUFFIX_FLAG : 0)));
     writeList(
         writer,
         log.markers,
@@ -164,11 +189,36 @@ record Checkpoint(
         (segment, buffer) ->
             segment.encodeSegment(
                 buffer.putInt(Objects.requireNonNull(fileIndexes.get(segment.getDataFile())))));
+    writeList(
+        writer,
+        log.suspectRanges,
+        (entry, buffer) ->
+            buffer
+                .putInt(Objects.requireNonNull(fileIndexes.get(entry.dataFile())))
+                .putLong(entry.range().fromOffset())
+                .putLong(entry.range().toOffset()));
+  }
+
+  private static void encodeDataFileName(StoreFile file, ByteBuffer buffer) {
+    buffer.put((byte) (file.kind() == Kind.COPY ? 1 : 0)).putLong(file.number());
+  }
+
+  private static StoreFile decodeDataFileName(StoreState state, ByteBuffer buffer) {
+    return state.getFile(buffer.get() == 1 ? Kind.COPY : Kind.STREAM, buffer.getLong());
+  }
+
+  private static void readDirectoryState(MirroredFileReader reader, StoreState state)
+      throws IOException {
+    ByteBuffer item = reader.readItem();
+    var nodeId = new byte[item.getInt()];
+    item.get(nodeId);
+    state.nodeId = new String(nodeId, UTF_8);
+    state.abandonedStorageIds.addAll(readList(reader, ByteBuffer::getLong));
+    state.retiredFiles.addAll(readList(reader, buffer -> decodeDataFileName(state, buffer)));
   }
 
   private static DataFile readDataFile(StoreState state, ByteBuffer buffer) {
-    Kind kind = buffer.get() == 1 ? Kind.COPY : Kind.STREAM;
-    DataFile dataFile = state.addDataFile(state.getFile(kind, buffer.getLong()));
+    DataFile dataFile = state.addDataFile(decodeDataFileName(state, buffer));
     dataFile.length = buffer.getInt();
     dataFile.batchBytes = buffer.getInt();
     dataFile.rowCount = buffer.getInt();
@@ -184,7 +234,7 @@ record Checkpoint(
     long commitOffset = header.getLong();
     long endOffset = header.getLong();
     long lastTimestampMs = header.getLong();
-    boolean damagedSuffix = header.get() == 1;
+    byte suffixFlags = header.get();
     List<LogPosition> markers =
         readList(reader, buffer -> new LogPosition(buffer.getLong(), buffer.getLong()));
     List<OffsetRange> uncoveredRanges = readRanges(reader);
@@ -202,7 +252,8 @@ record Checkpoint(
     log.commitOffset = commitOffset;
     log.endOffset = endOffset;
     log.lastTimestampMs = lastTimestampMs;
-    log.damagedSuffix = damagedSuffix;
+    log.damagedSuffix = (suffixFlags & DAMAGED_SUFFIX_FLAG) != 0;
+    log.tornSuffix = (suffixFlags & TORN_SUFFIX_FLAG) != 0;
     log.history = new EpochHistory(markers);
     uncoveredRanges.forEach(
         range -> log.uncoveredOffsets.addRange(range.fromOffset(), range.toOffset()));
@@ -212,6 +263,15 @@ record Checkpoint(
     }
     readList(reader, buffer -> Segment.decodeSegment(buffer, dataFiles.get(buffer.getInt())))
         .forEach(log.segments::addSegment);
+    if (state.recoveredFormatVersion > 1) {
+      readList(
+          reader,
+          buffer -> {
+            log.suspectRanges.addRange(
+                dataFiles.get(buffer.getInt()), buffer.getLong(), buffer.getLong());
+            return log;
+          });
+    }
     return log;
   }
 

@@ -11,11 +11,11 @@ import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.Segment;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,10 @@ final class CheckpointJob {
             hintRuns,
             clientRuns,
             state.nextIndexId,
-            logs);
+            logs,
+            state.nodeId,
+            List.copyOf(state.abandonedStorageIds),
+            state.retiredFiles.stream().filter(StoreFile::isDataFile).toList());
     this.obsoleteFiles = List.copyOf(state.retiredFiles);
     state.retiredFiles.clear();
     state.retiredFiles.addAll(List.of(file, file.getCompanion()));
@@ -76,6 +79,9 @@ final class CheckpointJob {
   void writeFiles(StorageDirectory directory) throws IOException {
     for (Map.Entry<DataFile, List<BatchRun>> entry : runsOfNewFiles.entrySet()) {
       DataFile dataFile = entry.getKey();
+      if (entry.getValue().isEmpty()) {
+        continue;
+      }
       if (dataFile.file.kind() == Kind.COPY) {
         directory.syncFile(dataFile.file.name());
       }
@@ -111,26 +117,20 @@ final class CheckpointJob {
   }
 
   /** Deletes obsolete files, and frees the space that was preallocated for ended files. */
-  void freeSpace(StorageDirectory directory) throws IOException {
-    for (StoreFile obsoleteFile : obsoleteFiles) {
-      directory.deleteFile(obsoleteFile.name());
-    }
-    for (DataFile dataFile : runsOfNewFiles.keySet()) {
-      try {
-        if (directory.getFileSize(dataFile.file.name()) > dataFile.length) {
-          directory.resizeFile(dataFile.file.name(), dataFile.length);
-        }
-      } catch (NoSuchFileException _) {
-        // The scrub reports the file.
-      }
-    }
+  void freeSpace(FileDeleter deleter) {
+    deleter.deleteFiles(obsoleteFiles);
+    deleter.releasePreallocatedSpace(runsOfNewFiles.keySet());
   }
 
   private List<DataFile> selectLiveFiles(DataFile streamFile) {
     var liveFiles = new ArrayList<DataFile>();
+    Set<DataFile> suspectFiles = state.resolveSuspectFiles();
     for (DataFile dataFile : List.copyOf(state.dataFiles)) {
-      if (dataFile.liveBytes > 0) {
+      if (dataFile.liveBytes > 0 || suspectFiles.contains(dataFile)) {
         liveFiles.add(dataFile);
+        if (!dataFile.indexed) {
+          runsOfNewFiles.put(dataFile, new ArrayList<>());
+        }
       } else if (!dataFile.equals(streamFile)) {
         state.dataFiles.remove(dataFile);
         state.retiredFiles.addAll(List.of(dataFile.file, dataFile.indexFile));

@@ -109,7 +109,7 @@ final class Checkpointer {
     completedCount++;
     lastFile = job.getFile();
     job.installFiles();
-    store.tasks.runAction(Lane.CHECKPOINT, () -> job.freeSpace(store.directory), () -> {});
+    job.freeSpace(store.fileDeleter);
     store.handleCheckpoint();
   }
 }

@@ -1,42 +1,61 @@
 package io.chainlog.storage.engine;
 
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces data files that are damaged or mostly dead, one at a time. It scans the file without its
- * index and moves the live batches to a copy file. Whatever the scan does not find becomes missing,
- * and the next checkpoint deletes the file.
+ * Scans data files without their index, one at a time, and writes the batches that it finds to a
+ * copy file: the live batches of a file that is damaged or mostly dead, and the batches of a
+ * suspect file that a log lacks. A live batch that the scan does not find becomes missing and
+ * suspect.
  */
 final class Compactor {
   private static final int STEP_BYTES = 2 << 20;
 
+  /** The delay between scans of a suspect file doubles up to this many times. */
+  private static final int MAX_BACKOFF_EXPONENT = 8;
+
+  private record Backoff(int exponent, long nextScanNanos) {}
+
   private final SharedFileStore store;
+  private final CompactionPolicy policy = new CompactionPolicy();
 
-  /** The files to replace, with the operations that wait for them. */
-  private final Map<DataFile, List<Runnable>> queuedFiles = new LinkedHashMap<>();
+  /** The damaged files to evacuate, with the operations that wait for them. */
+  private final Map<DataFile, List<Runnable>> repairs = new LinkedHashMap<>();
 
-  /** The live bytes of the mostly dead files at the previous search. */
-  private Map<DataFile, Integer> previousLiveBytes = new HashMap<>();
-
+  private final Map<DataFile, Backoff> suspectBackoffs = new HashMap<>();
+  private ArrayDeque<DataFile> sparseFiles = new ArrayDeque<>();
   private boolean running;
 
   Compactor(SharedFileStore store) {
     this.store = store;
   }
 
-  /** Runs {@code callback}, possibly inside this call, once no log refers to the damaged file. */
+  /**
+   * Returns the part of the reserved space that compaction may use. The rest is for checkpoints.
+   */
+  static long computeUsableReserveBytes(StorageOptions options) {
+    return options.reservedDiskBytes() - options.reservedDiskBytes() / 128;
+  }
+
+  /** Runs {@code callback}, possibly inside this call, once no segment is in the damaged file. */
   void repairFile(DataFile dataFile, Runnable callback) {
     dataFile.damaged = true;
     if (!dataFile.indexed) {
@@ -45,62 +64,102 @@ final class Compactor {
     if (dataFile.liveBytes == 0) {
       callback.run();
     } else {
-      queuedFiles.computeIfAbsent(dataFile, _ -> new ArrayList<>()).add(callback);
+      repairs.computeIfAbsent(dataFile, _ -> new ArrayList<>()).add(callback);
       startNextFile();
     }
   }
 
-  /** Queues the files to replace. One that is still losing batches will probably die by itself. */
+  /** Queues the files to evacuate, and requests the deletion of dead ones. */
   void searchFiles() {
-    var liveBytes = new HashMap<DataFile, Integer>();
+    Set<DataFile> suspectFiles = store.state.resolveSuspectFiles();
     for (DataFile dataFile : store.state.dataFiles) {
-      if (dataFile.indexed && dataFile.liveBytes == 0) {
+      if (dataFile.liveBytes > 0 && dataFile.damaged) {
+        repairs.putIfAbsent(dataFile, new ArrayList<>());
+      } else if (dataFile.liveBytes == 0 && dataFile.indexed && !suspectFiles.contains(dataFile)) {
+        requestDeletion();
+      } else if (!dataFile.indexed
+          && isSpaceLow()
+          && CompactionPolicy.isWorthReclaiming(dataFile)) {
+        // Only a checkpoint ends an open file.
         store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
-      } else if (dataFile.indexed && dataFile.liveBytes < dataFile.batchBytes / 2) {
-        liveBytes.put(dataFile, dataFile.liveBytes);
-      }
-      if (dataFile.liveBytes > 0
-          && (dataFile.damaged
-              || dataFile.liveBytes == previousLiveBytes.getOrDefault(dataFile, 0))) {
-        queuedFiles.putIfAbsent(dataFile, new ArrayList<>());
       }
     }
-    previousLiveBytes = liveBytes;
+    sparseFiles = new ArrayDeque<>(policy.selectFiles(store.state.dataFiles, isSpaceLow()));
     startNextFile();
   }
 
-  /** Starts with a file that a read waits for, if there is one. */
+  /** Starts with a file that a read waits for, then with one that may fill a missing range. */
   void startNextFile() {
-    DataFile next = null;
-    for (Map.Entry<DataFile, List<Runnable>> entry : queuedFiles.entrySet()) {
-      DataFile dataFile = entry.getKey();
-      if ((dataFile.indexed || dataFile.liveBytes == 0)
-          && (next == null || !entry.getValue().isEmpty())) {
-        next = dataFile;
-      }
+    if (running) {
+      return;
     }
-    if (next != null && !running) {
-      running = true;
-      scanFile(next, new RecordScanner(store.directory, next.file, next.length), new TreeMap<>());
+    DataFile damagedFile =
+        repairs.keySet().stream()
+            .filter(file -> file.indexed || file.liveBytes == 0)
+            .findFirst()
+            .orElse(null);
+    DataFile suspectFile = damagedFile == null ? findDueSuspectFile() : null;
+    if (damagedFile != null) {
+      startScan(damagedFile, /* evacuates= */ true);
+    } else if (suspectFile != null) {
+      startScan(suspectFile, /* evacuates= */ false);
+    } else {
+      long reserveBytes = computeUsableReserveBytes(store.options);
+      sparseFiles.stream()
+          .filter(file -> store.hasSpaceFor(file.liveBytes - reserveBytes))
+          .findFirst()
+          .ifPresent(file -> startScan(file, /* evacuates= */ true));
     }
   }
 
-  private void scanFile(
-      DataFile dataFile, RecordScanner scanner, Map<Integer, List<RecordBatch>> batchesByLog) {
-    if (dataFile.liveBytes == 0) {
+  boolean isSpaceLow() {
+    return !store.hasSpaceFor(store.options.reservedDiskBytes());
+  }
+
+  private @Nullable DataFile findDueSuspectFile() {
+    suspectBackoffs.keySet().retainAll(store.state.resolveSuspectFiles());
+    for (LogState log : store.state.logs.values()) {
+      for (DataFile dataFile : log.suspectRanges.getFiles()) {
+        Backoff backoff = suspectBackoffs.get(dataFile);
+        if (dataFile.indexed
+            && log.suspectRanges.overlapsRange(dataFile, 0, log.commitOffset)
+            && (backoff == null
+                || store.scheduler.getMonotonicNanos() - backoff.nextScanNanos >= 0)) {
+          return dataFile;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void startScan(DataFile dataFile, boolean evacuates) {
+    running = true;
+    dataFile.evacuating = evacuates;
+    sparseFiles.remove(dataFile);
+    // A suspect file may have intact records after the last one that recovery applied.
+    store.tasks.runTask(
+        Lane.BACKGROUND,
+        () ->
+            new RecordScanner(
+                store.directory, dataFile.file, dataFile.file.readSize(store.directory)),
+        scanner -> scanFile(dataFile, scanner));
+  }
+
+  private void scanFile(DataFile dataFile, RecordScanner scanner) {
+    if (dataFile.liveBytes == 0 && !store.state.resolveSuspectFiles().contains(dataFile)) {
       finishFile(dataFile);
       return;
     }
+    // A repeated task continues the scan, so the batches are collected outside it.
+    var batchesByLog = new TreeMap<Integer, List<RecordBatch>>();
     store.tasks.runTask(
         Lane.BACKGROUND,
         () -> readBatches(scanner, batchesByLog),
         hasMore ->
-            moveBatches(
+            storeBatches(
                 dataFile,
                 batchesByLog.entrySet().iterator(),
-                hasMore
-                    ? () -> scanFile(dataFile, scanner, new TreeMap<>())
-                    : () -> finishFile(dataFile)));
+                hasMore ? () -> scanFile(dataFile, scanner) : () -> finishFile(dataFile)));
   }
 
   /** Adds the batches of one step, and returns whether more may follow. */
@@ -120,14 +179,14 @@ final class Compactor {
     return true;
   }
 
-  private void moveBatches(
+  private void storeBatches(
       DataFile source, Iterator<Map.Entry<Integer, List<RecordBatch>>> logs, Runnable callback) {
     while (logs.hasNext()) {
       Map.Entry<Integer, List<RecordBatch>> entry = logs.next();
       SharedFileLog log = store.findLog(entry.getKey());
       if (log != null) {
         store.copyWriter.storeBatches(
-            log, entry.getValue(), source, () -> moveBatches(source, logs, callback));
+            log, entry.getValue(), source, () -> storeBatches(source, logs, callback));
         return;
       }
     }
@@ -135,12 +194,25 @@ final class Compactor {
   }
 
   private void finishFile(DataFile dataFile) {
-    store.state.abandonDataFile(dataFile);
-    store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
-    List<Runnable> callbacks = queuedFiles.getOrDefault(dataFile, List.of());
-    queuedFiles.remove(dataFile);
-    callbacks.forEach(Runnable::run);
+    Backoff previous = suspectBackoffs.get(dataFile);
+    int exponent = previous == null ? 0 : Math.min(previous.exponent + 1, MAX_BACKOFF_EXPONENT);
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(store.options.checkpointDelayMs()) / 2;
+    suspectBackoffs.put(
+        dataFile,
+        new Backoff(exponent, store.scheduler.getMonotonicNanos() + (delayNanos << exponent)));
+    if (dataFile.evacuating) {
+      dataFile.evacuating = false;
+      store.state.markUnreadable(dataFile);
+      requestDeletion();
+      Objects.requireNonNullElse(repairs.remove(dataFile), List.<Runnable>of())
+          .forEach(Runnable::run);
+    }
     running = false;
     store.scheduler.schedule(0, this::startNextFile);
+  }
+
+  private void requestDeletion() {
+    store.checkpointer.requestCheckpoint(
+        isSpaceLow() ? Checkpointer.Priority.NOW : Checkpointer.Priority.SOON);
   }
 }

@@ -2,7 +2,6 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.Frame;
-import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageExecutor.Lane;
@@ -28,7 +27,7 @@ final class CopyWriter {
   /**
    * Batches to store.
    *
-   * @param source the file out of which they move, or null if they fill missing ranges
+   * @param source the file that they were read from, or null if they come from a peer
    */
   private record Request(
       SharedFileLog log, List<RecordBatch> batches, @Nullable DataFile source, Runnable callback) {
@@ -39,11 +38,14 @@ final class CopyWriter {
       if (log.isDeleted() || !state.isOwnBatch(batch)) {
         return false;
       }
-      return source != null
-          ? state.segments.isStoredIn(source, batch.getFirstOffset())
-          : batch.getFirstOffset() >= state.startOffset
-              && batch.getEndOffset() <= state.commitOffset
-              && !state.segments.overlapsRange(batch.getFirstOffset(), batch.getEndOffset());
+      long fromOffset = batch.getFirstOffset();
+      long toOffset = batch.getEndOffset();
+      if (state.segments.overlapsRange(fromOffset, toOffset)) {
+        return source != null && source.evacuating && state.segments.isStoredIn(source, fromOffset);
+      }
+      return fromOffset >= state.startOffset
+          && toOffset <= state.commitOffset
+          && (source == null || state.suspectRanges.overlapsRange(source, fromOffset, toOffset));
     }
   }
 
@@ -86,6 +88,7 @@ final class CopyWriter {
   /** Writes queued batches, unless they must wait for a checkpoint or for disk space. */
   void startWrite() {
     if (writing
+        || !store.stream.isStarted()
         || requests.stream().noneMatch(this::hasSpaceFor)
         || store.checkpointer.isOverdue()) {
       return;
@@ -118,9 +121,10 @@ final class CopyWriter {
         () -> completeWrite(dataFile, placements, taken));
   }
 
-  /** Compaction may use half of the reserve, because it is what frees a full disk. */
+  /** Compaction may use most of the reserve, because it is what frees a full disk. */
   private boolean hasSpaceFor(Request request) {
-    return store.hasSpaceFor(request.source == null ? 0 : -store.options.reservedDiskBytes() / 2);
+    return store.hasSpaceFor(
+        request.source == null ? 0 : -Compactor.computeUsableReserveBytes(store.options));
   }
 
   private List<Placement> takeRequests(int startPosition, List<Request> taken) {
@@ -152,7 +156,7 @@ final class CopyWriter {
     var parts = new ArrayList<byte[]>();
     for (Placement placement : placements) {
       int logId = placement.request.log.getLogId();
-      var frame = new Frame(RecordType.BATCH, logId, 0, placement.batch.getByteCount(), 0);
+      var frame = Frame.createBatchFrame(logId, 0, placement.batch, 0);
       parts.add(frame.encodeFrame(dataFile.file, placement.position - Frame.BYTES));
       parts.add(placement.batch.getBytes());
     }

@@ -145,7 +145,10 @@ final class LogReader {
           segment,
           index ->
               index.readBatches(
-                  skips ? index.findBatchBoundary(fromOffset, limit) : fromOffset, limit, maxBytes),
+                  state.logId,
+                  skips ? index.findBatchBoundary(fromOffset, limit) : fromOffset,
+                  limit,
+                  maxBytes),
           stored -> addStoredBatches(segment, stored),
           this::continueRead);
       return true;
@@ -177,12 +180,13 @@ final class LogReader {
     if (state.segments.isStoredIn(segment.getDataFile(), range.fromOffset())) {
       if (!segment.getDataFile().damaged) {
         LOGGER.warn(
-            "logId={}: the batch at offset={} in file={} is damaged",
+            "logId={}: the batch at offset={} in file={} is damaged or unreadable",
             state.logId,
             range.fromOffset(),
             segment.getDataFile().file.name());
       }
       state.segments.removeRange(range.fromOffset(), range.toOffset());
+      state.suspectRanges.addRange(segment.getDataFile(), range.fromOffset(), range.toOffset());
       store.compactor.repairFile(segment.getDataFile(), () -> {});
     }
   }

@@ -14,6 +14,7 @@ import io.chainlog.storage.index.BatchQueue;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.RangeSet;
 import io.chainlog.storage.index.SegmentMap;
+import io.chainlog.storage.index.SuspectRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class LogState {
   final int logId;
   final SegmentMap segments = new SegmentMap();
+  final SuspectRanges suspectRanges = new SuspectRanges();
 
   /** All uncommitted batches, after the committed ones that are still cached. */
   final BatchQueue batches = new BatchQueue();
@@ -41,6 +43,7 @@ final class LogState {
   long lastTimestampMs;
   long uncommittedBytes;
   boolean damagedSuffix;
+  boolean tornSuffix;
   private final HintIndex hints;
   private final ClientIndex clientIndex;
 
@@ -62,6 +65,26 @@ final class LogState {
   /** Returns whether {@code batch} is the one that this log has, or lacks, at its offsets. */
   boolean isOwnBatch(RecordBatch batch) {
     return !batch.isMarker() && history.getEpochAt(batch.getFirstOffset()) == batch.getEpoch();
+  }
+
+  void clearSuffixFlags() {
+    damagedSuffix = false;
+    tornSuffix = false;
+  }
+
+  /**
+   * Keeps only the suspect offsets that the log lacks, or that a lost suffix may have committed.
+   */
+  void resolveSuspectRanges() {
+    if (!suspectRanges.getFiles().isEmpty()) {
+      boolean needsSuffix = damagedSuffix || tornSuffix;
+      var neededRanges =
+          new ArrayList<>(segments.listGaps(startOffset, needsSuffix ? commitOffset : endOffset));
+      if (needsSuffix) {
+        neededRanges.add(new OffsetRange(commitOffset, Long.MAX_VALUE));
+      }
+      suspectRanges.retainRanges(neededRanges);
+    }
   }
 
   void appendMarker(LogPosition marker) {

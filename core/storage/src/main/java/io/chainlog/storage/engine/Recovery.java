@@ -6,6 +6,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.dedup.ClientFileMigration;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.format.FileNumbers;
 import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
@@ -13,17 +14,15 @@ import io.chainlog.storage.format.StoreFile.Kind;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.Segment;
 import io.chainlog.storage.index.SegmentIndex;
-import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.ReadRetryDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,87 +33,91 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
-  private final StorageDirectory directory;
+  private final ReadRetryDirectory directory;
   private final Set<String> fileNames;
   private final List<StoreFile> files;
 
-  Recovery(StorageDirectory directory) throws IOException {
+  Recovery(ReadRetryDirectory directory) throws IOException {
     List<String> names = directory.listFiles();
     this.directory = directory;
     this.fileNames = new HashSet<>(names);
     this.files = names.stream().map(StoreFile::parseName).filter(Objects::nonNull).toList();
   }
 
-  StoreState recoverState(RandomGenerator random) throws IOException {
+  /**
+   * Returns the state of the store, which is created if the directory has none.
+   *
+   * @throws IOException if the directory belongs to another node than {@code nodeId}, or a read
+   *     error hides where a log ends
+   */
+  StoreState recoverState(String nodeId, RandomGenerator random) throws IOException {
     directory.syncDirectory();
-    StoreState state = readNewestCheckpoint();
+    StoreState state = new CheckpointSelector(directory).readNewestState(files);
     if (state == null) {
-      return createStore(random);
+      return createStore(nodeId, random);
     }
+    if (!state.nodeId.isEmpty() && !state.nodeId.equals(nodeId)) {
+      throw new IOException(
+          ("the data directory belongs to nodeId=%s, not to nodeId=%s; start this node with its"
+                  + " own directory, or with an empty one")
+              .formatted(state.nodeId, nodeId));
+    }
+    state.nodeId = nodeId;
     checkFilesExist(state);
     for (LogState log : state.logs.values()) {
       loadUncommittedBatches(log);
     }
-    long lastStreamNumber = -1;
-    for (StoreFile file : files) {
-      if (file.storageId() == state.storageId && file.kind() == Kind.STREAM) {
-        lastStreamNumber = Math.max(lastStreamNumber, file.number());
-      }
-    }
-    new StreamReplay(directory, state).replayFiles(fileNames, lastStreamNumber);
+    var unusedFiles = new UnusedFiles(directory, state);
+    replayStream(state);
+    unusedFiles.classifyFiles(files);
     state.logs.values().forEach(Recovery::discardDamagedSuffix);
-    retireUnusedFiles(state);
+    state.resolveSuspectFiles();
+    state.startGeneration(random);
     migrateClientFiles(state);
     return state;
   }
 
-  private @Nullable StoreState readNewestCheckpoint() throws IOException {
-    List<StoreFile> checkpoints =
+  private void replayStream(StoreState state) throws IOException {
+    long generation = FileNumbers.getGeneration(state.streamNumber);
+    long lastStreamNumber =
         files.stream()
-            .filter(file -> file.kind() == Kind.CHECKPOINT || file.kind() == Kind.CHECKPOINT_MIRROR)
-            .map(file -> StoreFile.createIdentity(file.storageId(), Kind.CHECKPOINT, file.number()))
-            .distinct()
-            .sorted(Comparator.comparingLong(StoreFile::number).reversed())
-            .toList();
-    for (StoreFile checkpoint : checkpoints) {
-      try {
-        StoreState state = Checkpoint.readState(directory, checkpoint);
-        for (StoreFile copy : List.of(checkpoint, checkpoint.getCompanion())) {
-          if (fileNames.contains(copy.name())) {
-            directory.syncFile(copy.name());
-          }
-        }
-        return state;
-      } catch (MalformedDataException e) {
-        LOGGER.warn("ignoring an incomplete checkpoint: {}", e.getMessage());
-      }
-    }
-    return null;
+            .filter(file -> file.storageId() == state.storageId && file.kind() == Kind.STREAM)
+            .mapToLong(StoreFile::number)
+            .filter(number -> FileNumbers.getGeneration(number) == generation)
+            .max()
+            .orElse(-1);
+    List<DataFile> replayedFiles =
+        new StreamReplay(directory, state).replayFiles(fileNames, lastStreamNumber);
+    directory.checkReadsSucceeded(
+        replayedFiles.stream().map(dataFile -> dataFile.file.name()).toList());
   }
 
-  /** Starts an empty store. A new storage id tells the controller that it vouches for nothing. */
-  private StoreState createStore(RandomGenerator random) throws IOException {
+  /**
+   * Starts an empty store. A new storage id tells the controller that it holds no earlier entry.
+   */
+  private StoreState createStore(String nodeId, RandomGenerator random) throws IOException {
     var state = new StoreState(random.nextLong(1, Long.MAX_VALUE));
+    state.nodeId = nodeId;
+    state.startGeneration(random);
+    files.forEach(file -> state.abandonedStorageIds.add(file.storageId()));
     if (!files.isEmpty()) {
       LOGGER.error(
-          "no checkpoint is readable, so the node starts empty; {} files such as {} are kept unused",
+          "no checkpoint is intact, so the node starts empty; {} files such as {} are kept unused",
           files.size(),
           files.getFirst().name());
     }
-    StoreFile file = state.allocateFile(Kind.CHECKPOINT);
-    directory.createFile(state.getFile(Kind.STREAM, 0).name());
-    directory.syncDirectory();
-    new Checkpoint(0, 0, state.nextFileNumber, List.of(), List.of(), List.of(), 0, List.of())
-        .writeFile(directory, file);
-    directory.syncDirectory();
-    state.retiredFiles.addAll(List.of(file, file.getCompanion()));
+    var streamFile = new DataFile(state.getFile(Kind.STREAM, state.streamNumber));
+    directory.createFile(streamFile.file.name());
+    var job = new CheckpointJob(state, streamFile, /* hintTableEntries= */ 1);
+    job.writeFiles(directory);
+    job.installFiles();
     return state;
   }
 
   private void checkFilesExist(StoreState state) {
     for (DataFile dataFile : state.dataFiles) {
       if (!fileNames.contains(dataFile.file.name())) {
-        state.abandonDataFile(dataFile);
+        state.markUnreadable(dataFile);
       }
       dataFile.damaged = !fileNames.contains(dataFile.indexFile.name());
     }
@@ -137,6 +140,7 @@ final class Recovery {
       try {
         migration.convertFile(file);
       } catch (MalformedDataException e) {
+        directory.checkReadsSucceeded(List.of(file.name(), file.getCompanion().name()));
         LOGGER.warn("rebuilding the client index: {}", e.getMessage());
         state.uncoverAllClients();
       }
@@ -149,6 +153,9 @@ final class Recovery {
     for (Segment segment; (segment = log.segments.findNextSegment(offset)) != null; ) {
       offset = Math.max(offset, segment.fromOffset());
       List<RecordBatch> batches = readBatches(log, segment, offset);
+      directory.checkReadsSucceeded(List.of(segment.getDataFile().file.name()));
+      // If a batch is damaged, the intact ones after it are cut off too.
+      log.suspectRanges.addRange(segment.getDataFile(), offset, segment.toOffset());
       batches.forEach(log::addUncommittedBatch);
       for (RecordBatch batch : batches) {
         log.segments.removeRange(offset, batch.getFirstOffset());
@@ -165,7 +172,7 @@ final class Recovery {
     DataFile dataFile = segment.getDataFile();
     try {
       return new SegmentIndex(directory, segment)
-          .readBatches(fromOffset, Long.MAX_VALUE, Long.MAX_VALUE)
+          .readBatches(log.logId, fromOffset, Long.MAX_VALUE, Long.MAX_VALUE)
           .intactBatches();
     } catch (MalformedDataException e) {
       LOGGER.warn("scanning a data file, because its index is damaged: {}", e.getMessage());
@@ -195,22 +202,6 @@ final class Recovery {
     }
     if (log.damagedSuffix) {
       LOGGER.warn("logId={} may have lost synced entries from offset={}", log.logId, log.endOffset);
-    }
-  }
-
-  private void retireUnusedFiles(StoreState state) {
-    var usedFiles = new HashSet<StoreFile>();
-    state.dataFiles.forEach(
-        dataFile -> usedFiles.addAll(List.of(dataFile.file, dataFile.indexFile)));
-    state.clients.getRuns().forEach(run -> usedFiles.addAll(run.listCopies()));
-    state.hints.getRuns().forEach(run -> usedFiles.add(run.file()));
-    for (StoreFile file : files) {
-      if (file.storageId() == state.storageId && !usedFiles.contains(file)) {
-        state.retiredFiles.add(file);
-        if (file.kind() != Kind.STREAM && file.kind() != Kind.STREAM_INDEX) {
-          state.nextFileNumber = Math.max(state.nextFileNumber, file.number() + 1);
-        }
-      }
     }
   }
 }

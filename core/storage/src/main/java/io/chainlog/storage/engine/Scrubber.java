@@ -24,6 +24,9 @@ final class Scrubber {
   private static final long MAX_PASS_SECONDS = TimeUnit.DAYS.toSeconds(7);
   private static final int STEP_BYTES = 256 << 10;
 
+  /** The data files that one check opens, in rotation. */
+  private static final int PROBED_FILE_COUNT = 16;
+
   /**
    * A file to verify.
    *
@@ -38,6 +41,9 @@ final class Scrubber {
   private final int rotation;
 
   private List<Target> remainingTargets = new ArrayList<>();
+  private List<DataFile> remainingDataFiles = new ArrayList<>();
+  private int probeIndex;
+  private boolean probing;
   private long bytesPerSecond;
   private boolean running;
 
@@ -46,28 +52,62 @@ final class Scrubber {
     this.rotation = rotation;
   }
 
-  /** Looks for deleted files, and starts a pass unless one is running. */
+  /** Looks for files that are deleted or cannot be opened, and starts a pass unless one runs. */
   void startChecks() {
-    List<Target> targets = listTargets();
-    store.tasks.runTask(
-        Lane.BACKGROUND,
-        () -> {
-          var names = new HashSet<>(store.directory.listFiles());
-          return targets.stream().filter(target -> !names.contains(target.file.name())).toList();
-        },
-        deleted -> deleted.forEach(Scrubber::repairTarget));
+    List<Target> metadataTargets = listMetadataTargets();
+    List<DataFile> dataFiles =
+        store.state.dataFiles.stream().filter(file -> file.length > 0 && isInUse(file)).toList();
+    if (!probing) {
+      probeFiles(metadataTargets, dataFiles);
+    }
     if (!running) {
       running = true;
-      remainingTargets = new ArrayList<>(targets);
+      remainingTargets = new ArrayList<>(metadataTargets);
+      remainingDataFiles = new ArrayList<>(dataFiles);
       Collections.rotate(remainingTargets, rotation);
-      long dataBytes = store.state.dataFiles.stream().mapToLong(file -> file.length).sum();
+      Collections.rotate(remainingDataFiles, rotation);
+      long dataBytes = dataFiles.stream().mapToLong(file -> file.length).sum();
       bytesPerSecond = Math.max(store.options.scrubBytesPerSecond(), dataBytes / MAX_PASS_SECONDS);
       verifyNextTarget();
     }
   }
 
+  private void probeFiles(List<Target> metadataTargets, List<DataFile> dataFiles) {
+    probing = true;
+    var openedTargets = new ArrayList<Target>();
+    for (int count = Math.min(dataFiles.size(), PROBED_FILE_COUNT); count > 0; count--) {
+      addDataTargets(dataFiles.get(Math.floorMod(probeIndex++, dataFiles.size())), openedTargets);
+    }
+    store.tasks.runTask(
+        Lane.BACKGROUND,
+        () -> {
+          var names = new HashSet<>(store.directory.listFiles());
+          var failed = new ArrayList<Target>();
+          metadataTargets.stream()
+              .filter(target -> !names.contains(target.file.name()))
+              .forEach(failed::add);
+          dataFiles.stream()
+              .filter(dataFile -> !names.contains(dataFile.file.name()))
+              .map(this::createDataTarget)
+              .forEach(failed::add);
+          for (Target target : openedTargets) {
+            if (target.file.readSize(store.directory) == 0) {
+              failed.add(target);
+            }
+          }
+          return failed;
+        },
+        failed -> {
+          probing = false;
+          failed.forEach(Scrubber::repairTarget);
+        });
+  }
+
   private void verifyNextTarget() {
-    while (!remainingTargets.isEmpty()) {
+    while (!remainingTargets.isEmpty() || !remainingDataFiles.isEmpty()) {
+      if (remainingTargets.isEmpty()) {
+        addDataTargets(remainingDataFiles.removeLast(), remainingTargets);
+      }
       Target target = remainingTargets.removeLast();
       if (target.isInUse.getAsBoolean()) {
         runStep(target, target.verifier.get());
@@ -93,16 +133,15 @@ final class Scrubber {
 
   private static void repairTarget(Target target) {
     if (target.isInUse.getAsBoolean()) {
-      LOGGER.warn("the scrub found file={} damaged or deleted", target.file.name());
+      LOGGER.warn("the scrub found file={} damaged, unreadable or deleted", target.file.name());
       target.repair.run();
     }
   }
 
-  private List<Target> listTargets() {
+  private List<Target> listMetadataTargets() {
     StoreState state = store.state;
     StorageDirectory directory = store.directory;
     var targets = new ArrayList<Target>();
-    state.dataFiles.forEach(dataFile -> addDataTargets(dataFile, targets));
     for (HintRun run : state.hints.getRuns()) {
       targets.add(
           new Target(
@@ -134,21 +173,27 @@ final class Scrubber {
     return targets;
   }
 
+  private static boolean isInUse(DataFile dataFile) {
+    return !dataFile.damaged && dataFile.liveBytes > 0;
+  }
+
+  private Target createDataTarget(DataFile dataFile) {
+    return new Target(
+        dataFile.file,
+        () -> isInUse(dataFile),
+        () -> FileVerifier.createRecordVerifier(store.directory, dataFile.file, dataFile.length),
+        () -> store.compactor.repairFile(dataFile, () -> {}));
+  }
+
   private void addDataTargets(DataFile dataFile, List<Target> targets) {
-    StorageDirectory directory = store.directory;
-    BooleanSupplier isInUse = () -> !dataFile.damaged && store.state.dataFiles.contains(dataFile);
-    Runnable repair = () -> store.compactor.repairFile(dataFile, () -> {});
-    if (dataFile.length > 0) {
-      Supplier<FileVerifier> verifier =
-          () -> FileVerifier.createRecordVerifier(directory, dataFile.file, dataFile.length);
-      targets.add(new Target(dataFile.file, isInUse, verifier, repair));
-    }
+    Target data = createDataTarget(dataFile);
+    targets.add(data);
     if (dataFile.indexed) {
       Supplier<FileVerifier> verifier =
           () ->
               FileVerifier.createRowVerifier(
-                  directory, dataFile.indexFile, BatchRun.COLUMN_COUNT, dataFile.rowCount);
-      targets.add(new Target(dataFile.indexFile, isInUse, verifier, repair));
+                  store.directory, dataFile.indexFile, BatchRun.COLUMN_COUNT, dataFile.rowCount);
+      targets.add(new Target(dataFile.indexFile, data.isInUse, verifier, data.repair));
     }
   }
 }

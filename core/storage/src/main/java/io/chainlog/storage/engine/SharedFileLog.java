@@ -126,7 +126,7 @@ final class SharedFileLog implements LogStore {
             && position.offset() <= (nextMarker == null ? state.endOffset : nextMarker.offset()),
         "truncate after",
         position);
-    queueRecord(RecordType.TRUNCATE, position.epoch(), position.offset());
+    queueRepeatedRecord(RecordType.TRUNCATE, position.epoch(), position.offset());
     state.truncateAfter(position);
     durablePosition = position.isBefore(durablePosition) ? position : durablePosition;
     syncingPosition = position.isBefore(syncingPosition) ? position : syncingPosition;
@@ -199,6 +199,7 @@ final class SharedFileLog implements LogStore {
     checkChange(range.toOffset() <= state.commitOffset, "discard", range);
     if (range.countEntries() > 0) {
       state.segments.removeRange(range.fromOffset(), range.toOffset());
+      state.suspectRanges.removeRange(range.fromOffset(), range.toOffset());
       store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
     }
   }
@@ -224,10 +225,15 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public boolean hasTornSuffix() {
+    return state.tornSuffix;
+  }
+
+  @Override
   public void clearDamagedSuffix() {
-    if (state.damagedSuffix) {
+    if (state.damagedSuffix || state.tornSuffix) {
       queueRecord(RecordType.REPAIRED, 0, 0);
-      state.damagedSuffix = false;
+      state.clearSuffixFlags();
     }
   }
 
@@ -373,7 +379,9 @@ final class SharedFileLog implements LogStore {
   }
 
   private void appendMarker(LogPosition marker) {
-    queueRecord(RecordType.MARKER, marker.epoch(), marker.offset());
+    // The commit record names the previous epoch, which attaches the marker after lost records.
+    queueRepeatedRecord(RecordType.COMMIT, state.history.getLastEpoch(), state.commitOffset);
+    queueRepeatedRecord(RecordType.MARKER, marker.epoch(), marker.offset());
     state.appendMarker(marker);
   }
 
@@ -395,6 +403,11 @@ final class SharedFileLog implements LogStore {
 
   private void queueRecord(RecordType type, long argument, long offset) {
     store.stream.appendRecord(type, state.logId, argument, offset);
+    joinQueuedRound();
+  }
+
+  private void queueRepeatedRecord(RecordType type, long argument, long offset) {
+    store.stream.appendRepeatedRecord(type, state.logId, argument, offset);
     joinQueuedRound();
   }
 

@@ -8,6 +8,8 @@ import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.destruction.DestructionRecorder;
 import io.chainlog.storage.engine.Checkpointer.Priority;
 import io.chainlog.storage.format.RecordType;
+import io.chainlog.storage.io.ReadRetryDirectory;
+import io.chainlog.storage.io.ReservedSpaceDirectory;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor;
 import java.io.IOException;
@@ -34,7 +36,9 @@ public final class SharedFileStore implements NodeStore {
   /** The interval of file checks, in multiples of {@code checkpointDelayMs}. */
   private static final int FILE_CHECK_DELAY_FACTOR = 5;
 
-  final StorageDirectory directory;
+  private static final int RESERVE_STEP_COUNT = 64;
+
+  final ReadRetryDirectory directory;
   final Scheduler scheduler;
   final StorageOptions options;
   final StoreState state;
@@ -49,6 +53,8 @@ public final class SharedFileStore implements NodeStore {
   final ClientFinder clientFinder;
   final ClientMerger clientMerger;
   final ClientExporter clientExporter;
+  final FileDeleter fileDeleter;
+  private final ReservedSpaceDirectory reservedSpace;
   private final Scrubber scrubber;
   private final DestructionRecorder destructionRecorder = new DestructionRecorder();
   private final ReplaceableTimer tickTimer;
@@ -62,19 +68,25 @@ public final class SharedFileStore implements NodeStore {
   private long ticksSinceSync;
 
   private SharedFileStore(
+      String nodeId,
       StorageDirectory directory,
       StorageExecutor executor,
       Scheduler scheduler,
       StorageOptions options,
       RandomGenerator random)
       throws IOException {
-    this.directory = directory;
+    this.reservedSpace =
+        new ReservedSpaceDirectory(
+            directory, Math.max(1, options.reservedDiskBytes() / RESERVE_STEP_COUNT));
+    this.directory = new ReadRetryDirectory(reservedSpace, scheduler::getMonotonicNanos);
     this.scheduler = scheduler;
     this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
     this.options = options;
-    this.state = new Recovery(directory).recoverState(random);
-    this.freeDiskBytes = directory.getFreeBytes();
+    this.state = new Recovery(this.directory).recoverState(nodeId, random);
+    this.directory.setTimeoutNanos(TimeUnit.MILLISECONDS.toNanos(options.checkpointDelayMs()));
+    this.freeDiskBytes = this.directory.getFreeBytes();
     this.tasks = new TaskRunner(executor, scheduler, cause -> getListener().handleFailure(cause));
+    this.fileDeleter = new FileDeleter(state, this.directory, tasks, destructionRecorder);
     this.cache = new BatchCache(options.cacheBytes());
     this.stream = new StreamWriter(this, state);
     this.copyWriter = new CopyWriter(this);
@@ -82,7 +94,7 @@ public final class SharedFileStore implements NodeStore {
     this.requestFinder = new RequestFinder(this);
     this.compactor = new Compactor(this);
     this.hintMerger = new HintMerger(this);
-    this.clientFinder = new ClientFinder(state, directory, tasks);
+    this.clientFinder = new ClientFinder(state, this.directory, tasks);
     this.clientMerger = new ClientMerger(this, state, options.dataFileBytes());
     this.clientExporter = new ClientExporter(this);
     state.clients.setCacheBytes(options.clientCacheBytes());
@@ -91,9 +103,21 @@ public final class SharedFileStore implements NodeStore {
   }
 
   /**
-   * Recovers the store in {@code directory}, or creates one. It blocks, and may run on any thread.
-   * The store starts with {@link #setListener}, which must precede every change.
+   * Recovers the store of {@code nodeId} in {@code directory}, or creates one. It blocks, and may
+   * run on any thread. The store starts with {@link #setListener}, which must precede every change.
    */
+  public static NodeStore openStore(
+      String nodeId,
+      StorageDirectory directory,
+      StorageExecutor executor,
+      Scheduler scheduler,
+      StorageOptions options,
+      RandomGenerator random)
+      throws IOException {
+    return new SharedFileStore(nodeId, directory, executor, scheduler, options, random);
+  }
+
+  /** Opens a store that is bound to no node. */
   public static NodeStore openStore(
       StorageDirectory directory,
       StorageExecutor executor,
@@ -101,7 +125,7 @@ public final class SharedFileStore implements NodeStore {
       StorageOptions options,
       RandomGenerator random)
       throws IOException {
-    return new SharedFileStore(directory, executor, scheduler, options, random);
+    return openStore("", directory, executor, scheduler, options, random);
   }
 
   @Override
@@ -128,7 +152,7 @@ public final class SharedFileStore implements NodeStore {
 
   @Override
   public void setClusterId(long clusterId) {
-    stream.appendRecord(RecordType.CLUSTER, 0, clusterId, 0);
+    stream.appendRepeatedRecord(RecordType.CLUSTER, 0, clusterId, 0);
     state.clusterId = clusterId;
     checkpointer.requestCheckpoint(Priority.SOON);
   }
@@ -154,7 +178,7 @@ public final class SharedFileStore implements NodeStore {
   public void deleteLog(int logId) {
     SharedFileLog log = logs.remove(logId);
     if (log != null) {
-      stream.appendRecord(RecordType.DELETE, logId, 0, 0);
+      stream.appendRepeatedRecord(RecordType.DELETE, logId, 0, 0);
       log.markDeleted();
       state.deleteLog(logId);
       checkpointer.requestCheckpoint(Priority.SOON);
@@ -195,6 +219,16 @@ public final class SharedFileStore implements NodeStore {
   @Override
   public long getFreeDiskBytes() {
     return freeDiskBytes;
+  }
+
+  @Override
+  public long getReadErrorCount() {
+    return directory.getErrorCount();
+  }
+
+  @Override
+  public List<String> listSuspectFiles() {
+    return state.resolveSuspectFiles().stream().map(dataFile -> dataFile.file.name()).toList();
   }
 
   @Nullable SharedFileLog findLog(int logId) {
@@ -240,6 +274,9 @@ public final class SharedFileStore implements NodeStore {
     tickTimer.setDelay(isIdle() && !isDiskFull() ? IDLE_TICK_NANOS : TICK_NANOS);
     logs.values().forEach(SharedFileLog::recordCommitOffset);
     stream.appendSyncProof();
+    if (compactor.isSpaceLow()) {
+      compactor.searchFiles();
+    }
     resumeBackgroundWork();
     stream.startRound();
     if (!measuringFreeBytes) {
@@ -267,8 +304,21 @@ public final class SharedFileStore implements NodeStore {
         () -> {
           compactor.searchFiles();
           scrubber.startChecks();
+          adjustReserve();
           scheduleFileChecks();
         });
+  }
+
+  /** Allocates what compaction needs to free a disk that another program has filled. */
+  private void adjustReserve() {
+    long storedBytes = logs.values().stream().mapToLong(SharedFileLog::getStoredBytes).sum();
+    long targetBytes = Math.min(options.reservedDiskBytes(), storedBytes) / 2;
+    if (!isDiskFull()) {
+      tasks.runAction(
+          StorageExecutor.Lane.BACKGROUND,
+          () -> reservedSpace.adjustReserve(targetBytes),
+          () -> {});
+    }
   }
 
   private Listener getListener() {

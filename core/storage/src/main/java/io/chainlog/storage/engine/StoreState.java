@@ -5,13 +5,18 @@ import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintIndex;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.dedup.LogClients;
+import io.chainlog.storage.format.FileNumbers;
+import io.chainlog.storage.format.Hashing;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.DataFile;
+import io.chainlog.storage.index.Segment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +39,12 @@ final class StoreState {
 
   /** The format version of the checkpoint that recovery read. */
   int recoveredFormatVersion = Checkpoint.FORMAT_VERSION;
+
+  /** The storage ids of the files that the directory held when this store was created. */
+  final Set<Long> abandonedStorageIds = new TreeSet<>();
+
+  /** The node that the directory belongs to. Format version 1 stores none. */
+  String nodeId = "";
 
   long clusterId;
 
@@ -59,7 +70,10 @@ final class StoreState {
   }
 
   StoreFile allocateFile(StoreFile.Kind kind) {
-    return getFile(kind, nextFileNumber++);
+    long number = nextFileNumber++;
+    // Release 1.0.0 must find the checkpoint to refuse its version, and parses no generation.
+    return getFile(
+        kind, kind == StoreFile.Kind.CHECKPOINT ? FileNumbers.getSequence(number) : number);
   }
 
   DataFile addDataFile(StoreFile file) {
@@ -87,13 +101,53 @@ final class StoreState {
     }
   }
 
-  /** Turns whatever is still stored in a file that cannot be read into missing ranges. */
-  void abandonDataFile(DataFile dataFile) {
+  /** Makes the segments in a file that cannot be read missing and suspect. The file is kept. */
+  void markUnreadable(DataFile dataFile) {
+    if (dataFile.liveBytes == 0) {
+      return;
+    }
     for (LogState log : logs.values()) {
-      if (log.segments.removeFile(dataFile)) {
-        LOGGER.warn("logId={} lost batches in damaged file={}", log.logId, dataFile.file.name());
+      for (Segment segment : log.segments.removeFile(dataFile)) {
+        log.suspectRanges.addRange(dataFile, segment.fromOffset(), segment.toOffset());
+        LOGGER.warn(
+            "logId={}: fromOffset={} toOffset={} is unreadable in file={}, which is kept until the range is repaired",
+            log.logId,
+            segment.fromOffset(),
+            segment.toOffset(),
+            dataFile.file.name());
       }
     }
+  }
+
+  /** Drops the suspect ranges that no log needs any longer, and returns the files of the others. */
+  Set<DataFile> resolveSuspectFiles() {
+    var files = new LinkedHashSet<DataFile>();
+    for (LogState log : logs.values()) {
+      log.resolveSuspectRanges();
+      files.addAll(log.suspectRanges.getFiles());
+    }
+    return files;
+  }
+
+  /** Returns an odd hash of the end positions of all logs that have a marker. */
+  long computeEndDigest() {
+    long digest = 0;
+    for (LogState log : logs.values()) {
+      long epoch = log.history.getLastEpoch();
+      if (epoch > 0) {
+        digest =
+            Hashing.mixValue(
+                Hashing.mixValue(Hashing.mixValue(digest, log.logId), epoch), log.endOffset);
+      }
+    }
+    return digest | 1;
+  }
+
+  /** Continues both sequences of file numbers in a new generation. */
+  void startGeneration(RandomGenerator random) {
+    long generation = FileNumbers.drawGeneration(random);
+    streamNumber = FileNumbers.combineNumber(generation, FileNumbers.getSequence(streamNumber));
+    nextFileNumber = FileNumbers.combineNumber(generation, FileNumbers.getSequence(nextFileNumber));
   }
 
   /** Drops all runs if a damaged one is still in use. Every log must then be read again. */

@@ -1,16 +1,19 @@
 package io.chainlog.storage.engine;
 
-import io.chainlog.cluster.LogPosition;
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.Frame;
 import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.format.TornWrites;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,56 +21,51 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies the stream files after a checkpoint. Unreadable bytes are a torn write, which ends the
- * stream, unless a later frame proves that they were synced. Then they are corruption, and replay
- * continues with every log whose later records prove that it lost nothing but batches.
+ * Applies the stream files after a checkpoint. Invalid bytes are corruption if a later frame proves
+ * that they were synced, or if no torn write can produce them. Replay continues after corruption;
+ * see {@link LogReplay}. Any other invalid bytes end the stream.
  */
 final class StreamReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReplay.class);
 
-  /** A record, or unreadable bytes at {@code position} if {@code record} is null. */
-  private record Event(DataFile dataFile, int position, @Nullable ScannedRecord record) {
+  /**
+   * A record, or bytes without a valid frame at {@code position} if {@code record} is null.
+   *
+   * @param mayBeTorn whether it is damage that a torn write explains
+   */
+  private record Event(
+      DataFile dataFile, int position, @Nullable ScannedRecord record, boolean mayBeTorn) {
     boolean isDamage() {
       return record == null || record.hasDamagedBatch();
     }
   }
 
-  /** What the corruption so far means for one log. */
-  private static final class LogDamage {
-    /** The damaged batches after the last known end offset. */
-    int damagedBatchCount;
-
-    /** Whether records of any type may be lost since the last known end offset. */
-    boolean lostRecords;
-
-    /** Whether a marker or a truncation was lost, so that later records cannot be applied. */
-    boolean stopped;
-
-    LogDamage(boolean lostRecords) {
-      this.lostRecords = lostRecords;
-    }
-  }
-
   private final StorageDirectory directory;
   private final StoreState state;
-  private final TreeMap<Integer, LogDamage> damageByLogId = new TreeMap<>();
+  private final TreeMap<Integer, LogReplay> replaysByLogId = new TreeMap<>();
 
-  /** The events from the first damage that is not yet proven to be synced. */
+  /** The events from the first damage that may be a torn write. */
   private final ArrayDeque<Event> heldEvents = new ArrayDeque<>();
 
+  /** Whether records were lost since the end positions of all logs were last confirmed. */
   private boolean lostRecords;
+
+  /** The last file that has bytes other than zeros after its last record. */
+  private @Nullable DataFile fileWithPartialRecord;
 
   StreamReplay(StorageDirectory directory, StoreState state) {
     this.directory = directory;
     this.state = state;
   }
 
-  /** Syncs and replays the files, and sets the state's stream number to an unused one. */
-  void replayFiles(Set<String> fileNames, long lastNumber) throws IOException {
+  /** Syncs, replays and returns the files, and sets the state's stream number to an unused one. */
+  List<DataFile> replayFiles(Set<String> fileNames, long lastNumber) throws IOException {
+    var replayedFiles = new ArrayList<DataFile>();
     boolean mustExist = true;
     for (; mustExist || state.streamNumber <= lastNumber; state.streamNumber++) {
       DataFile dataFile =
           state.addDataFile(state.getFile(StoreFile.Kind.STREAM, state.streamNumber));
+      replayedFiles.add(dataFile);
       if (fileNames.contains(dataFile.file.name())) {
         LOGGER.info(
             "replaying file={} remainingFileCount={}",
@@ -76,48 +74,105 @@ final class StreamReplay {
         directory.syncFile(dataFile.file.name());
         mustExist = replayFile(dataFile);
       } else {
-        heldEvents.add(new Event(dataFile, 0, null));
+        heldEvents.add(new Event(dataFile, 0, null, false));
         applyEvents(dataFile, Integer.MAX_VALUE);
         mustExist = false;
       }
     }
-    for (LogState log : state.logs.values()) {
-      LogDamage damage = getDamage(log.logId);
-      log.damagedSuffix |= damage.lostRecords || damage.damagedBatchCount > 0;
+    boolean hasTornEnd =
+        heldEvents.stream()
+            .anyMatch(
+                event -> event.record != null || event.dataFile.equals(fileWithPartialRecord));
+    if (hasTornEnd) {
+      Event first = heldEvents.element();
+      LOGGER.warn(
+          "file={} ends with a partial write at position={}",
+          first.dataFile.file.name(),
+          first.position);
     }
+    state.logs.keySet().forEach(logId -> getReplay(logId).finishReplay(replayedFiles, hasTornEnd));
+    return replayedFiles;
   }
 
   /** Returns whether the file ends with the record that announces the next file. */
   private boolean replayFile(DataFile dataFile) throws IOException {
-    var scanner = new RecordScanner(directory, dataFile.file, dataFile.file.readSize(directory));
+    long fileBytes = dataFile.file.readSize(directory);
+    var scanner = new RecordScanner(directory, dataFile.file, fileBytes);
+    NavigableMap<Integer, Frame> repeatedFrames = null;
     for (ScannedRecord record; (record = scanner.readRecord()) != null; ) {
       if (record.skippedBytes() > 0) {
-        heldEvents.add(new Event(dataFile, record.position() - record.skippedBytes(), null));
+        if (repeatedFrames == null) {
+          repeatedFrames =
+              new RecordScanner(directory, dataFile.file, fileBytes).readRepeatedFrames();
+        }
+        holdGap(
+            dataFile, record.position() - record.skippedBytes(), record.position(), repeatedFrames);
       }
-      heldEvents.add(new Event(dataFile, record.position(), record));
+      boolean mayBeTorn =
+          record.hasDamagedBatch() && TornWrites.explainsBatch(directory, dataFile.file, record);
+      heldEvents.add(new Event(dataFile, record.position(), record, mayBeTorn));
       applyEvents(dataFile, record.frame().syncedPosition());
       if (record.frame().type() == RecordType.END) {
         return true;
       }
     }
-    heldEvents.add(new Event(dataFile, scanner.getPosition(), null));
+    if (scanner.hasSkippedContent()) {
+      fileWithPartialRecord = dataFile;
+    }
+    holdInvalidFrame(dataFile, scanner.getPosition());
+    if (!heldEvents.getLast().mayBeTorn) {
+      applyEvents(dataFile, 0);
+    }
     return false;
   }
 
-  /** Applies events up to the first damage that is not before the synced position of a file. */
+  /** Holds the bytes between two valid records, with those lost frames that the file repeats. */
+  private void holdGap(
+      DataFile dataFile,
+      int fromPosition,
+      int toPosition,
+      NavigableMap<Integer, Frame> repeatedFrames)
+      throws IOException {
+    int position = fromPosition;
+    for (Map.Entry<Integer, Frame> entry :
+        repeatedFrames.subMap(fromPosition, toPosition).entrySet()) {
+      if (position == fromPosition || position < entry.getKey()) {
+        holdInvalidFrame(dataFile, position);
+      }
+      var record = new ScannedRecord(entry.getKey(), 0, entry.getValue(), null);
+      heldEvents.add(new Event(dataFile, record.position(), record, false));
+      position = record.getEndPosition();
+    }
+    if (position < toPosition) {
+      holdInvalidFrame(dataFile, position);
+    }
+  }
+
+  private void holdInvalidFrame(DataFile dataFile, int position) throws IOException {
+    heldEvents.add(
+        new Event(
+            dataFile,
+            position,
+            null,
+            TornWrites.explainsFrame(directory, dataFile.file, position)));
+  }
+
+  /** Applies events up to the first that may be torn and is not before a file's synced position. */
   private void applyEvents(DataFile syncedFile, int syncedPosition) {
     for (Event event; (event = heldEvents.peek()) != null; heldEvents.remove()) {
+      if (event.mayBeTorn
+          && event.dataFile.equals(syncedFile)
+          && event.position >= syncedPosition) {
+        return;
+      }
       if (event.isDamage()) {
-        if (event.dataFile.equals(syncedFile) && event.position >= syncedPosition) {
-          return;
-        }
         LOGGER.warn(
             "file={} is damaged at position={}", event.dataFile.file.name(), event.position);
         event.dataFile.damaged = true;
       }
       if (event.record == null) {
         lostRecords = true;
-        damageByLogId.values().forEach(damage -> damage.lostRecords = true);
+        replaysByLogId.values().forEach(LogReplay::handleLostRecords);
       } else {
         event.dataFile.length = event.record.getEndPosition();
         applyRecord(event.dataFile, event.record);
@@ -131,71 +186,28 @@ final class StreamReplay {
       case CLUSTER -> state.clusterId = frame.argument();
       case DELETE -> {
         state.deleteLog(frame.logId());
-        damageByLogId.put(frame.logId(), new LogDamage(false));
+        replaysByLogId.remove(frame.logId());
       }
-      case SYNCED, END -> {}
-      default -> {
-        LogState log = state.openLog(frame.logId());
-        LogDamage damage = getDamage(frame.logId());
-        damage.stopped |= damage.lostRecords && !provesContinuity(log, record);
-        if (!damage.stopped) {
-          applyLogRecord(log, damage, dataFile, record);
-          log.evictCommittedBatches();
+      case SYNCED -> {
+        if ((lostRecords || dataFile.damaged) && frame.argument() == state.computeEndDigest()) {
+          lostRecords = false;
+          replaysByLogId.values().forEach(LogReplay::confirmEndPosition);
         }
       }
+      case END, REPEAT -> {}
+      default -> getReplay(frame.logId()).applyRecord(dataFile, record);
     }
   }
 
-  /** Logs with the same last marker are identical as far as both reach. */
-  private static boolean provesContinuity(LogState log, ScannedRecord record) {
-    long lastEpoch = log.history.getLastEpoch();
-    Frame frame = record.frame();
-    RecordBatch batch = record.batch();
-    return switch (frame.type()) {
-      case BATCH ->
-          batch != null && batch.getEpoch() == lastEpoch && batch.getFirstOffset() >= log.endOffset;
-      case SKIP -> frame.argument() == lastEpoch && frame.offset() >= log.endOffset;
-      case COMMIT -> frame.argument() == lastEpoch;
-      default -> false;
-    };
-  }
-
-  private static void applyLogRecord(
-      LogState log, LogDamage damage, DataFile dataFile, ScannedRecord record) {
-    Frame frame = record.frame();
-    RecordBatch batch = record.batch();
-    if (batch != null) {
-      log.appendBatch(batch, dataFile, record.getPayloadPosition());
-    }
-    boolean definesEnd = batch != null;
-    switch (frame.type()) {
-      case MARKER -> {
-        log.appendMarker(new LogPosition(frame.argument(), frame.offset()));
-        definesEnd = true;
-      }
-      case TRUNCATE -> {
-        log.truncateAfter(new LogPosition(frame.argument(), frame.offset()));
-        definesEnd = true;
-      }
-      case REPAIRED -> log.damagedSuffix = false;
-      default -> {
-        // A commit offset after the known end covers at least one whole damaged batch.
-        if (frame.offset() > log.endOffset && damage.damagedBatchCount > 0) {
-          damage.damagedBatchCount--;
-        }
-        log.commitTo(frame.offset());
-        definesEnd |= frame.type() == RecordType.SKIP;
-      }
-    }
-    if (definesEnd) {
-      damage.damagedBatchCount = 0;
-      damage.lostRecords = false;
-    } else if (record.hasDamagedBatch()) {
-      damage.damagedBatchCount++;
-    }
-  }
-
-  private LogDamage getDamage(int logId) {
-    return damageByLogId.computeIfAbsent(logId, _ -> new LogDamage(lostRecords));
+  private LogReplay getReplay(int logId) {
+    return replaysByLogId.computeIfAbsent(
+        logId,
+        _ -> {
+          var replay = new LogReplay(state.openLog(logId));
+          if (lostRecords) {
+            replay.handleLostRecords();
+          }
+          return replay;
+        });
   }
 }

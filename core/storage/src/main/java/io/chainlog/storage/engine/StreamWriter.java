@@ -8,6 +8,7 @@ import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor.Lane;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class StreamWriter {
   private static final int MIN_ALLOCATION_BYTES = 1 << 20;
   private static final int MAX_ALLOCATION_BYTES = 16 << 20;
+
+  /** The least distance between a frame and its repetition, so that no sector holds both. */
+  private static final int REPEAT_DISTANCE_BYTES = 16 << 10;
+
+  private record PendingRepeat(int position, Frame frame) {}
 
   /** The part of a round that goes to one file. */
   private static final class FileWrite {
@@ -70,6 +76,7 @@ final class StreamWriter {
   }
 
   private final SharedFileStore store;
+  private final ArrayDeque<PendingRepeat> pendingRepeats = new ArrayDeque<>();
   private DataFile dataFile;
   private int position;
   private int allocatedBytes;
@@ -125,18 +132,21 @@ final class StreamWriter {
 
   /** Queues a batch, and returns its position in {@link #getDataFile}. */
   int appendBatch(int logId, RecordBatch batch, long commitOffset) {
-    appendRecord(RecordType.BATCH, logId, batch.getByteCount(), commitOffset);
+    addFrame(Frame.createBatchFrame(logId, beginRecord(), batch, commitOffset));
     getQueuedRound().batchBytes += batch.getByteCount();
     addPart(getQueuedWrite(), batch.getBytes());
     return position - batch.getByteCount();
   }
 
   void appendRecord(RecordType type, int logId, long argument, long offset) {
-    // A checkpoint normally ends the file at half of this size.
-    if (position >= 2 * store.options.dataFileBytes()) {
-      endFile();
-    }
-    addFrame(type, logId, argument, offset);
+    addFrame(new Frame(type, logId, beginRecord(), argument, offset));
+  }
+
+  /** Queues a record without which recovery could not apply the later records of its log. */
+  void appendRepeatedRecord(RecordType type, int logId, long argument, long offset) {
+    var frame = new Frame(type, logId, beginRecord(), argument, offset);
+    pendingRepeats.add(new PendingRepeat(position, frame));
+    addFrame(frame);
   }
 
   /** Tells {@code log} when the queued round starts and when it is synced. */
@@ -144,10 +154,12 @@ final class StreamWriter {
     getQueuedRound().logs.add(log);
   }
 
-  /** Lets an idle stream prove that its last changes were synced. */
+  /** Records the end positions of all logs, until a record proves that they are synced. */
   void appendSyncProof() {
-    if (needsSyncProof && queuedRound == null) {
-      appendRecord(RecordType.SYNCED, 0, 0, 0);
+    if (needsSyncProof) {
+      boolean sharesRound = queuedRound != null;
+      appendRecord(RecordType.SYNCED, 0, store.state.computeEndDigest(), 0);
+      needsSyncProof = sharesRound;
     }
   }
 
@@ -155,7 +167,8 @@ final class StreamWriter {
   void endFile() {
     if (position > 0) {
       StoreFile nextFile = store.state.getFile(StoreFile.Kind.STREAM, ++store.state.streamNumber);
-      addFrame(RecordType.END, 0, 0, 0);
+      addRepeats(0);
+      addFrame(new Frame(RecordType.END, 0, getQueuedWrite().position, 0, 0));
       getQueuedWrite().nextFile = nextFile;
       dataFile = store.state.addDataFile(nextFile);
       position = 0;
@@ -200,12 +213,31 @@ final class StreamWriter {
     store.handleSync(round.batchBytes);
   }
 
-  private void addFrame(RecordType type, int logId, long argument, long offset) {
-    FileWrite write = getQueuedWrite();
-    var frame = new Frame(type, logId, write.position, argument, offset);
-    addPart(write, frame.encodeFrame(dataFile.file, position));
+  /** Adds what must precede the next record, and returns that record's synced position. */
+  private int beginRecord() {
+    // A checkpoint normally ends the file at half of this size.
+    if (position >= 2 * store.options.dataFileBytes()) {
+      endFile();
+    }
+    addRepeats(REPEAT_DISTANCE_BYTES);
+    needsSyncProof = true;
+    return getQueuedWrite().position;
+  }
+
+  private void addRepeats(int minDistanceBytes) {
+    while (!pendingRepeats.isEmpty()
+        && position - pendingRepeats.element().position >= minDistanceBytes) {
+      PendingRepeat repeat = pendingRepeats.remove();
+      FileWrite write = getQueuedWrite();
+      addFrame(
+          new Frame(RecordType.REPEAT, repeat.frame.logId(), write.position, repeat.position, 0));
+      addPart(write, repeat.frame.encodeFrame(dataFile.file, repeat.position));
+    }
+  }
+
+  private void addFrame(Frame frame) {
+    addPart(getQueuedWrite(), frame.encodeFrame(dataFile.file, position));
     recordCount++;
-    needsSyncProof = type != RecordType.SYNCED && type != RecordType.END;
   }
 
   private void addPart(FileWrite write, byte[] part) {

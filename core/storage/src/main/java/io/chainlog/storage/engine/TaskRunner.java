@@ -10,12 +10,16 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs blocking tasks and applies the store's error policy. A transient error repeats the task, so
  * every task can run again. Any other error is final: afterwards only reads run.
  */
 final class TaskRunner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
+  private static final int RETRIES_PER_WARNING = 1200;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   interface Task<T> {
@@ -63,6 +67,7 @@ final class TaskRunner {
     private final @Nullable Runnable damageHandler;
     private @Nullable T result;
     private @Nullable Throwable error;
+    private long retryCount;
 
     Execution(Lane lane, Task<T> task, Consumer<T> callback, @Nullable Runnable damageHandler) {
       this.lane = lane;
@@ -97,6 +102,14 @@ final class TaskRunner {
       if (error == null) {
         callback.accept(Objects.requireNonNull(result));
       } else if (IoErrors.isTransient(error)) {
+        // The first warning follows after 5 s, and later ones once a minute.
+        if (++retryCount % RETRIES_PER_WARNING == RETRIES_PER_WARNING / 12) {
+          LOGGER.warn(
+              "a disk task of queue={} has failed retryCount={} times: {}",
+              lane,
+              retryCount,
+              error.toString());
+        }
         scheduler.schedule(RETRY_DELAY_NANOS, this::submitTask);
       } else if (error instanceof MalformedDataException && damageHandler != null) {
         damageHandler.run();

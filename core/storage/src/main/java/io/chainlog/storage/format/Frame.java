@@ -1,6 +1,7 @@
 package io.chainlog.storage.format;
 
 import io.chainlog.protocol.BigEndian;
+import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,13 @@ public record Frame(RecordType type, int logId, int syncedPosition, long argumen
   /** The size of both copies. */
   public static final int BYTES = 2 * COPY_BYTES;
 
+  /** Returns the frame of a batch. It includes the batch's checksum, which has no salt. */
+  public static Frame createBatchFrame(
+      int logId, int syncedPosition, RecordBatch batch, long commitOffset) {
+    long argument = (long) getChecksum(batch) << Integer.SIZE | batch.getByteCount();
+    return new Frame(RecordType.BATCH, logId, syncedPosition, argument, commitOffset);
+  }
+
   /** Returns the bytes of this frame for a record at {@code position} of {@code file}. */
   public byte[] encodeFrame(StoreFile file, int position) {
     var bytes = new byte[BYTES];
@@ -47,7 +55,30 @@ public record Frame(RecordType type, int logId, int syncedPosition, long argumen
   }
 
   public int getPayloadLength() {
-    return type == RecordType.BATCH ? (int) argument : 0;
+    return switch (type) {
+      case BATCH -> (int) argument;
+      case REPEAT -> BYTES;
+      default -> 0;
+    };
+  }
+
+  /** Returns the batch in {@code payload}, or null unless it is the one written with this frame. */
+  @Nullable RecordBatch parseBatch(byte[] payload) {
+    if (type != RecordType.BATCH || payload.length != getPayloadLength()) {
+      return null;
+    }
+    try {
+      RecordBatch batch = RecordBatch.parseBatch(payload);
+      // Format version 1 stores no checksum in the frame.
+      int checksum = (int) (argument >>> Integer.SIZE);
+      return !batch.isMarker() && (checksum == 0 || checksum == getChecksum(batch)) ? batch : null;
+    } catch (MalformedDataException _) {
+      return null;
+    }
+  }
+
+  private static int getChecksum(RecordBatch batch) {
+    return BigEndian.getInt(batch.getBytes(), Integer.BYTES);
   }
 
   private static @Nullable Frame decodeCopy(
@@ -60,7 +91,8 @@ public record Frame(RecordType type, int logId, int syncedPosition, long argumen
     RecordType type = RecordType.findType(buffer[index + 7]);
     long argument = BigEndian.getLong(buffer, index + 16);
     if (type == null
-        || (type == RecordType.BATCH && (argument < 0 || argument > RecordBatch.MAX_BYTES))) {
+        || (type == RecordType.BATCH
+            && ((int) argument < 0 || (int) argument > RecordBatch.MAX_BYTES))) {
       return null;
     }
     return new Frame(

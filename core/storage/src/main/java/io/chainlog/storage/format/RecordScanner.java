@@ -1,10 +1,11 @@
 package io.chainlog.storage.format;
 
-import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.io.FileSource;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a data file in order, and finds the next frame after damaged bytes. */
@@ -17,6 +18,7 @@ public final class RecordScanner {
   private byte[] window = new byte[0];
   private int windowPosition;
   private int position;
+  private boolean skippedContent;
 
   /** Creates a scanner of the records that start below {@code endPosition}. */
   public RecordScanner(FileSource directory, StoreFile file, long endPosition) {
@@ -32,35 +34,47 @@ public final class RecordScanner {
 
   /** Returns the next record, or null at the end. After an exception it may be called again. */
   public @Nullable ScannedRecord readRecord() throws IOException {
+    skippedContent = false;
     for (int start = position; start + Frame.BYTES <= endPosition; start++) {
       int index = loadWindow(start, Frame.BYTES);
       Frame frame = Frame.decodeFrame(file, start, window, index);
       if (frame != null) {
         RecordBatch batch =
-            frame.type() == RecordType.BATCH
-                ? readBatch(start + Frame.BYTES, frame.getPayloadLength())
-                : null;
+            frame.type() == RecordType.BATCH ? readBatch(start + Frame.BYTES, frame) : null;
         var record = new ScannedRecord(start, start - position, frame, batch);
         position = record.getEndPosition();
         return record;
       }
+      skippedContent |= window[index] != 0;
     }
     return null;
   }
 
-  /** Returns the batch of entries in {@code bytes}, or null if it is damaged. */
-  public static @Nullable RecordBatch tryParseBatch(byte[] bytes) {
-    try {
-      RecordBatch batch = RecordBatch.parseBatch(bytes);
-      return batch.isMarker() ? null : batch;
-    } catch (MalformedDataException e) {
-      return null;
-    }
+  /** Returns whether the last {@link #readRecord} skipped bytes that are not zero. */
+  public boolean hasSkippedContent() {
+    return skippedContent;
   }
 
-  private @Nullable RecordBatch readBatch(int start, int length) throws IOException {
+  /** Reads the remaining records, and returns the frames that they repeat, by original position. */
+  public NavigableMap<Integer, Frame> readRepeatedFrames() throws IOException {
+    var frames = new TreeMap<Integer, Frame>();
+    for (ScannedRecord record; (record = readRecord()) != null; ) {
+      if (record.frame().type() == RecordType.REPEAT) {
+        int originalPosition = (int) record.frame().argument();
+        int index = loadWindow(record.getPayloadPosition(), Frame.BYTES);
+        Frame frame = Frame.decodeFrame(file, originalPosition, window, index);
+        if (frame != null) {
+          frames.put(originalPosition, frame);
+        }
+      }
+    }
+    return frames;
+  }
+
+  private @Nullable RecordBatch readBatch(int start, Frame frame) throws IOException {
+    int length = frame.getPayloadLength();
     int index = loadWindow(start, length);
-    return tryParseBatch(Arrays.copyOfRange(window, index, index + length));
+    return frame.parseBatch(Arrays.copyOfRange(window, index, index + length));
   }
 
   /** Returns the index of {@code start} in a window that holds the next {@code length} bytes. */

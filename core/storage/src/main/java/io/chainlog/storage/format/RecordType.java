@@ -4,7 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The kinds of record in a data file, with the meaning of a frame's argument and offset. */
 public enum RecordType {
-  /** A batch of {@code argument} bytes follows. {@code offset} is the log's commit offset. */
+  /**
+   * A batch follows, with its checksum and length in {@code argument}. {@code offset} is the log's
+   * commit offset.
+   */
   BATCH(1),
   /** The marker of epoch {@code argument} is at {@code offset}. */
   MARKER(2),
@@ -20,10 +23,15 @@ public enum RecordType {
   DELETE(7),
   /** The directory belongs to cluster {@code argument}. */
   CLUSTER(8),
-  /** Changes nothing. Its frame proves that the records before it were synced. */
+  /**
+   * Changes nothing. Its frame proves that the records before its round were synced, and {@code
+   * argument} is a digest of the end positions of all logs, or 0.
+   */
   SYNCED(9),
   /** The stream continues in the next file, which already exists. */
-  END(10);
+  END(10),
+  /** A second copy of the frame at position {@code argument} of this file follows. */
+  REPEAT(11);
 
   private static final RecordType[] TYPES = values();
 

@@ -6,6 +6,7 @@ import io.chainlog.storage.io.FileSource;
 import io.chainlog.storage.io.IoErrors;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,12 +40,21 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
     }
   }
 
-  private static final Pattern NAME_PATTERN = Pattern.compile("([0-9a-f]{16})-(\\d{10})\\.(.+)");
+  /** The unit in which a disk fails reads. */
+  private static final int SECTOR_BYTES = 4096;
+
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile("([0-9a-f]{16})-(\\d{10})(?:-([1-8]\\d{8}))?\\.(.+)");
 
   public static StoreFile createIdentity(long storageId, Kind kind, long number) {
-    String digits = Long.toString(number);
+    String digits = Long.toString(FileNumbers.getSequence(number));
+    long generation = FileNumbers.getGeneration(number);
     String prefix = HexFormat.of().toHexDigits(storageId) + "-" + "0".repeat(10 - digits.length());
-    return new StoreFile(storageId, kind, number, prefix + digits + "." + kind.extension);
+    return new StoreFile(
+        storageId,
+        kind,
+        number,
+        prefix + digits + (generation == 0 ? "" : "-" + generation) + "." + kind.extension);
   }
 
   /** Returns the identity in {@code name}, or null if no store gives a file that name. */
@@ -52,13 +62,22 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
     Matcher matcher = NAME_PATTERN.matcher(name);
     if (matcher.matches()) {
       for (Kind kind : Kind.values()) {
-        if (kind.extension.equals(matcher.group(3))) {
+        if (kind.extension.equals(matcher.group(4))) {
           long storageId = HexFormat.fromHexDigitsToLong(matcher.group(1));
-          return new StoreFile(storageId, kind, Long.parseLong(matcher.group(2)), name);
+          long generation = matcher.group(3) == null ? 0 : Long.parseLong(matcher.group(3));
+          return new StoreFile(
+              storageId,
+              kind,
+              FileNumbers.combineNumber(generation, Long.parseLong(matcher.group(2))),
+              name);
         }
       }
     }
     return null;
+  }
+
+  public boolean isDataFile() {
+    return kind == Kind.STREAM || kind == Kind.COPY;
   }
 
   /** Returns the index of a data file, or the mirror of a checkpoint or of a client file. */
@@ -82,8 +101,8 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
   }
 
   /**
-   * Fills {@code buffer} from {@code position}. Absent or unreadable bytes become zeros, so every
-   * kind of damage appears as a checksum mismatch.
+   * Fills {@code buffer} from {@code position}. Absent bytes and unreadable sectors become zeros,
+   * so every kind of damage appears as a checksum mismatch.
    *
    * @throws IOException only if the error is transient
    */
@@ -93,8 +112,23 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
       count = directory.readFile(name, position, buffer);
     } catch (IOException e) {
       IoErrors.rethrowIfTransient(e);
+      if (position % SECTOR_BYTES + buffer.length > SECTOR_BYTES
+          && !(e instanceof NoSuchFileException)) {
+        readSectors(directory, position, buffer);
+        return;
+      }
     }
     Arrays.fill(buffer, count, buffer.length, (byte) 0);
+  }
+
+  private void readSectors(FileSource directory, long position, byte[] buffer) throws IOException {
+    for (int index = 0; index < buffer.length; ) {
+      int remainingSectorBytes = SECTOR_BYTES - (int) ((position + index) % SECTOR_BYTES);
+      var sector = new byte[Math.min(remainingSectorBytes, buffer.length - index)];
+      readBytes(directory, position + index, sector);
+      System.arraycopy(sector, 0, buffer, index, sector.length);
+      index += sector.length;
+    }
   }
 
   /** Fills new {@code ranges} as {@link #readBytes} would. */

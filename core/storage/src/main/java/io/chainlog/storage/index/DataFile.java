@@ -25,6 +25,9 @@ public final class DataFile {
   /** Whether the file or its index is damaged, so that compaction must replace it. */
   public boolean damaged;
 
+  /** Whether compaction is moving the live batches out of the file. */
+  public boolean evacuating;
+
   public DataFile(StoreFile file) {
     this.file = file;
     this.indexFile = file.getCompanion();

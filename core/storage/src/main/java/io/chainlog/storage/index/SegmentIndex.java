@@ -2,12 +2,13 @@ package io.chainlog.storage.index;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.format.RecordScanner;
+import io.chainlog.storage.format.BatchRecordReader;
 import io.chainlog.storage.format.RowTable;
-import io.chainlog.storage.io.FileRange;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the rows of one segment. It is created on the core thread and used by one blocking task.
@@ -29,23 +30,25 @@ public final class SegmentIndex {
   }
 
   /** Reads batches from the one at {@code fromOffset} up to either limit or the segment's end. */
-  public StoredBatches readBatches(long fromOffset, long toOffset, long maxBytes)
+  public StoredBatches readBatches(int logId, long fromOffset, long toOffset, long maxBytes)
       throws IOException {
     var offsetRanges = new ArrayList<OffsetRange>();
-    var fileRanges = new ArrayList<FileRange>();
+    var records = new BatchRecordReader(segment.getDataFile().file, logId);
     long endOffset = Math.min(toOffset, segment.toOffset());
     long row = findRow(fromOffset);
     do {
       offsetRanges.add(new OffsetRange(getFirstOffset(row), getFirstOffset(row + 1)));
-      fileRanges.add(createFileRange(row++));
-      maxBytes -= fileRanges.getLast().bytes.length;
+      long location = rows.getValue(row, BatchRun.LOCATION_COLUMN);
+      int byteCount = BatchRun.getEndBytes(location) - getPrecedingBytes(row++);
+      records.addBatch((int) location, byteCount);
+      maxBytes -= byteCount;
     } while (offsetRanges.getLast().toOffset() < endOffset && maxBytes > 0);
-    segment.getDataFile().file.readRanges(directory, fileRanges);
+    List<@Nullable RecordBatch> batches = records.readBatches(directory);
 
     var result = new StoredBatches(new ArrayList<>(), new ArrayList<>());
-    for (int index = 0; index < fileRanges.size(); index++) {
+    for (int index = 0; index < batches.size(); index++) {
       OffsetRange expected = offsetRanges.get(index);
-      RecordBatch batch = RecordScanner.tryParseBatch(fileRanges.get(index).bytes);
+      RecordBatch batch = batches.get(index);
       if (batch != null
           && batch.getFirstOffset() == expected.fromOffset()
           && batch.getEndOffset() == expected.toOffset()) {
@@ -89,12 +92,6 @@ public final class SegmentIndex {
         rowCount,
         (double) segment.run().firstOffset,
         (double) runEndOffset);
-  }
-
-  private FileRange createFileRange(long row) throws IOException {
-    long location = rows.getValue(row, BatchRun.LOCATION_COLUMN);
-    int length = BatchRun.getEndBytes(location) - getPrecedingBytes(row);
-    return new FileRange((int) location, length);
   }
 
   private long getFirstOffset(long row) throws IOException {

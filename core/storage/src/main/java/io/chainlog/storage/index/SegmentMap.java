@@ -93,12 +93,12 @@ public final class SegmentMap {
     removeOffsets(fromOffset, toOffset, 0);
   }
 
-  /** Removes all segments in {@code dataFile}, and returns whether there were any. */
-  public boolean removeFile(DataFile dataFile) {
+  /** Removes all segments in {@code dataFile}, and returns them. */
+  public List<Segment> removeFile(DataFile dataFile) {
     List<Segment> removed =
         segments.stream().filter(segment -> segment.getDataFile().equals(dataFile)).toList();
     removed.forEach(segment -> removeRange(segment.fromOffset(), segment.toOffset()));
-    return !removed.isEmpty();
+    return removed;
   }
 
   private void removeOffsets(long fromOffset, long toOffset, int knownBytes) {

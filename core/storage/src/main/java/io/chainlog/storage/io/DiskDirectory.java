@@ -53,7 +53,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     this.direct = supportsDirectIo(path.resolve(PROBE_FILE), fileStore);
     this.lock = lock;
     this.directoryChannel = FileChannel.open(path, READ);
-    this.rangeReader = new RangeReader(path, this, direct);
+    this.rangeReader = new RangeReader(this::readSpan);
     if (IS_LINUX) {
       // Linking the native calls takes about 100 ms, which the first append must not wait for.
       LinuxCalls.linkFunctions();
@@ -85,7 +85,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
 
   @Override
   public void createFile(String name) throws IOException {
-    forgetFile(name);
+    evictOpenFile(name);
     try {
       Files.write(path.resolve(name), new byte[0]);
     } catch (IOException e) {
@@ -106,7 +106,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   @Override
   public void deleteFile(String name) throws IOException {
     GradualDeletion.deleteFile(path.resolve(name), directoryChannel);
-    forgetFile(name);
+    evictOpenFile(name);
   }
 
   @Override
@@ -171,6 +171,15 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     }
   }
 
+  private void readSpan(String name, List<FileRange> span) throws IOException {
+    useFile(
+        name,
+        file -> {
+          file.readSpan(span);
+          return file;
+        });
+  }
+
   /** Opens and closes files outside the lock, so that a slow call does not delay the writer. */
   private <T> T useFile(String name, FileOperation<T> operation) throws IOException {
     OpenFile file = acquireFile(name, null);
@@ -225,7 +234,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     return evicted;
   }
 
-  private void forgetFile(String name) throws IOException {
+  private void evictOpenFile(String name) throws IOException {
     OpenFile file;
     synchronized (this) {
       file = openFiles.remove(name);

@@ -17,7 +17,7 @@ final class OpenFile {
   /**
    * These bound one transfer, and so the time for which it can occupy the disk ahead of an append.
    */
-  private static final int BUFFER_BYTES = 512 << 10;
+  static final int BUFFER_BYTES = 512 << 10;
 
   private static final int DIRECT_WRITE_BYTES = 1 << 20;
 
@@ -72,6 +72,24 @@ final class OpenFile {
       count += readCount;
     }
     return count;
+  }
+
+  /** Fills one range, or ascending ranges whose pages total at most {@link #BUFFER_BYTES}. */
+  void readSpan(List<FileRange> span) throws IOException {
+    long start = span.getFirst().position / alignment * alignment;
+    ByteBuffer buffer = BUFFER.get().clear();
+    int readCount =
+        span.size() == 1
+            ? 0
+            : channel.read(
+                buffer.limit(alignUp((int) (span.getLast().getEndPosition() - start))), start);
+    for (FileRange range : span) {
+      if (range.getEndPosition() - start <= readCount) {
+        buffer.get((int) (range.position - start), range.bytes);
+      } else {
+        readBytes(range.position, range.bytes);
+      }
+    }
   }
 
   synchronized void writeBytes(long position, List<byte[]> parts) throws IOException {
@@ -135,7 +153,7 @@ final class OpenFile {
     buffer.clear();
   }
 
-  static ByteBuffer allocateHugePage() {
+  private static ByteBuffer allocateHugePage() {
     int pageBytes = LinuxCalls.HUGE_PAGE_BYTES;
     ByteBuffer page =
         ByteBuffer.allocateDirect(2 * pageBytes).alignedSlice(pageBytes).limit(pageBytes);

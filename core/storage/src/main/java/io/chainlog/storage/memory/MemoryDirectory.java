@@ -11,10 +11,19 @@ import java.util.random.RandomGenerator;
 
 /** A directory in memory with injectable faults, for simulation, tests and warm-up. */
 public final class MemoryDirectory implements StorageDirectory {
+  /** Fails reads without changing a stored byte. */
+  public interface ReadFault {
+    ReadFault NONE = (_, _, _) -> {};
+
+    /** Throws if the read fails. A query of the file's size has a {@code byteCount} of 0. */
+    void checkRead(String name, long position, int byteCount) throws IOException;
+  }
+
   private TreeMap<String, MemoryFile> files = new TreeMap<>();
   private TreeMap<String, MemoryFile> syncedFiles = new TreeMap<>();
   private long capacityBytes = 1L << 40;
   private boolean failingSyncs;
+  private ReadFault readFault = ReadFault.NONE;
 
   /** Keeps a random subset of the unsynced sectors, creations and deletions. */
   public synchronized void losePower(RandomGenerator random) {
@@ -57,6 +66,10 @@ public final class MemoryDirectory implements StorageDirectory {
     this.failingSyncs = failingSyncs;
   }
 
+  public synchronized void setReadFault(ReadFault readFault) {
+    this.readFault = readFault;
+  }
+
   public synchronized long getUsedBytes() {
     long usedBytes = 0;
     for (MemoryFile file : files.values()) {
@@ -91,12 +104,16 @@ public final class MemoryDirectory implements StorageDirectory {
 
   @Override
   public synchronized long getFileSize(String name) throws IOException {
-    return getFile(name).getSize();
+    MemoryFile file = getFile(name);
+    readFault.checkRead(name, 0, 0);
+    return file.getSize();
   }
 
   @Override
   public synchronized int readFile(String name, long position, byte[] buffer) throws IOException {
-    return getFile(name).readBytes(position, buffer);
+    MemoryFile file = getFile(name);
+    readFault.checkRead(name, position, buffer.length);
+    return file.readBytes(position, buffer);
   }
 
   @Override

@@ -38,7 +38,8 @@ final class BenchmarkNode implements Scheduler, NodeStore.Listener, AutoCloseabl
 
   BenchmarkNode(Path path, StorageOptions options) throws IOException {
     directory = DiskDirectory.openDirectory(path);
-    store = SharedFileStore.openStore(directory, executor, this, options, new Random());
+    store =
+        SharedFileStore.openStore("benchmark", directory, executor, this, options, new Random());
     store.setListener(this);
     runUntil(() -> !store.isWriterBusy());
   }

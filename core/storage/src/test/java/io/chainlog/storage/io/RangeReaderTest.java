@@ -3,11 +3,8 @@ package io.chainlog.storage.io;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.chainlog.linux.ReadRing;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,8 +20,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class RangeReaderTest {
   private static final String FILE_NAME = "file.data";
@@ -38,18 +33,16 @@ final class RangeReaderTest {
     Files.write(path.resolve(FILE_NAME), content);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void readsRangesOfAnySizeAndOrderOnMoreThreadsThanQueues(boolean usesRings) throws Exception {
+  @Test
+  void readsRangesOfAnySizeAndOrderOnManyThreads() throws Exception {
     try (var directory = DiskDirectory.openDirectory(path);
-        var reader = new RangeReader(path, directory, usesRings);
         var pool = Executors.newFixedThreadPool(8)) {
       var tasks = new ArrayList<Callable<List<FileRange>>>();
       for (int seed = 0; seed < 24; seed++) {
         List<FileRange> ranges = createRanges(new Random(seed), 21);
         tasks.add(
             () -> {
-              reader.readRanges(FILE_NAME, ranges);
+              directory.readRanges(FILE_NAME, ranges);
               return ranges;
             });
       }
@@ -60,37 +53,16 @@ final class RangeReaderTest {
   }
 
   @Test
-  void readsThroughTheRingAloneWhereTheSystemHasOne() throws IOException {
-    try (ReadRing ring = ReadRing.tryOpenRing().orElse(null);
-        Arena arena = Arena.ofConfined()) {
-      var read = new ReadRing.Read(0, arena.allocate(OpenFile.PAGE_BYTES, OpenFile.PAGE_BYTES));
-      assumeTrue(ring != null && ring.readFile(path.resolve(FILE_NAME), List.of(read))[0] > 0);
-    }
-    FileSource failingSource =
-        (_, position, _) -> {
-          throw new AssertionError("unexpected blocking read at position=" + position);
-        };
-    List<FileRange> ranges = createRanges(new Random(1), 17).subList(0, 200);
-
-    try (var reader = new RangeReader(path, failingSource, true)) {
-      reader.readRanges(FILE_NAME, ranges);
-    }
-
-    assertContent(ranges);
-  }
-
-  @Test
-  void readsDistantRangesConcurrentlyWithoutRings() throws IOException {
+  void readsDistantRangesConcurrently() throws IOException {
     var startedReads = new CountDownLatch(2);
-    FileSource source =
-        (_, _, buffer) -> {
+    RangeReader.SpanSource source =
+        (_, _) -> {
           startedReads.countDown();
           assertThatCode(() -> assertThat(startedReads.await(1, TimeUnit.MINUTES)).isTrue())
               .doesNotThrowAnyException();
-          return buffer.length;
         };
 
-    try (var reader = new RangeReader(path, source, false)) {
+    try (var reader = new RangeReader(source)) {
       reader.readRanges(FILE_NAME, List.of(new FileRange(0, 10), new FileRange(1 << 20, 10)));
     }
 

@@ -1,0 +1,43 @@
+package io.chainlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ten logs share every data file of a full disk. */
+final class DiskSpaceTest {
+  private static final int RESERVED_BYTES = 256 << 10;
+  private static final int ENTRY_COUNT = 500;
+
+  private final StoreFixture fixture =
+      new StoreFixture(1, TestOptions.createOptions(32 << 10, 2000, RESERVED_BYTES));
+
+  /** With {@code freeBytes} of 0, another program has taken all space that was not allocated. */
+  @ParameterizedTest
+  @ValueSource(ints = {RESERVED_BYTES / 4, 0})
+  void freesSpaceOfTrimmedLogs(int freeBytes) {
+    for (int offset = 1; offset <= ENTRY_COUNT; offset++) {
+      for (int logId = 0; logId < 10; logId++) {
+        fixture.appendUpTo(fixture.store.openLog(logId), offset);
+        fixture.store.openLog(logId).commitTo(offset);
+      }
+    }
+    fixture.runFor(60_000);
+    long usedBytes = fixture.disk.getUsedBytes();
+    fixture.disk.setCapacityBytes(usedBytes + freeBytes);
+    fixture.runUntil(fixture.store::isDiskFull);
+
+    long trimmedBytes = 0;
+    for (int logId = 0; logId < 4; logId++) {
+      trimmedBytes += fixture.store.openLog(logId).getStoredBytes();
+      fixture.store.openLog(logId).trimTo(ENTRY_COUNT);
+    }
+    fixture.runFor(30_000);
+
+    assertThat(fixture.store.isDiskFull()).isFalse();
+    assertThat(fixture.disk.getUsedBytes()).isLessThan(usedBytes - trimmedBytes);
+    fixture.losePowerAndRestart();
+    assertThat(fixture.readFrom(fixture.store.openLog(9), 0)).hasSize(ENTRY_COUNT);
+  }
+}

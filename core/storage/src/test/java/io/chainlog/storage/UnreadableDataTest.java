@@ -1,0 +1,286 @@
+package io.chainlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.format.Frame;
+import io.chainlog.storage.format.RecordType;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Read errors and damage cost the affected batches only, and only while they last. */
+final class UnreadableDataTest {
+  private static final int CHECKPOINT_DELAY_MS = 2000;
+
+  private final StoreFixture fixture =
+      new StoreFixture(1, TestOptions.createOptions(1 << 20, CHECKPOINT_DELAY_MS, 1));
+  private final StoredRecords records = new StoredRecords(fixture.disk);
+
+  /** Later records are in a stream file that no checkpoint covers. */
+  @BeforeEach
+  void createLogs() {
+    fixture.appendUpTo(getLog(1), 0);
+    fixture.appendUpTo(getLog(2), 0);
+    fixture.runFor(2 * CHECKPOINT_DELAY_MS);
+  }
+
+  @Test
+  void retriesShortReadErrorWithoutRepair() {
+    appendAndRestart(10);
+    List<String> names = fixture.listFiles(".data");
+    failReads("");
+    fixture.schedule(TimeUnit.SECONDS.toNanos(1), this::endReadErrors);
+
+    assertHoldsBatches(1, 10);
+    assertThat(fixture.store.getReadErrorCount()).isPositive();
+    assertThat(fixture.listFiles(".data")).isEqualTo(names);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsUnreadableFileAndRecoversItWithoutPeer(boolean restarts) {
+    appendAndRestart(10);
+    String name = fixture.listFiles(".data").getFirst();
+    failReads(name);
+
+    assertThat(fixture.readFrom(getLog(1), 0)).isEmpty();
+    fixture.runFor(60_000);
+    if (restarts) {
+      fixture.losePowerAndRestart();
+      fixture.runFor(20_000);
+    }
+    assertThat(getLog(1).getMissingRanges()).containsExactly(new OffsetRange(0, 10));
+    assertThat(getLog(1).getContiguousOffset()).isZero();
+    assertThat(fixture.store.listSuspectFiles()).containsExactly(name);
+
+    endReadErrors();
+    fixture.runUntil(() -> !fixture.disk.listFiles().contains(name));
+    fixture.losePowerAndRestart();
+    assertHoldsBatches(1, 10);
+  }
+
+  @Test
+  void recoversFileThatWasAbsentDuringOneStart() throws IOException {
+    appendAndRestart(10);
+    MemoryDirectory backup = fixture.disk.copySyncedState();
+    String name = fixture.listFiles(".data").getFirst();
+    fixture.disk.deleteFile(name);
+    fixture.restartProcess();
+    fixture.runFor(20_000);
+
+    fixture.copyFile(backup, name);
+    fixture.runUntil(() -> getLog(1).getMissingRanges().isEmpty());
+    assertHoldsBatches(1, 10);
+  }
+
+  @Test
+  void losesOnlyBatchesInUnreadableSectorAndDeletesFileAfterRepair() {
+    appendAndRestart(100);
+    String name = fixture.listFiles(".data").getFirst();
+    fixture.disk.setReadFault(
+        (file, position, byteCount) -> {
+          if (file.equals(name) && position < 12_288 && position + byteCount > 8192) {
+            throw new IOException("Input/output error");
+          }
+        });
+    fixture.runFor(60_000);
+
+    // A page of 4,096 bytes overlaps up to 20 records of 222 bytes.
+    assertThat(getLog(1).getMissingRanges()).hasSize(1);
+    assertThat(getLog(1).getMissingRanges().getFirst().countEntries()).isBetween(18L, 20L);
+    assertThat(fixture.disk.listFiles()).contains(name);
+
+    fixture.fillMissingRanges(getLog(1));
+    fixture.runUntil(() -> !fixture.disk.listFiles().contains(name));
+    assertHoldsBatches(1, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".data", ".checkpoint"})
+  void refusesToStartWithoutChangeWhileReadErrorHidesEndOfLog(String namePart) {
+    appendAndCommit(1, 10);
+    List<String> names = fixture.disk.listFiles();
+    failReads(namePart);
+
+    assertThatThrownBy(fixture::restartProcess)
+        .hasMessageContaining("Bad message")
+        .hasMessageContaining(namePart);
+    assertThat(fixture.disk.listFiles()).isEqualTo(names);
+
+    endReadErrors();
+    fixture.restartProcess();
+    assertHoldsBatches(1, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".index", ".checkpoint.mirror"})
+  void servesAllBatchesWhenMetadataFileCannotBeOpened(String suffix) {
+    appendAndRestart(10);
+    failReads(fixture.listFiles(suffix).getLast());
+    fixture.restartProcess();
+
+    assertHoldsBatches(1, 10);
+  }
+
+  @Test
+  void keepsHintsThroughReadErrorOfTenSeconds() {
+    appendAndRestart(10);
+    failReads(".hints");
+    fixture.schedule(TimeUnit.SECONDS.toNanos(10), this::endReadErrors);
+
+    assertThat(fixture.findRequest(getLog(1), "c", 6)).isInstanceOf(LookupResult.Found.class);
+  }
+
+  @Test
+  void continuesAtMarkerAfterLostRecordsOfAnotherLog() throws IOException {
+    fixture.appendUpTo(getLog(2), 10);
+    getLog(1).appendBatch(RecordBatch.createMarker(2, 0));
+    fixture.appendUpTo(getLog(1), 10);
+    records.overwriteRecord(records.findBatch(2, 3), 0, new byte[512]);
+    fixture.restartProcess();
+
+    assertHoldsBatches(1, 10);
+  }
+
+  @Test
+  void reportsNoDamageForIdleLogAfterLostRecordsOfAnotherLog() throws IOException {
+    appendAndCommit(1, 10);
+    appendAndCommit(2, 10);
+    records.overwriteRecord(records.findBatch(2, 3), 0, new byte[512]);
+    fixture.restartProcess();
+
+    assertHoldsBatches(1, 10);
+    assertThat(getLog(2).getMissingRanges()).containsExactly(new OffsetRange(3, 6));
+  }
+
+  @Test
+  void restoresLostTruncationAndMarkerFromTheirRepetitions() throws IOException {
+    fixture.appendUpTo(getLog(1), 10);
+    getLog(1).truncateAfter(new LogPosition(1, 7));
+    getLog(1).appendBatch(RecordBatch.createMarker(2, 7));
+    appendAndCommit(1, 100);
+    records.overwriteRecord(
+        records.findRecord(1, record -> record.frame().type() == RecordType.TRUNCATE),
+        0,
+        new byte[3 * Frame.BYTES]);
+    fixture.restartProcess();
+
+    assertThat(getLog(1).getEndPosition()).isEqualTo(new LogPosition(2, 100));
+    assertHoldsBatches(1, 100);
+  }
+
+  @Test
+  void keepsDetachedSuffixAndFillsMissingRangeFromIt() throws IOException {
+    fixture.appendUpTo(getLog(1), 10);
+    StoredRecords.Location damaged = records.findBatch(1, 0);
+    records.flipPayloadBit(damaged);
+    fixture.restartProcess();
+    fixture.runFor(60_000);
+    fixture.losePowerAndRestart();
+    assertThat(getLog(1).getEndOffset()).isZero();
+    assertThat(fixture.store.listSuspectFiles()).contains(damaged.name());
+
+    getLog(1).skipTo(getLog(1).getEpochHistory(), 10);
+    fixture.runFor(20_000);
+    assertThat(getLog(1).getMissingRanges()).containsExactly(new OffsetRange(0, 1));
+  }
+
+  @Test
+  void reportsFlippedBitInLastRoundAsDamageOfItsLog() throws IOException {
+    fixture.appendUpTo(getLog(1), 10);
+    records.flipPayloadBit(records.findBatch(1, 9));
+    fixture.restartProcess();
+
+    assertThat(getLog(1).hasDamagedSuffix()).isTrue();
+    assertThat(getLog(2).hasDamagedSuffix() || getLog(2).hasTornSuffix()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150})
+  void reportsZeroedSectorInLastRoundAsTornSuffixUntilRepaired(int index) throws IOException {
+    fixture.appendUpTo(getLog(1), 10);
+    records.overwriteRecord(records.findBatch(1, 9), index, new byte[Frame.BYTES]);
+    fixture.restartProcess();
+    fixture.runFor(1000);
+    fixture.losePowerAndRestart();
+    assertThat(getLog(1).getEndOffset()).isEqualTo(9);
+    assertThat(getLog(1).hasTornSuffix()).isTrue();
+    assertThat(getLog(1).hasDamagedSuffix()).isFalse();
+
+    getLog(1).clearDamagedSuffix();
+    fixture.runFor(1000);
+    fixture.losePowerAndRestart();
+    assertThat(getLog(1).hasTornSuffix()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Frame.BYTES})
+  void rejectsMisdirectedBatchOfAnotherLog(int firstIndex) throws IOException {
+    getLog(2)
+        .appendBatch(TestBatches.createBatch(1, 0, List.of(new TestBatches.Entry("d", 0, 100))));
+    appendAndRestart(1);
+    StoredRecords.Location source = records.findBatch(2, 0);
+    var bytes =
+        new byte[source.record().getEndPosition() - source.record().position() - firstIndex];
+    fixture.disk.readFile(source.name(), source.record().position() + firstIndex, bytes);
+    records.overwriteRecord(records.findBatch(1, 0), firstIndex, bytes);
+
+    assertThat(fixture.readFrom(getLog(1), 0)).isEmpty();
+    fixture.runFor(30_000);
+    assertThat(getLog(1).getMissingRanges()).containsExactly(new OffsetRange(0, 1));
+  }
+
+  private LogStore getLog(int logId) {
+    return fixture.store.openLog(logId);
+  }
+
+  private void appendAndCommit(int logId, long endOffset) {
+    fixture.appendUpTo(getLog(logId), endOffset);
+    getLog(logId).commitTo(endOffset);
+    fixture.runFor(1000);
+  }
+
+  /** The restart indexes the file and empties the cache. */
+  private void appendAndRestart(long endOffset) {
+    appendAndCommit(1, endOffset);
+    fixture.restartProcess();
+    fixture.runFor(1000);
+  }
+
+  private void failReads(String namePart) {
+    fixture.disk.setReadFault(
+        (name, _, _) -> {
+          if (name.contains(namePart)) {
+            throw new FileSystemException(name, null, "Bad message");
+          }
+        });
+  }
+
+  private void endReadErrors() {
+    fixture.disk.setReadFault(MemoryDirectory.ReadFault.NONE);
+  }
+
+  private void assertHoldsBatches(int logId, long endOffset) {
+    LogStore log = getLog(logId);
+    assertThat(fixture.readFrom(log, 0))
+        .isEqualTo(
+            LongStream.range(0, endOffset)
+                .mapToObj(
+                    offset ->
+                        TestBatches.createBatch(log.getEpochHistory().getEpochAt(offset), offset))
+                .toList());
+    assertThat(log.getMissingRanges()).isEmpty();
+    assertThat(log.hasDamagedSuffix()).isFalse();
+  }
+}
