@@ -39,6 +39,10 @@ final class MessageSamples {
         new Request.Ping(id),
         new Request.GetTopic(id, createText()),
         new Request.GetRoute(id, logId),
+        new Request.WatchRoute(
+            id, logId, random.nextLong(), random.nextInt(), random.nextBoolean()),
+        new Request.ReportLateAppend(
+            id, logId, createText(), random.nextInt(), random.nextBoolean()),
         new Request.Append(id, logId, random.nextLong(), createEntry()),
         new Request.Read(id, logId, random.nextLong(), random.nextInt(), random.nextInt()),
         new Request.GetOffsetRange(id, logId),
