@@ -5,6 +5,7 @@ import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.LogPlanner;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.StandbyPlanner;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.session.NodeRegistry;
@@ -137,6 +138,9 @@ final class DecisionMaker {
       hasSweepEnded = false;
       balanceStepCount = 0;
       planHolders().forEach(addChange);
+      StandbyPlanner.planStandbys(
+              state.getLogs(), logId -> observer.viewChain(logId, nowMs), placement)
+          .forEach(addChange);
       planTrims(nowMs).forEach(addChange);
     }
     return changes.values();

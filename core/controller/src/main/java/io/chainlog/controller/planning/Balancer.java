@@ -51,7 +51,6 @@ public final class Balancer {
     int chainLength = view.topic().chainLength();
     return view.isWhole()
         && view.getChain().members().size() == chainLength
-        && view.getChain().learners().isEmpty()
         && new ChainHealth(view).getStayingMembers().size() == chainLength;
   }
 
@@ -109,7 +108,8 @@ public final class Balancer {
         loads.addReplicas(source.getId(), -1);
         loads.addReplicas(targetId, 1);
         var move = new ReplicaMove(source.getId(), targetId);
-        return new Change.PutLog(view.log().editLog().setMove(move).buildLog(), null);
+        return new Change.PutLog(
+            view.log().editLog().setMove(move).setLearners(List.of()).buildLog(), null);
       }
     }
     return null;

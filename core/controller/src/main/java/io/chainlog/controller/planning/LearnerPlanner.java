@@ -44,9 +44,13 @@ final class LearnerPlanner {
       return recruitLearners(learners, health.countMissingMembers());
     }
     // Until the epoch is active, the members may still report a failed one again.
-    return view.log().isActive()
-        ? chooseCheaperReplica()
-        : learners.stream().map(ReplicaView::getIdentity).toList();
+    if (!view.log().isActive()) {
+      return learners.stream().map(ReplicaView::getIdentity).toList();
+    }
+    List<NodeIdentity> cheaperReplica = chooseCheaperReplica();
+    return cheaperReplica.isEmpty()
+        ? StandbyPlanner.retainStandby(view, learners, placement)
+        : cheaperReplica;
   }
 
   private List<NodeIdentity> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {

@@ -75,7 +75,7 @@ public final class LogPlanner {
     return view.log().isActive()
         && health.getFailures().isEmpty()
         && health.countLastingMembers() >= view.topic().chainLength()
-        && view.getChain().learners().isEmpty()
+        && (view.getChain().learners().isEmpty() || health.countMissingMembers() == 0)
         && health.getWorkingMembers().stream()
             .allMatch(
                 member ->

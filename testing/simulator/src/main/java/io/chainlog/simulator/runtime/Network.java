@@ -3,6 +3,7 @@ package io.chainlog.simulator.runtime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -26,6 +27,7 @@ public final class Network {
   private final long latencyNanos;
   private final List<Rule> blockRules = new ArrayList<>();
   private final List<Rule> dropRules = new ArrayList<>();
+  private final Map<Rule, Long> delayRules = new LinkedHashMap<>();
   private final List<Channel> blockedChannels = new ArrayList<>();
   private double anomalyProbability;
   private long congestionNanos;
@@ -61,6 +63,11 @@ public final class Network {
     return rule;
   }
 
+  /** Adds {@code delayNanos} to matching messages until the network is healed. */
+  public void delayMessages(Rule rule, long delayNanos) {
+    delayRules.put(rule, delayNanos);
+  }
+
   public void removeRule(Rule rule) {
     blockRules.remove(rule);
     dropRules.remove(rule);
@@ -72,6 +79,7 @@ public final class Network {
     uplinks.values().forEach(uplink -> uplink.setBytesPerSecond(0));
     blockRules.clear();
     dropRules.clear();
+    delayRules.clear();
     anomalyProbability = 0;
     congestionNanos = 0;
     retransmitBlockedMessages();
@@ -167,7 +175,11 @@ public final class Network {
     }
 
     private void propagateMessage(Object message, Runnable delivery) {
-      lastArrivalNanos = Math.max(lastArrivalNanos, loop.getNowNanos() + drawLatencyNanos());
+      long delayNanos = drawLatencyNanos();
+      for (Map.Entry<Rule, Long> rule : delayRules.entrySet()) {
+        delayNanos += rule.getKey().matchesMessage(from, to, message) ? rule.getValue() : 0;
+      }
+      lastArrivalNanos = Math.max(lastArrivalNanos, loop.getNowNanos() + delayNanos);
       loop.schedule(lastArrivalNanos - loop.getNowNanos(), traceDelivery(message, delivery));
     }
 

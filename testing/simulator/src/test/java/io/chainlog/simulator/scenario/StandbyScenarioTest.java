@@ -1,0 +1,124 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** A busy chain with a standby and one more idle node. All times are simulated. */
+class StandbyScenarioTest extends LoadScenario {
+  private static final int STEADY_GAP_MS = 4;
+
+  private SimulatedNode standby;
+  private SimulatedNode spare;
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void swapsPausedFollowerInOneEpochAndKeepsItAsStandby(RepetitionInfo repetition) {
+    startChainWithStandby();
+    SimulatedNode paused = repetition.getCurrentRepetition() % 2 == 0 ? nodeB : nodeC;
+
+    paused.pauseProcess();
+    assertThat(runLoad(2_000)).isLessThanOrEqualTo(20);
+    paused.resumeProcess();
+    assertThat(runLoad(2_000)).isLessThanOrEqualTo(STEADY_GAP_MS);
+
+    assertSingleSwap(paused);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void swapsCrashedFollowerAndWaitsForItsReturn() {
+    startChainWithStandby();
+
+    nodeB.crashProcess();
+    assertThat(runLoad(3_000)).isLessThanOrEqualTo(15);
+    nodeB.startProcess();
+    runLoad(2_000);
+
+    assertSingleSwap(nodeB);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void swapsStutteringMiddle() {
+    startChainWithStandby();
+    assertSteadyAfterOneSecond(nodeB, createStutter(nodeB, 0, 30, 200));
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void swapsTailWithSlowDisk() {
+    startChainWithStandby();
+    nodeC.setDiskLatencyNanos(EventLoop.convertMillis(20));
+    assertSteadyAfterOneSecond(nodeC, _ -> {});
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void swapsMiddleWhoseLinkBecomesSlow() {
+    startChainWithStandby();
+    delayPeerTraffic(nodeB.getName(), 10);
+    assertSteadyAfterOneSecond(nodeB, _ -> {});
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsDistantMemberOnceItsRoundTripIsNormal() {
+    startChain(3);
+    runFor(2_000);
+    delayPeerTraffic(nodeC.getName(), 20);
+    runFor(300_000);
+    cluster.addNode();
+    warmUp();
+
+    runLoad(5_000);
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+    assertThat(getChain().learners()).hasSize(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void swapsNobodyWhenAllDisksAreSlow() {
+    startChainWithStandby();
+    cluster.getNodes().forEach(node -> node.setDiskLatencyNanos(EventLoop.convertMillis(60)));
+    runLoad(2_000);
+    long epoch = getChain().epoch();
+
+    runLoad(6_000);
+
+    assertThat(getChain().epoch()).isEqualTo(epoch);
+  }
+
+  private void startChainWithStandby() {
+    startChain(3);
+    List<SimulatedNode> idleNodes = List.of(cluster.addNode(), cluster.addNode());
+    warmUp();
+    runLoad(3_000);
+    standby = cluster.getNode(getChain().learners().getFirst().nodeId());
+    spare = idleNodes.get(1 - idleNodes.indexOf(standby));
+  }
+
+  private void delayPeerTraffic(String machine, int delayMs) {
+    network.delayMessages(
+        (from, to, message) ->
+            Network.matchMachine(machine).matchesMessage(from, to, message)
+                && SimulatedCluster.isNode(from)
+                && SimulatedCluster.isNode(to),
+        EventLoop.convertMillis(delayMs));
+  }
+
+  private void assertSteadyAfterOneSecond(SimulatedNode faulty, IntConsumer faults) {
+    runLoad(1_000, faults);
+    assertThat(runLoad(4_000, faults)).isLessThanOrEqualTo(STEADY_GAP_MS);
+    assertSingleSwap(faulty);
+  }
+
+  private void assertSingleSwap(SimulatedNode removed) {
+    assertThat(getChain().epoch()).isEqualTo(2);
+    assertThat(getMembers()).hasSize(3).startsWith(nodeA).endsWith(standby);
+    assertThat(getChain().learners()).containsExactly(removed.getProcess().getIdentity());
+    assertThat(getReplica(spare)).isNull();
+    assertRecovery();
+  }
+}
