@@ -27,6 +27,7 @@ public final class RequestLocator {
   private static final long ATTEMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final long LOCAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * The lookups for which one check asks the holders. An overloaded disk must not overload them.
@@ -39,6 +40,7 @@ public final class RequestLocator {
   private final Map<Long, Lookup> lookups = new LinkedHashMap<>();
   private boolean checkScheduled;
   private long lastLookupId;
+  private long lastOwnResultNanos;
 
   RequestLocator(LogStore log, HolderDirectory holders, Scheduler scheduler) {
     this.log = log;
@@ -46,6 +48,7 @@ public final class RequestLocator {
     this.scheduler = scheduler;
     // A replica that was deleted and created again must not accept its predecessor's replies.
     this.lastLookupId = scheduler.getMonotonicNanos();
+    this.lastOwnResultNanos = scheduler.getMonotonicNanos();
   }
 
   /** Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer. */
@@ -79,8 +82,13 @@ public final class RequestLocator {
   private void repeatLateLookups() {
     checkScheduled = false;
     long nowNanos = scheduler.getMonotonicNanos();
+    // A disk that still completes other lookups is busy, and not stalled.
+    long extensionNanos =
+        nowNanos - lastOwnResultNanos < LOCAL_TIMEOUT_NANOS ? BUSY_TIMEOUT_NANOS : 0;
     lookups.values().stream()
-        .filter(lookup -> nowNanos - lookup.deadlineNanos >= 0)
+        .filter(
+            lookup ->
+                nowNanos - lookup.deadlineNanos >= (lookup.searchingOwnLog ? extensionNanos : 0))
         .limit(MAX_ATTEMPTS_PER_CHECK)
         .toList()
         .forEach(Lookup::repeatLookup);
@@ -119,6 +127,7 @@ public final class RequestLocator {
           requestId,
           result -> {
             searchingOwnLog = false;
+            lastOwnResultNanos = scheduler.getMonotonicNanos();
             addResult(result);
             if (attemptCount == 0 && lookups.containsKey(lookupId)) {
               askHolders();

@@ -78,7 +78,7 @@ public final class ClientIndex {
       row = generation.findRow(hash, clients.indexId, buffer, index, length);
     }
     return row == ClientCache.NO_ROW
-        ? clients.completeGeneration == cacheGeneration
+        ? clients.completeGeneration == cacheGeneration && !isCacheFull()
         : generation.getVersion(row) == clients.cacheVersion && generation.isFreeId(row, requestId);
   }
 

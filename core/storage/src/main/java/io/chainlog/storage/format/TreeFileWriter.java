@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class TreeFileWriter {
   /** Each group is synced, because a large writeback would delay the syncs of appends. */
-  private static final int PAGES_PER_GROUP = 128;
+  private static final int PAGES_PER_GROUP = 512;
 
   private final StorageDirectory directory;
   private final List<StoreFile> copies;

@@ -120,7 +120,8 @@ final class ClientIndexBenchmark {
     for (int count = 0; count < RETRY_COUNT; count++) {
       long offset = log.getCommitOffset() / RETRY_COUNT * count + count;
       byte[] clientId = getClientId(offset);
-      LookupResult result = node.awaitResult(done -> log.findRequest(clientId, getRequestId(offset), done));
+      LookupResult result =
+          node.awaitResult(done -> log.findRequest(clientId, getRequestId(offset), done));
       if (!(result instanceof LookupResult.Found found && found.entry().offset() == offset)) {
         throw new AssertionError("result=" + result + " for the retry of offset=" + offset);
       }
