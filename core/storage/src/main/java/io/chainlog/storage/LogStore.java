@@ -144,6 +144,11 @@ public interface LogStore extends RequestIndex {
   /** Returns the timestamp of the last batch, or 0. The head never assigns a lower one. */
   long getLastTimestampMs();
 
+  /**
+   * Returns an upper bound of the trimmed entries' timestamps, {@link Long#MAX_VALUE} if unknown.
+   */
+  long getTrimmedTimestampMs();
+
   /** Finds the highest batch boundary after which at least {@code byteCount} bytes are held. */
   void findSizeBoundary(long byteCount, LongConsumer callback);
 

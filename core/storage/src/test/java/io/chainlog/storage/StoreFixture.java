@@ -46,7 +46,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
-  private final Map<Lane, Long> laneIdleNanos = new EnumMap<>(Lane.class);
+  private final Map<TaskQueue, Long> queueIdleNanos = new EnumMap<>(TaskQueue.class);
   private long nowNanos;
   private long eventCount;
   private long remainingOperationCount = Long.MAX_VALUE;
@@ -60,7 +60,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
   /** Drops all state in memory and recovers. Unsynced writes survive, as in a page cache. */
   void restartProcess() {
     events.clear();
-    laneIdleNanos.clear();
+    queueIdleNanos.clear();
     failures.clear();
     remainingOperationCount = Long.MAX_VALUE;
     try {
@@ -180,14 +180,15 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
   }
 
   @Override
-  public void submitTask(Lane lane, Runnable task, Runnable completion) {
-    if (lane == Lane.WRITER) {
+  public void submitTask(TaskQueue taskQueue, Runnable task, Runnable completion) {
+    if (taskQueue == TaskQueue.WRITER) {
       roundStartHandler.run();
     }
-    long idleNanos = lane == Lane.READER ? nowNanos : laneIdleNanos.getOrDefault(lane, 0L);
+    long idleNanos =
+        taskQueue.isConcurrent() ? nowNanos : queueIdleNanos.getOrDefault(taskQueue, 0L);
     long startNanos = Math.max(nowNanos, idleNanos) + drawDelayNanos();
     long endNanos = startNanos + drawDelayNanos();
-    laneIdleNanos.put(lane, endNanos);
+    queueIdleNanos.put(taskQueue, endNanos);
     schedule(startNanos - nowNanos, task);
     schedule(endNanos - nowNanos, completion);
   }

@@ -274,6 +274,16 @@ final class StoreTest {
   }
 
   @Test
+  void keepsTimestampOfLastTrimmedBatchAcrossRestart() {
+    appendAndCommit(log, 10);
+    log.trimTo(4);
+    fixture.runFor(60_000);
+    fixture.losePowerAndRestart();
+
+    assertThat(fixture.store.openLog(log.getLogId()).getTrimmedTimestampMs()).isEqualTo(30);
+  }
+
+  @Test
   void refusesDirectoryOfLaterFormatVersion() throws IOException {
     long storageId = fixture.store.getStorageId();
     var writer =

@@ -8,7 +8,6 @@ import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 import io.chainlog.controllerserver.ControllerConfig;
 import io.chainlog.controllerserver.ControllerPeer;
 import io.chainlog.transport.HostPort;
-import java.nio.file.Path;
 import java.util.List;
 
 /** The configuration keys of a controller. */
@@ -44,7 +43,7 @@ public final class ControllerSettings {
   public static ControllerConfig createConfig(Settings settings) {
     return new ControllerConfig(
         settings.getValue(ID, text -> text),
-        settings.getValue(DATA_DIRECTORY, Path::of),
+        settings.getValue(DATA_DIRECTORY, DataDirectories::parsePath),
         settings.getValue(PEERS, Settings.createListParser(ControllerPeer::parsePeer)),
         settings.findValue(BIND_HOST, text -> text).orElse(""),
         settings.findValue(HTTP_ADDRESS, HostPort::parseAddress).map(HostPort::toString).orElse(""),

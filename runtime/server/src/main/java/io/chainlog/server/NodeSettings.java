@@ -10,7 +10,6 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -83,7 +82,7 @@ public final class NodeSettings {
         addresses.readAddress(PEER_ADDRESS, ADVERTISED_PEER_ADDRESS, DEFAULT_PEER_ADDRESS);
     return new NodeConfig(
         settings.getValue(ID, text -> text),
-        settings.getValue(DATA_DIRECTORY, Path::of),
+        settings.getValue(DATA_DIRECTORY, DataDirectories::parsePath),
         settings.getValue(
             CONTROLLERS, Settings.createListParser(text -> HostPort.parseAddress(text).toString())),
         addresses.readAddress(CLIENT_ADDRESS, ADVERTISED_CLIENT_ADDRESS, DEFAULT_CLIENT_ADDRESS),

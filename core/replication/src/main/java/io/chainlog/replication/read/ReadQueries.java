@@ -225,11 +225,9 @@ final class ReadQueries {
    * offset}.
    */
   private boolean isTimeTrimmed(long timestampMs, long offset) {
-    long trimmedTimestampMs =
-        log.getLastTimestampMs() > 0 ? log.getLastTimestampMs() : Long.MAX_VALUE;
     return log.getStartOffset() > 0
         && offset <= log.getStartOffset()
-        && timestampMs <= trimmedTimestampMs;
+        && timestampMs <= log.getTrimmedTimestampMs();
   }
 
   private boolean beginDiskQuery(ClientConnection connection, int correlationId) {

@@ -56,6 +56,7 @@ record Checkpoint(
       long commitOffset,
       long endOffset,
       long lastTimestampMs,
+      long trimmedTimestampMs,
       boolean damagedSuffix,
       boolean tornSuffix,
       LogClients.Snapshot clients,
@@ -72,6 +73,7 @@ record Checkpoint(
           log.commitOffset,
           log.endOffset,
           log.lastTimestampMs,
+          log.trimmedTimestampMs,
           log.damagedSuffix,
           log.tornSuffix,
           log.clients.takeSnapshot(),
@@ -189,6 +191,7 @@ record Checkpoint(
         (segment, buffer) ->
             segment.encodeSegment(
                 buffer.putInt(Objects.requireNonNull(fileIndexes.get(segment.getDataFile())))));
+    writer.beginItem(Long.BYTES).putLong(log.trimmedTimestampMs);
     writeList(
         writer,
         log.suspectRanges,
@@ -214,7 +217,7 @@ record Checkpoint(
     item.get(nodeId);
     state.nodeId = new String(nodeId, UTF_8);
     state.abandonedStorageIds.addAll(readList(reader, ByteBuffer::getLong));
-    state.retiredFiles.addAll(readList(reader, buffer -> decodeDataFileName(state, buffer)));
+    state.obsoleteDataFiles.addAll(readList(reader, buffer -> decodeDataFileName(state, buffer)));
   }
 
   private static DataFile readDataFile(StoreState state, ByteBuffer buffer) {
@@ -264,6 +267,7 @@ record Checkpoint(
     readList(reader, buffer -> Segment.decodeSegment(buffer, dataFiles.get(buffer.getInt())))
         .forEach(log.segments::addSegment);
     if (state.recoveredFormatVersion > 1) {
+      log.trimmedTimestampMs = reader.readItem().getLong();
       readList(
           reader,
           buffer -> {

@@ -29,6 +29,7 @@ final class CheckpointJob {
   private final Map<DataFile, List<BatchRun>> runsOfNewFiles = new LinkedHashMap<>();
   private final ClientIndex.@Nullable FrozenIds frozenIds;
   private final List<StoreFile> obsoleteFiles;
+  private final List<DataFile> obsoleteDataFiles;
   private @Nullable FrozenHints frozenHints;
 
   private record FrozenHints(HintTable table, HintRun run) {}
@@ -38,6 +39,9 @@ final class CheckpointJob {
     this.state = state;
     this.file = state.allocateFile(Kind.CHECKPOINT);
     List<DataFile> dataFiles = selectLiveFiles(streamFile);
+    this.obsoleteDataFiles = List.copyOf(state.retiredDataFiles);
+    state.retiredDataFiles.clear();
+    obsoleteDataFiles.forEach(dataFile -> state.obsoleteDataFiles.add(dataFile.file));
     state.logs.values().forEach(log -> log.clients.startCheckpoint(log.commitOffset));
     var logs = state.logs.values().stream().map(Checkpoint.LogSnapshot::copyLog).toList();
     logs.forEach(log -> reserveIndexRows(log.segments()));
@@ -65,7 +69,7 @@ final class CheckpointJob {
             logs,
             state.nodeId,
             List.copyOf(state.abandonedStorageIds),
-            state.retiredFiles.stream().filter(StoreFile::isDataFile).toList());
+            List.copyOf(state.obsoleteDataFiles));
     this.obsoleteFiles = List.copyOf(state.retiredFiles);
     state.retiredFiles.clear();
     state.retiredFiles.addAll(List.of(file, file.getCompanion()));
@@ -118,7 +122,8 @@ final class CheckpointJob {
 
   /** Deletes obsolete files, and frees the space that was preallocated for ended files. */
   void freeSpace(FileDeleter deleter) {
-    deleter.deleteFiles(obsoleteFiles);
+    deleter.deleteMetadataFiles(obsoleteFiles);
+    deleter.deleteDataFiles(obsoleteDataFiles);
     deleter.releasePreallocatedSpace(runsOfNewFiles.keySet());
   }
 
@@ -133,7 +138,7 @@ final class CheckpointJob {
         }
       } else if (!dataFile.equals(streamFile)) {
         state.dataFiles.remove(dataFile);
-        state.retiredFiles.addAll(List.of(dataFile.file, dataFile.indexFile));
+        state.retiredDataFiles.add(dataFile);
       }
     }
     return liveFiles;

@@ -8,8 +8,9 @@ import io.chainlog.storage.dedup.ClientPageCodec;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.dedup.IndexCoverage;
 import io.chainlog.storage.dedup.LogClients;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.index.RangeSet;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,11 +24,15 @@ final class ClientExporter {
 
   private record WaitingExport(long checkpointSequence, Runnable task) {}
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final CheckpointRequests checkpoints;
   private final ArrayDeque<WaitingExport> waitingExports = new ArrayDeque<>();
 
-  ClientExporter(SharedFileStore store) {
-    this.store = store;
+  ClientExporter(StoreRuntime runtime, StoreState storeState, CheckpointRequests checkpoints) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.checkpoints = checkpoints;
   }
 
   void exportPage(SharedFileLog log, ClientPageRequest request, Consumer<ClientPage> callback) {
@@ -40,14 +45,14 @@ final class ClientExporter {
       readPage(log, request, callback);
     } else {
       Runnable task = () -> log.runUnlessDeleted(() -> readPage(log, request, callback));
-      waitingExports.add(new WaitingExport(store.checkpointer.getNextSequence(), task));
-      store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
+      waitingExports.add(new WaitingExport(checkpoints.getNextSequence(), task));
+      checkpoints.requestCheckpoint(Priority.NOW);
     }
   }
 
   void handleCheckpoint() {
     while (!waitingExports.isEmpty()
-        && store.checkpointer.isDurable(waitingExports.element().checkpointSequence)) {
+        && checkpoints.isDurable(waitingExports.element().checkpointSequence)) {
       waitingExports.remove().task.run();
     }
   }
@@ -62,20 +67,22 @@ final class ClientExporter {
       return;
     }
     LogPosition endPosition = log.getPositionAt(clients.getIndexedEndOffset());
-    int maxBytes = (int) (store.options.dataFileBytes() / PAGES_PER_DATA_FILE);
-    var reader = new ClientRunReader(store.directory, store.state.clients.getRuns());
-    store.tasks.runRead(
-        Lane.READER,
-        () -> {
-          ClientPageCodec.EncodedPage page =
-              ClientPageCodec.encodePage(
-                  reader, clients.indexId, exact, request.resumeKey(), maxBytes);
-          return new ClientPage(ranges, endPosition, page.rows(), page.resumeKey());
-        },
-        page -> log.runUnlessDeleted(() -> callback.accept(page)),
-        () -> {
-          store.state.abandonClientRun(reader.getUnreadableRun());
-          readPage(log, request, callback);
-        });
+    int maxBytes = (int) (runtime.options().dataFileBytes() / PAGES_PER_DATA_FILE);
+    var reader = new ClientRunReader(runtime.directory(), storeState.clients.getRuns());
+    runtime
+        .tasks()
+        .runRead(
+            TaskQueue.READER,
+            () -> {
+              ClientPageCodec.EncodedPage page =
+                  ClientPageCodec.encodePage(
+                      reader, clients.indexId, exact, request.resumeKey(), maxBytes);
+              return new ClientPage(ranges, endPosition, page.rows(), page.resumeKey());
+            },
+            page -> log.runUnlessDeleted(() -> callback.accept(page)),
+            () -> {
+              storeState.abandonClientRun(reader.getUnreadableRun());
+              readPage(log, request, callback);
+            });
   }
 }

@@ -3,7 +3,7 @@ package io.chainlog.storage.engine;
 import io.chainlog.storage.dedup.ClientQuery;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.io.StorageDirectory;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +58,7 @@ final class ClientFinder {
     queries.forEach(state.clients::startQuery);
     var reader = new ClientRunReader(directory, state.clients.getRuns());
     tasks.runRead(
-        Lane.READER,
+        TaskQueue.LOOKUP,
         () -> {
           ClientQuery.searchRuns(reader, queries);
           return group;

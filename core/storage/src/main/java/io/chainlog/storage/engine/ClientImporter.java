@@ -9,9 +9,10 @@ import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.dedup.ClientRunWriter;
 import io.chainlog.storage.dedup.LogClients;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.RangeSet;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -29,14 +30,29 @@ final class ClientImporter {
   /** Each page becomes a run. Above this number of runs, exact ids wait for the merges. */
   private static final int MAX_RUN_COUNT = 48;
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final CheckpointRequests checkpoints;
+  private final DiskSpace space;
+  private final ClientMerger clientMerger;
   private final SharedFileLog log;
   private final LogState state;
   private final LogClients clients;
   private boolean abandoning;
 
-  ClientImporter(SharedFileStore store, SharedFileLog log, LogState state) {
-    this.store = store;
+  ClientImporter(
+      StoreRuntime runtime,
+      StoreState storeState,
+      CheckpointRequests checkpoints,
+      DiskSpace space,
+      ClientMerger clientMerger,
+      SharedFileLog log,
+      LogState state) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.checkpoints = checkpoints;
+    this.space = space;
+    this.clientMerger = clientMerger;
     this.log = log;
     this.state = state;
     this.clients = state.clients;
@@ -58,18 +74,18 @@ final class ClientImporter {
     }
     abandoning = true;
     List<OffsetRange> rangesWithoutHighestIds = clients.highestIds.listUncoveredRanges();
-    long lostRunCount = store.state.lostClientRunCount;
-    var reader = new ClientRunReader(store.directory, store.state.clients.getRuns());
+    long lostRunCount = storeState.lostClientRunCount;
+    var reader = new ClientRunReader(runtime.directory(), storeState.clients.getRuns());
     var writer = ClientRunWriter.prepareExpiry(allocateFile(), reader, clients.indexId);
-    store.clientMerger.writeRun(
+    clientMerger.writeRun(
         reader,
         writer,
         written -> {
           abandoning = false;
           if (!written
-              || lostRunCount != store.state.lostClientRunCount
+              || lostRunCount != storeState.lostClientRunCount
               || !rangesWithoutHighestIds.equals(clients.highestIds.listUncoveredRanges())) {
-            store.state.retireClientRun(writer.getRun());
+            storeState.retireClientRun(writer.getRun());
             return;
           }
           LOGGER.warn(
@@ -98,25 +114,25 @@ final class ClientImporter {
   }
 
   private StoreFile allocateFile() {
-    return store.state.allocateFile(StoreFile.Kind.CLIENT_RUN);
+    return storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
   }
 
   private void addRun(ClientRun run) {
-    store.state.clients.replaceRuns(List.of(), List.of(run));
-    store.clientMerger.startMerges();
+    storeState.clients.replaceRuns(List.of(), List.of(run));
+    clientMerger.startMerges();
   }
 
   private void coverRanges(boolean exact, List<OffsetRange> ranges) {
     ranges.forEach(clients.getCoverage(exact)::coverWrittenRange);
     log.recordCoverageChange();
-    store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
+    checkpoints.requestCheckpoint(Priority.NOW);
   }
 
   /** Covers the ranges that the source of every page has covered. */
   private final class Transfer implements ClientImport {
     private final ClientPageRequest firstRequest;
     private @Nullable ClientPageRequest nextRequest;
-    private long lostRunCount = store.state.lostClientRunCount;
+    private long lostRunCount = storeState.lostClientRunCount;
 
     Transfer(ClientPageRequest firstRequest) {
       this.firstRequest = firstRequest;
@@ -143,36 +159,38 @@ final class ClientImporter {
       List<OffsetRange> ranges =
           RangeSet.intersectRanges(Objects.requireNonNull(nextRequest).ranges(), page.ranges());
       boolean mustWait =
-          exact && (store.isDiskFull() || store.state.clients.getRuns().size() > MAX_RUN_COUNT);
+          exact && (space.isDiskFull() || storeState.clients.getRuns().size() > MAX_RUN_COUNT);
       if (mustWait || ranges.isEmpty() || !log.containsPosition(page.endPosition())) {
         log.deferTask(() -> callback.accept(false));
         return;
       }
       var writer =
           ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows());
-      store.tasks.runRead(
-          Lane.COPY,
-          () -> {
-            writer.writeRun(store.directory);
-            return writer.getRun();
-          },
-          run -> {
-            clients.raiseIndexedEndOffset(page.endPosition().offset());
-            addRun(run);
-            advanceRequest(new ClientPageRequest(exact, ranges, page.resumeKey()));
-            log.runUnlessDeleted(() -> callback.accept(true));
-          },
-          () -> {
-            LOGGER.warn("logId={}: ignoring a malformed page of a client index", state.logId);
-            store.state.retireClientRun(writer.getRun());
-            log.runUnlessDeleted(() -> callback.accept(false));
-          });
+      runtime
+          .tasks()
+          .runRead(
+              TaskQueue.COPY,
+              () -> {
+                writer.writeRun(runtime.directory());
+                return writer.getRun();
+              },
+              run -> {
+                clients.raiseIndexedEndOffset(page.endPosition().offset());
+                addRun(run);
+                advanceRequest(new ClientPageRequest(exact, ranges, page.resumeKey()));
+                log.runUnlessDeleted(() -> callback.accept(true));
+              },
+              () -> {
+                LOGGER.warn("logId={}: ignoring a malformed page of a client index", state.logId);
+                storeState.retireClientRun(writer.getRun());
+                log.runUnlessDeleted(() -> callback.accept(false));
+              });
     }
 
     private void advanceRequest(ClientPageRequest request) {
-      if (lostRunCount != store.state.lostClientRunCount) {
+      if (lostRunCount != storeState.lostClientRunCount) {
         // The lost run may have held an earlier page.
-        lostRunCount = store.state.lostClientRunCount;
+        lostRunCount = storeState.lostClientRunCount;
         nextRequest = firstRequest;
       } else if (request.resumeKey().length > 0) {
         nextRequest = request;

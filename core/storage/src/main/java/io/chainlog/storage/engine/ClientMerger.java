@@ -4,7 +4,7 @@ import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.dedup.ClientRunWriter;
 import io.chainlog.storage.format.StoreFile;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,13 +15,22 @@ final class ClientMerger {
   /** The size of a data file divided by that of its checkpoint's run, for entries of 1 KB. */
   private static final int DATA_BYTES_PER_RUN_BYTE = 128;
 
-  private final SharedFileStore store;
-  private final StoreState state;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final CheckpointRequests checkpoints;
+  private final DiskSpace space;
   private final MergeSelector<ClientRun> selector;
 
-  ClientMerger(SharedFileStore store, StoreState state, long dataFileBytes) {
-    this.store = store;
-    this.state = state;
+  ClientMerger(
+      StoreRuntime runtime,
+      StoreState storeState,
+      CheckpointRequests checkpoints,
+      DiskSpace space,
+      long dataFileBytes) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.checkpoints = checkpoints;
+    this.space = space;
     this.selector =
         new MergeSelector<>(
             Math.ceilDiv(dataFileBytes, DATA_BYTES_PER_RUN_BYTE), ClientRun::byteCount);
@@ -33,8 +42,8 @@ final class ClientMerger {
   }
 
   void startMerges() {
-    for (List<ClientRun> inputs : selector.selectMerges(state.clients.getRuns())) {
-      if (store.hasSpaceFor(2 * inputs.stream().mapToLong(ClientRun::byteCount).sum())) {
+    for (List<ClientRun> inputs : selector.selectMerges(storeState.clients.getRuns())) {
+      if (space.hasSpaceFor(2 * inputs.stream().mapToLong(ClientRun::byteCount).sum())) {
         startMerge(inputs);
       }
     }
@@ -42,41 +51,45 @@ final class ClientMerger {
 
   /** Writes a run from {@code reader} in background steps, and passes whether that succeeded. */
   void writeRun(ClientRunReader reader, ClientRunWriter writer, Consumer<Boolean> callback) {
-    store.tasks.runRead(
-        Lane.BACKGROUND,
-        () -> writer.writeRows(store.directory),
-        finished -> {
-          if (finished) {
-            callback.accept(true);
-          } else {
-            writeRun(reader, writer, callback);
-          }
-        },
-        () -> {
-          state.abandonClientRun(reader.getUnreadableRun());
-          callback.accept(false);
-        });
+    runtime
+        .tasks()
+        .runRead(
+            TaskQueue.BACKGROUND,
+            () -> writer.writeRows(runtime.directory()),
+            finished -> {
+              if (finished) {
+                callback.accept(true);
+              } else {
+                writeRun(reader, writer, callback);
+              }
+            },
+            () -> {
+              storeState.abandonClientRun(reader.getUnreadableRun());
+              callback.accept(false);
+            });
   }
 
   private void startMerge(List<ClientRun> inputs) {
     selector.recordStart(inputs);
     Set<Integer> indexIds =
-        state.logs.values().stream().map(log -> log.clients.indexId).collect(Collectors.toSet());
-    var reader = new ClientRunReader(store.directory, inputs);
-    StoreFile outputFile = state.allocateFile(StoreFile.Kind.CLIENT_RUN);
+        storeState.logs.values().stream()
+            .map(log -> log.clients.indexId)
+            .collect(Collectors.toSet());
+    var reader = new ClientRunReader(runtime.directory(), inputs);
+    StoreFile outputFile = storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
     ClientRunWriter writer = ClientRunWriter.prepareMerge(outputFile, reader, indexIds);
     writeRun(reader, writer, _ -> finishMerge(inputs, writer.getRun()));
   }
 
   /** A merge that failed has lost one of its inputs. */
   private void finishMerge(List<ClientRun> inputs, ClientRun output) {
-    if (state.clients.getRuns().containsAll(inputs)) {
-      state.clients.replaceRuns(inputs, List.of(output));
-      inputs.forEach(state::retireClientRun);
+    if (storeState.clients.getRuns().containsAll(inputs)) {
+      storeState.clients.replaceRuns(inputs, List.of(output));
+      inputs.forEach(storeState::retireClientRun);
     } else {
-      state.retireClientRun(output);
+      storeState.retireClientRun(output);
     }
-    store.checkpointer.requestCheckpoint(selector.recordEnd(inputs));
+    checkpoints.requestCheckpoint(selector.recordEnd(inputs));
     startMerges();
   }
 }

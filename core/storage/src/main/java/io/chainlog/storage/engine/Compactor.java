@@ -1,11 +1,11 @@
 package io.chainlog.storage.engine;
 
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.index.DataFile;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +32,17 @@ final class Compactor {
   /** The delay between scans of a suspect file doubles up to this many times. */
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
+  /** Dead files get an early checkpoint once they are one in this many. */
+  private static final int DEAD_FILE_DIVISOR = 64;
+
   private record Backoff(int exponent, long nextScanNanos) {}
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final CheckpointRequests checkpoints;
+  private final DiskSpace space;
+  private final CopyWriter copyWriter;
+  private final IntFunction<@Nullable SharedFileLog> logsById;
   private final CompactionPolicy policy = new CompactionPolicy();
 
   /** The damaged files to evacuate, with the operations that wait for them. */
@@ -44,22 +52,26 @@ final class Compactor {
   private ArrayDeque<DataFile> sparseFiles = new ArrayDeque<>();
   private boolean running;
 
-  Compactor(SharedFileStore store) {
-    this.store = store;
-  }
-
-  /**
-   * Returns the part of the reserved space that compaction may use. The rest is for checkpoints.
-   */
-  static long computeUsableReserveBytes(StorageOptions options) {
-    return options.reservedDiskBytes() - options.reservedDiskBytes() / 128;
+  Compactor(
+      StoreRuntime runtime,
+      StoreState storeState,
+      CheckpointRequests checkpoints,
+      DiskSpace space,
+      CopyWriter copyWriter,
+      IntFunction<@Nullable SharedFileLog> logsById) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.checkpoints = checkpoints;
+    this.space = space;
+    this.copyWriter = copyWriter;
+    this.logsById = logsById;
   }
 
   /** Runs {@code callback}, possibly inside this call, once no segment is in the damaged file. */
   void repairFile(DataFile dataFile, Runnable callback) {
     dataFile.damaged = true;
     if (!dataFile.indexed) {
-      store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
+      checkpoints.requestCheckpoint(Priority.NOW);
     }
     if (dataFile.liveBytes == 0) {
       callback.run();
@@ -71,20 +83,24 @@ final class Compactor {
 
   /** Queues the files to evacuate, and requests the deletion of dead ones. */
   void searchFiles() {
-    Set<DataFile> suspectFiles = store.state.resolveSuspectFiles();
-    for (DataFile dataFile : store.state.dataFiles) {
+    Set<DataFile> suspectFiles = storeState.resolveSuspectFiles();
+    int deadFileCount = 0;
+    for (DataFile dataFile : storeState.dataFiles) {
       if (dataFile.liveBytes > 0 && dataFile.damaged) {
         repairs.putIfAbsent(dataFile, new ArrayList<>());
       } else if (dataFile.liveBytes == 0 && dataFile.indexed && !suspectFiles.contains(dataFile)) {
-        requestDeletion();
+        deadFileCount++;
       } else if (!dataFile.indexed
-          && isSpaceLow()
+          && space.isSpaceLow()
           && CompactionPolicy.isWorthReclaiming(dataFile)) {
         // Only a checkpoint ends an open file.
-        store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
+        checkpoints.requestCheckpoint(Priority.SOON);
       }
     }
-    sparseFiles = new ArrayDeque<>(policy.selectFiles(store.state.dataFiles, isSpaceLow()));
+    if (deadFileCount > 0) {
+      requestDeletion(deadFileCount);
+    }
+    sparseFiles = new ArrayDeque<>(policy.selectFiles(storeState.dataFiles, space.isSpaceLow()));
     startNextFile();
   }
 
@@ -104,27 +120,22 @@ final class Compactor {
     } else if (suspectFile != null) {
       startScan(suspectFile, /* evacuates= */ false);
     } else {
-      long reserveBytes = computeUsableReserveBytes(store.options);
       sparseFiles.stream()
-          .filter(file -> store.hasSpaceFor(file.liveBytes - reserveBytes))
+          .filter(file -> space.hasCompactionSpaceFor(file.liveBytes))
           .findFirst()
           .ifPresent(file -> startScan(file, /* evacuates= */ true));
     }
   }
 
-  boolean isSpaceLow() {
-    return !store.hasSpaceFor(store.options.reservedDiskBytes());
-  }
-
   private @Nullable DataFile findDueSuspectFile() {
-    suspectBackoffs.keySet().retainAll(store.state.resolveSuspectFiles());
-    for (LogState log : store.state.logs.values()) {
+    suspectBackoffs.keySet().retainAll(storeState.resolveSuspectFiles());
+    for (LogState log : storeState.logs.values()) {
       for (DataFile dataFile : log.suspectRanges.getFiles()) {
         Backoff backoff = suspectBackoffs.get(dataFile);
         if (dataFile.indexed
             && log.suspectRanges.overlapsRange(dataFile, 0, log.commitOffset)
             && (backoff == null
-                || store.scheduler.getMonotonicNanos() - backoff.nextScanNanos >= 0)) {
+                || runtime.scheduler().getMonotonicNanos() - backoff.nextScanNanos >= 0)) {
           return dataFile;
         }
       }
@@ -137,29 +148,35 @@ final class Compactor {
     dataFile.evacuating = evacuates;
     sparseFiles.remove(dataFile);
     // A suspect file may have intact records after the last one that recovery applied.
-    store.tasks.runTask(
-        Lane.BACKGROUND,
-        () ->
-            new RecordScanner(
-                store.directory, dataFile.file, dataFile.file.readSize(store.directory)),
-        scanner -> scanFile(dataFile, scanner));
+    runtime
+        .tasks()
+        .runTask(
+            TaskQueue.BACKGROUND,
+            () ->
+                new RecordScanner(
+                    runtime.directory(),
+                    dataFile.file,
+                    dataFile.file.readSize(runtime.directory())),
+            scanner -> scanFile(dataFile, scanner));
   }
 
   private void scanFile(DataFile dataFile, RecordScanner scanner) {
-    if (dataFile.liveBytes == 0 && !store.state.resolveSuspectFiles().contains(dataFile)) {
+    if (dataFile.liveBytes == 0 && !storeState.resolveSuspectFiles().contains(dataFile)) {
       finishFile(dataFile);
       return;
     }
     // A repeated task continues the scan, so the batches are collected outside it.
     var batchesByLog = new TreeMap<Integer, List<RecordBatch>>();
-    store.tasks.runTask(
-        Lane.BACKGROUND,
-        () -> readBatches(scanner, batchesByLog),
-        hasMore ->
-            storeBatches(
-                dataFile,
-                batchesByLog.entrySet().iterator(),
-                hasMore ? () -> scanFile(dataFile, scanner) : () -> finishFile(dataFile)));
+    runtime
+        .tasks()
+        .runTask(
+            TaskQueue.BACKGROUND,
+            () -> readBatches(scanner, batchesByLog),
+            hasMore ->
+                storeBatches(
+                    dataFile,
+                    batchesByLog.entrySet().iterator(),
+                    hasMore ? () -> scanFile(dataFile, scanner) : () -> finishFile(dataFile)));
   }
 
   /** Adds the batches of one step, and returns whether more may follow. */
@@ -183,9 +200,9 @@ final class Compactor {
       DataFile source, Iterator<Map.Entry<Integer, List<RecordBatch>>> logs, Runnable callback) {
     while (logs.hasNext()) {
       Map.Entry<Integer, List<RecordBatch>> entry = logs.next();
-      SharedFileLog log = store.findLog(entry.getKey());
+      SharedFileLog log = logsById.apply(entry.getKey());
       if (log != null) {
-        store.copyWriter.storeBatches(
+        copyWriter.storeBatches(
             log, entry.getValue(), source, () -> storeBatches(source, logs, callback));
         return;
       }
@@ -196,23 +213,26 @@ final class Compactor {
   private void finishFile(DataFile dataFile) {
     Backoff previous = suspectBackoffs.get(dataFile);
     int exponent = previous == null ? 0 : Math.min(previous.exponent + 1, MAX_BACKOFF_EXPONENT);
-    long delayNanos = TimeUnit.MILLISECONDS.toNanos(store.options.checkpointDelayMs()) / 2;
+    long delayNanos = runtime.getCheckpointDelayNanos() / 2;
     suspectBackoffs.put(
         dataFile,
-        new Backoff(exponent, store.scheduler.getMonotonicNanos() + (delayNanos << exponent)));
+        new Backoff(exponent, runtime.scheduler().getMonotonicNanos() + (delayNanos << exponent)));
     if (dataFile.evacuating) {
       dataFile.evacuating = false;
-      store.state.markUnreadable(dataFile);
-      requestDeletion();
+      storeState.markUnreadable(dataFile);
+      requestDeletion(1);
       Objects.requireNonNullElse(repairs.remove(dataFile), List.<Runnable>of())
           .forEach(Runnable::run);
     }
     running = false;
-    store.scheduler.schedule(0, this::startNextFile);
+    runtime.scheduler().schedule(0, this::startNextFile);
   }
 
-  private void requestDeletion() {
-    store.checkpointer.requestCheckpoint(
-        isSpaceLow() ? Checkpointer.Priority.NOW : Checkpointer.Priority.SOON);
+  private void requestDeletion(int deadFileCount) {
+    Priority priority =
+        deadFileCount * DEAD_FILE_DIVISOR >= storeState.dataFiles.size()
+            ? Priority.SOON
+            : Priority.LATER;
+    checkpoints.requestCheckpoint(space.isSpaceLow() ? Priority.NOW : priority);
   }
 }

@@ -1,14 +1,16 @@
 package io.chainlog.storage.engine;
 
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.Frame;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.DataFile;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,15 @@ final class CopyWriter {
 
   /** Bounds the time for which one completion occupies the core thread. */
   private static final int MAX_WRITE_ENTRIES = 8192;
+
+  /** Decides when {@link #startWrite} runs. */
+  interface Listener {
+    /** Requests may be queued, and every completed write is indexed. */
+    void startDueWrites();
+
+    /** A write has completed. A next write that starts now overlaps the indexing of this one. */
+    void handleUnindexedWrite();
+  }
 
   /**
    * Batches to store.
@@ -55,20 +66,36 @@ final class CopyWriter {
     }
   }
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final CheckpointRequests checkpoints;
+  private final DiskSpace space;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private @Nullable DataFile openFile;
   private int recordCount;
   private boolean writing;
+  private long lastWriteNanos;
+  private @Nullable Listener listener;
 
-  CopyWriter(SharedFileStore store) {
-    this.store = store;
+  CopyWriter(
+      StoreRuntime runtime,
+      StoreState storeState,
+      CheckpointRequests checkpoints,
+      DiskSpace space) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.checkpoints = checkpoints;
+    this.space = space;
+  }
+
+  void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   void storeBatches(
       SharedFileLog log, List<RecordBatch> batches, @Nullable DataFile source, Runnable callback) {
     requests.add(new Request(log, List.copyOf(batches), source, callback));
-    startWrite();
+    getListener().startDueWrites();
   }
 
   boolean isWriting() {
@@ -76,7 +103,14 @@ final class CopyWriter {
   }
 
   boolean isFileFull() {
-    return openFile != null && store.isFileFull(openFile.length, recordCount);
+    return openFile != null && runtime.isFileFull(openFile.length, recordCount);
+  }
+
+  /** Returns whether the open file got no write for {@code checkpointDelayMs}. */
+  boolean isFileIdle() {
+    return openFile != null
+        && runtime.scheduler().getMonotonicNanos() - lastWriteNanos
+            >= runtime.getCheckpointDelayNanos();
   }
 
   /** Starts a new file for later batches. No write may be running. */
@@ -85,17 +119,14 @@ final class CopyWriter {
     recordCount = 0;
   }
 
-  /** Writes queued batches, unless they must wait for a checkpoint or for disk space. */
+  /** Writes queued batches, unless a write is running or they must wait for disk space. */
   void startWrite() {
-    if (writing
-        || !store.stream.isStarted()
-        || requests.stream().noneMatch(this::hasSpaceFor)
-        || store.checkpointer.isOverdue()) {
+    if (writing || requests.stream().noneMatch(this::hasSpaceFor)) {
       return;
     }
     boolean isNewFile = openFile == null;
     if (openFile == null) {
-      openFile = store.state.addDataFile(store.state.allocateFile(StoreFile.Kind.COPY));
+      openFile = storeState.addDataFile(storeState.allocateFile(StoreFile.Kind.COPY));
     }
     DataFile dataFile = openFile;
     var taken = new ArrayList<Request>();
@@ -106,25 +137,26 @@ final class CopyWriter {
             && placements.getLast().getEndPosition() / SYNC_INTERVAL_BYTES
                 > position / SYNC_INTERVAL_BYTES;
     writing = true;
-    store.tasks.runAction(
-        Lane.COPY,
-        () -> {
-          if (isNewFile) {
-            store.directory.createFile(dataFile.file.name());
-          }
-          store.directory.writeFile(
-              dataFile.file.name(), position, encodeParts(dataFile, placements));
-          if (syncs) {
-            store.directory.syncFile(dataFile.file.name());
-          }
-        },
-        () -> completeWrite(dataFile, placements, taken));
+    runtime
+        .tasks()
+        .runAction(
+            TaskQueue.COPY,
+            () -> {
+              if (isNewFile) {
+                runtime.directory().createFile(dataFile.file.name());
+              }
+              runtime
+                  .directory()
+                  .writeFile(dataFile.file.name(), position, encodeParts(dataFile, placements));
+              if (syncs) {
+                runtime.directory().syncFile(dataFile.file.name());
+              }
+            },
+            () -> completeWrite(dataFile, placements, taken));
   }
 
-  /** Compaction may use most of the reserve, because it is what frees a full disk. */
   private boolean hasSpaceFor(Request request) {
-    return store.hasSpaceFor(
-        request.source == null ? 0 : -Compactor.computeUsableReserveBytes(store.options));
+    return request.source == null ? space.hasSpaceFor(0) : space.hasCompactionSpaceFor(0);
   }
 
   private List<Placement> takeRequests(int startPosition, List<Request> taken) {
@@ -169,23 +201,24 @@ final class CopyWriter {
       dataFile.length = placement.getEndPosition();
       recordCount++;
     }
-    // The next write overlaps the indexing of this one's entries.
-    if (!store.checkpointer.isReadyToStart()) {
-      startWrite();
-    }
+    lastWriteNanos = runtime.scheduler().getMonotonicNanos();
+    getListener().handleUnindexedWrite();
     for (Placement placement : placements) {
       if (placement.request.needsBatch(placement.batch)) {
         placement.request.log.addCopiedBatch(placement.batch, dataFile, placement.position);
       }
     }
-    store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
+    checkpoints.requestCheckpoint(Priority.LATER);
     for (Request request : taken) {
       if (request.source == null && request.log.getMissingRanges().isEmpty()) {
-        store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW);
+        checkpoints.requestCheckpoint(Priority.NOW);
       }
     }
-    store.checkpointer.startIfDue();
-    startWrite();
+    getListener().startDueWrites();
     taken.forEach(request -> request.callback.run());
+  }
+
+  private Listener getListener() {
+    return Objects.requireNonNull(listener, "setListener must precede every request");
   }
 }

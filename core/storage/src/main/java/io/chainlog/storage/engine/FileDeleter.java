@@ -5,13 +5,13 @@ import io.chainlog.storage.destruction.DestructionRecorder;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
-import io.chainlog.storage.io.StorageExecutor;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,55 +22,89 @@ import org.slf4j.LoggerFactory;
 final class FileDeleter {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDeleter.class);
 
-  private final StoreState state;
+  /** A deletion delays the syncs of appends, so each is followed by a pause this much longer. */
+  private static final int PAUSE_FACTOR = 9;
+
+  /** Bounds the pause after a deletion that a stalled disk has delayed. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final StoreRuntime runtime;
   private final StorageDirectory directory;
-  private final TaskRunner tasks;
+  private final StoreState state;
+  private final DiskSpace space;
   private final DestructionRecorder recorder;
 
+  /** Its first file is being deleted. */
+  private final ArrayDeque<StoreFile> queuedDataFiles = new ArrayDeque<>();
+
   FileDeleter(
-      StoreState state,
-      StorageDirectory directory,
-      TaskRunner tasks,
-      DestructionRecorder recorder) {
+      StoreRuntime runtime, StoreState state, DiskSpace space, DestructionRecorder recorder) {
+    this.runtime = runtime;
+    this.directory = runtime.directory();
     this.state = state;
-    this.directory = directory;
-    this.tasks = tasks;
+    this.space = space;
     this.recorder = recorder;
   }
 
-  /** Deletes files that the durable checkpoint does not refer to. */
-  void deleteFiles(List<StoreFile> files) {
-    Set<StoreFile> dataFiles =
-        files.stream().filter(StoreFile::isDataFile).collect(Collectors.toSet());
-    if (!dataFiles.isEmpty()) {
-      Stream.concat(state.dataFiles.stream(), state.resolveSuspectFiles().stream())
-          .filter(used -> dataFiles.contains(used.file))
-          .findAny()
-          .ifPresent(
-              used -> {
-                throw new InvariantViolationError(
-                    "cannot delete file=%s, which is in use with liveBytes=%d"
-                        .formatted(used.file.name(), used.liveBytes));
-              });
-    }
-    for (StoreFile file : files) {
-      if (file.isDataFile()) {
-        recorder.recordDataFile(file.name());
+  /** Deletes files without entries that the durable checkpoint does not refer to. */
+  void deleteMetadataFiles(List<StoreFile> files) {
+    runOnFiles(TaskQueue.CHECKPOINT, files, file -> directory.deleteFile(file.name()), () -> {});
+  }
+
+  /** Deletes, one at a time, data files that the durable checkpoint lists as obsolete. */
+  void deleteDataFiles(List<DataFile> dataFiles) {
+    Set<DataFile> suspectFiles = state.resolveSuspectFiles();
+    boolean wasIdle = queuedDataFiles.isEmpty();
+    for (DataFile dataFile : dataFiles) {
+      if (dataFile.liveBytes > 0 || suspectFiles.contains(dataFile)) {
+        throw new InvariantViolationError(
+            "cannot delete file=%s, which is suspect or has liveBytes=%d"
+                .formatted(dataFile.file.name(), dataFile.liveBytes));
       }
+      queuedDataFiles.add(dataFile.file);
     }
-    runOnFiles(files, file -> directory.deleteFile(file.name()));
+    if (wasIdle) {
+      deleteNextDataFile();
+    }
+  }
+
+  private void deleteNextDataFile() {
+    StoreFile file = queuedDataFiles.peek();
+    if (file == null) {
+      return;
+    }
+    recorder.recordDataFile(file.name());
+    long startNanos = runtime.scheduler().getMonotonicNanos();
+    runOnFiles(
+        TaskQueue.DELETION,
+        List.of(file, file.getCompanion()),
+        each -> directory.deleteFile(each.name()),
+        () -> {
+          state.obsoleteDataFiles.remove(file);
+          long pauseNanos = PAUSE_FACTOR * (runtime.scheduler().getMonotonicNanos() - startNanos);
+          runtime
+              .scheduler()
+              .schedule(
+                  space.isSpaceLow() ? 0 : Math.min(pauseNanos, MAX_PAUSE_NANOS),
+                  () -> {
+                    queuedDataFiles.remove();
+                    deleteNextDataFile();
+                  });
+        });
   }
 
   /** Frees the space that was preallocated after the last record of each ended file. */
   void releasePreallocatedSpace(Collection<DataFile> endedFiles) {
     Set<DataFile> suspectFiles = state.resolveSuspectFiles();
     runOnFiles(
+        TaskQueue.CHECKPOINT,
         endedFiles.stream().filter(dataFile -> !suspectFiles.contains(dataFile)).toList(),
         dataFile -> {
           if (directory.getFileSize(dataFile.file.name()) > dataFile.length) {
             directory.resizeFile(dataFile.file.name(), dataFile.length);
           }
-        });
+        },
+        () -> {});
   }
 
   private interface FileAction<T> {
@@ -78,18 +112,21 @@ final class FileDeleter {
   }
 
   /** A failure only wastes space, so it neither stops the store nor holds back the other files. */
-  private <T> void runOnFiles(List<T> files, FileAction<T> action) {
-    tasks.runAction(
-        StorageExecutor.Lane.CHECKPOINT,
-        () -> {
-          for (T file : files) {
-            try {
-              action.runOn(file);
-            } catch (IOException e) {
-              LOGGER.warn("cannot free the space of a file: {}", e.toString());
-            }
-          }
-        },
-        () -> {});
+  private <T> void runOnFiles(
+      TaskQueue taskQueue, List<T> files, FileAction<T> action, Runnable callback) {
+    runtime
+        .tasks()
+        .runAction(
+            taskQueue,
+            () -> {
+              for (T file : files) {
+                try {
+                  action.runOn(file);
+                } catch (IOException e) {
+                  LOGGER.warn("cannot free the space of a file: {}", e.toString());
+                }
+              }
+            },
+            callback);
   }
 }

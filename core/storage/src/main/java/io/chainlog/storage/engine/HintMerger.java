@@ -4,7 +4,7 @@ import io.chainlog.storage.dedup.HintIndex;
 import io.chainlog.storage.dedup.HintMerge;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.format.StoreFile;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -13,12 +13,22 @@ import java.util.TreeMap;
 final class HintMerger {
   private static final int HINT_BYTES = HintRun.COLUMN_COUNT * Long.BYTES;
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final CheckpointRequests checkpoints;
+  private final DiskSpace space;
   private final MergeSelector<HintRun> selector;
 
-  HintMerger(SharedFileStore store) {
-    this.store = store;
-    this.selector = new MergeSelector<>(store.options.hintTableEntries(), HintRun::rowCount);
+  HintMerger(
+      StoreRuntime runtime,
+      StoreState storeState,
+      CheckpointRequests checkpoints,
+      DiskSpace space) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.checkpoints = checkpoints;
+    this.space = space;
+    this.selector = new MergeSelector<>(runtime.options().hintTableEntries(), HintRun::rowCount);
   }
 
   /** Rewrites a run with the help of its parity pages, or abandons it if they do not suffice. */
@@ -28,9 +38,9 @@ final class HintMerger {
   }
 
   void startMerges() {
-    for (List<HintRun> runs : selector.selectMerges(store.state.hints.getRuns())) {
+    for (List<HintRun> runs : selector.selectMerges(storeState.hints.getRuns())) {
       long outputBytes = HINT_BYTES * runs.stream().mapToLong(HintRun::rowCount).sum();
-      if (store.hasSpaceFor(outputBytes)) {
+      if (space.hasSpaceFor(outputBytes)) {
         startMerge(runs);
       }
     }
@@ -38,40 +48,41 @@ final class HintMerger {
 
   private void startMerge(List<HintRun> inputs) {
     var startOffsetsByTag = new TreeMap<Integer, Long>();
-    for (LogState log : store.state.logs.values()) {
+    for (LogState log : storeState.logs.values()) {
       startOffsetsByTag.merge(HintIndex.getLogTag(log.logId), log.startOffset, Math::min);
     }
     selector.recordStart(inputs);
-    StoreFile outputFile = store.state.allocateFile(StoreFile.Kind.HINTS);
-    runStep(new HintMerge(store.directory, inputs, outputFile, startOffsetsByTag));
+    StoreFile outputFile = storeState.allocateFile(StoreFile.Kind.HINTS);
+    runStep(new HintMerge(runtime.directory(), inputs, outputFile, startOffsetsByTag));
   }
 
   private void runStep(HintMerge merge) {
-    store.tasks.runRead(
-        Lane.BACKGROUND,
-        merge::mergeRows,
-        finished -> {
-          if (finished) {
-            finishMerge(merge);
-          } else {
-            runStep(merge);
-          }
-        },
-        () -> {
-          store.state.abandonHintRun(Objects.requireNonNull(merge.getDamagedInput()));
-          finishMerge(merge);
-        });
+    runtime
+        .tasks()
+        .runRead(
+            TaskQueue.BACKGROUND,
+            merge::mergeRows,
+            finished -> {
+              if (finished) {
+                finishMerge(merge);
+              } else {
+                runStep(merge);
+              }
+            },
+            () -> {
+              storeState.abandonHintRun(Objects.requireNonNull(merge.getDamagedInput()));
+              finishMerge(merge);
+            });
   }
 
   private void finishMerge(HintMerge merge) {
-    StoreState state = store.state;
-    if (state.hints.getRuns().containsAll(merge.getInputs())) {
-      state.hints.replaceRuns(merge.getInputs(), List.of(merge.getOutput()));
-      merge.getInputs().forEach(run -> state.retiredFiles.add(run.file()));
+    if (storeState.hints.getRuns().containsAll(merge.getInputs())) {
+      storeState.hints.replaceRuns(merge.getInputs(), List.of(merge.getOutput()));
+      merge.getInputs().forEach(run -> storeState.retiredFiles.add(run.file()));
     } else {
-      state.retiredFiles.add(merge.getOutput().file());
+      storeState.retiredFiles.add(merge.getOutput().file());
     }
-    store.checkpointer.requestCheckpoint(selector.recordEnd(merge.getInputs()));
+    checkpoints.requestCheckpoint(selector.recordEnd(merge.getInputs()));
     startMerges();
   }
 }

@@ -5,7 +5,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.index.Segment;
 import io.chainlog.storage.index.SegmentIndex;
 import io.chainlog.storage.index.StoredBatches;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,12 +25,14 @@ final class LogReader {
     T runOn(SegmentIndex index) throws IOException;
   }
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final Compactor compactor;
   private final SharedFileLog log;
   private final LogState state;
 
-  LogReader(SharedFileStore store, SharedFileLog log, LogState state) {
-    this.store = store;
+  LogReader(StoreRuntime runtime, Compactor compactor, SharedFileLog log, LogState state) {
+    this.runtime = runtime;
+    this.compactor = compactor;
     this.log = log;
     this.state = state;
   }
@@ -97,12 +99,14 @@ final class LogReader {
   /** Runs {@code retry} instead of {@code callback} once a damaged index has been replaced. */
   private <T> void runOnSegment(
       Segment segment, SegmentTask<T> task, Consumer<T> callback, Runnable retry) {
-    var index = new SegmentIndex(store.directory, segment);
-    store.tasks.runRead(
-        Lane.READER,
-        () -> task.runOn(index),
-        result -> log.runUnlessDeleted(() -> callback.accept(result)),
-        () -> store.compactor.repairFile(segment.getDataFile(), () -> log.runUnlessDeleted(retry)));
+    var index = new SegmentIndex(runtime.directory(), segment);
+    runtime
+        .tasks()
+        .runRead(
+            TaskQueue.READER,
+            () -> task.runOn(index),
+            result -> log.runUnlessDeleted(() -> callback.accept(result)),
+            () -> compactor.repairFile(segment.getDataFile(), () -> log.runUnlessDeleted(retry)));
   }
 
   private final class BatchRead {
@@ -187,7 +191,7 @@ final class LogReader {
       }
       state.segments.removeRange(range.fromOffset(), range.toOffset());
       state.suspectRanges.addRange(segment.getDataFile(), range.fromOffset(), range.toOffset());
-      store.compactor.repairFile(segment.getDataFile(), () -> {});
+      compactor.repairFile(segment.getDataFile(), () -> {});
     }
   }
 }

@@ -41,6 +41,7 @@ final class LogState {
   long commitOffset;
   long endOffset;
   long lastTimestampMs;
+  long trimmedTimestampMs = Long.MAX_VALUE;
   long uncommittedBytes;
   boolean damagedSuffix;
   boolean tornSuffix;
@@ -194,6 +195,7 @@ final class LogState {
     uncoveredOffsets.removeRange(startOffset, offset);
     gapOffsets.removeRange(startOffset, offset);
     startOffset = offset;
+    trimmedTimestampMs = Long.MAX_VALUE;
   }
 
   /** Drops all committed batches from memory. */

@@ -2,7 +2,7 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.storage.engine.Checkpointer.Priority;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +15,8 @@ final class LogSweeper {
   /** Limits a rebuild for which nothing waits to about 50 MB/s. */
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final CheckpointRequests checkpoints;
   private final SharedFileLog log;
   private final LogState state;
   private long trimOffset;
@@ -26,8 +27,10 @@ final class LogSweeper {
   private boolean trimming;
   private boolean rebuilding;
 
-  LogSweeper(SharedFileStore store, SharedFileLog log, LogState state) {
-    this.store = store;
+  LogSweeper(
+      StoreRuntime runtime, CheckpointRequests checkpoints, SharedFileLog log, LogState state) {
+    this.runtime = runtime;
+    this.checkpoints = checkpoints;
     this.log = log;
     this.state = state;
   }
@@ -57,7 +60,7 @@ final class LogSweeper {
   void continueRebuild() {
     if (rebuilding
         || (state.uncoveredOffsets.isEmpty() && state.clients.exactIds.isComplete())
-        || store.checkpointer.isOverdue()) {
+        || checkpoints.isMemoryFull()) {
       return;
     }
     var ranges = new ArrayList<>(state.uncoveredOffsets.listRanges());
@@ -69,7 +72,9 @@ final class LogSweeper {
       Runnable read =
           () ->
               log.readBatches(range.fromOffset(), range.toOffset(), STEP_BYTES, this::coverBatches);
-      store.scheduler.schedule(isUrgent ? 0 : STEP_DELAY_NANOS, () -> log.runUnlessDeleted(read));
+      runtime
+          .scheduler()
+          .schedule(isUrgent ? 0 : STEP_DELAY_NANOS, () -> log.runUnlessDeleted(read));
     }
   }
 
@@ -88,6 +93,9 @@ final class LogSweeper {
       RecordBatch batch = batches.getFirst();
       trimToBoundary(
           batch.getEndOffset() > trimOffset ? batch.getFirstOffset() : batch.getEndOffset());
+      if (state.startOffset <= batch.getEndOffset() && batch.getTimestampMs() > 0) {
+        state.trimmedTimestampMs = Math.min(state.trimmedTimestampMs, batch.getTimestampMs());
+      }
       if (state.startOffset == batch.getFirstOffset()) {
         nextBoundaryOffset = batch.getEndOffset();
       }
@@ -104,16 +112,14 @@ final class LogSweeper {
       log.recordCoverageChange();
     }
     state.raiseStartOffset(offset);
-    store.checkpointer.requestCheckpoint(
+    checkpoints.requestCheckpoint(
         changesCoverage && state.decidesAllRequests() ? Priority.NOW : Priority.LATER);
   }
 
   private void coverBatches(List<RecordBatch> batches) {
     rebuilding = false;
-    store.checkpointer.requestCheckpoint(
-        state.decidesAllRequests() ? Priority.LATER : Priority.SOON);
+    checkpoints.requestCheckpoint(state.decidesAllRequests() ? Priority.LATER : Priority.SOON);
     batches.forEach(state::coverBatch);
-    store.checkpointer.startIfDue();
     trimTo(trimOffset);
     continueRebuild();
   }

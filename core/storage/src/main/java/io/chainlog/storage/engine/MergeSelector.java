@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -57,11 +58,9 @@ final class MergeSelector<R> {
   }
 
   /** Returns the priority of the checkpoint that makes the merge durable. */
-  Checkpointer.Priority recordEnd(List<R> inputs) {
+  Priority recordEnd(List<R> inputs) {
     mergingLevels.clear(computeLevel(inputs.getFirst()));
-    return inputs.stream().anyMatch(damagedRuns::contains)
-        ? Checkpointer.Priority.SOON
-        : Checkpointer.Priority.LATER;
+    return inputs.stream().anyMatch(damagedRuns::contains) ? Priority.SOON : Priority.LATER;
   }
 
   private int computeLevel(R run) {

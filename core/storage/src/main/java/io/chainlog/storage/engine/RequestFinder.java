@@ -10,7 +10,7 @@ import io.chainlog.storage.dedup.HintIndex;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.format.RowTable;
 import io.chainlog.storage.index.RangeSet;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +29,9 @@ final class RequestFinder {
   private static final int MAX_TASK_COUNT = 4;
   private static final int MAX_LOOKUPS_PER_TASK = 256;
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final ClientFinder clientFinder;
   private final ArrayDeque<Lookup> waitingLookups = new ArrayDeque<>();
   private final EntryReader entryReader = new EntryReader();
   private int taskCount;
@@ -37,8 +39,10 @@ final class RequestFinder {
   /** The offset less the request id of the last match, which a repeated series has in common. */
   private long lastOffsetDifference;
 
-  RequestFinder(SharedFileStore store) {
-    this.store = store;
+  RequestFinder(StoreRuntime runtime, StoreState storeState, ClientFinder clientFinder) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.clientFinder = clientFinder;
   }
 
   void findRequest(
@@ -53,7 +57,7 @@ final class RequestFinder {
             callback.accept(new LookupResult.Absent());
           }
         };
-    store.clientFinder.submitQuery(query, () -> log.runUnlessDeleted(continuation));
+    clientFinder.submitQuery(query, () -> log.runUnlessDeleted(continuation));
   }
 
   private void startTask() {
@@ -65,14 +69,16 @@ final class RequestFinder {
       lookups.add(waitingLookups.remove());
     }
     taskCount++;
-    store.tasks.runAction(
-        Lane.READER,
-        () -> searchRuns(lookups),
-        () -> {
-          taskCount--;
-          startTask();
-          lookups.forEach(lookup -> lookup.log.runUnlessDeleted(lookup::completeRunSearch));
-        });
+    runtime
+        .tasks()
+        .runAction(
+            TaskQueue.LOOKUP,
+            () -> searchRuns(lookups),
+            () -> {
+              taskCount--;
+              startTask();
+              lookups.forEach(lookup -> lookup.log.runUnlessDeleted(lookup::completeRunSearch));
+            });
   }
 
   private void searchRuns(List<Lookup> lookups) throws IOException {
@@ -80,7 +86,7 @@ final class RequestFinder {
     for (Lookup lookup : lookups) {
       for (HintRun run : lookup.runs) {
         try {
-          RowTable rows = openRuns.computeIfAbsent(run, _ -> run.openRows(store.directory));
+          RowTable rows = openRuns.computeIfAbsent(run, _ -> run.openRows(runtime.directory()));
           run.findOffsets(rows, lookup.key, lookup.offsets);
         } catch (MalformedDataException e) {
           lookup.unreadableRun = run;
@@ -124,12 +130,12 @@ final class RequestFinder {
       this.requestId = query.requestId;
       this.initialCommitOffset = initialCommitOffset;
       this.callback = callback;
-      long clientHash = store.state.clients.hashClientId(clientId, 0, clientId.length);
+      long clientHash = storeState.clients.hashClientId(clientId, 0, clientId.length);
       this.key = HintIndex.computeKey(log.getLogId(), clientHash, requestId);
       this.unsearchedOffsets = RangeSet.copyRanges(log.state.uncoveredOffsets.listRanges());
       unsearchedOffsets.addRange(log.getCommitOffset(), log.state.clients.getIndexedEndOffset());
-      store.state.hints.findRecentOffsets(key, offsets);
-      this.runs = store.state.hints.getRuns();
+      storeState.hints.findRecentOffsets(key, offsets);
+      this.runs = storeState.hints.getRuns();
       // A guess is checked like a hint. Within a recent batch it needs no disk access.
       long guessedOffset = requestId + lastOffsetDifference;
       if (entryReader.findRecentEntry(log, guessedOffset) != null) {
@@ -181,7 +187,7 @@ final class RequestFinder {
         checkNextOffset();
       } else {
         // Either the run is damaged, or a merge has replaced it since the lookup started.
-        store.state.abandonHintRun(unreadableRun);
+        storeState.abandonHintRun(unreadableRun);
         findRequest(log, clientId, requestId, callback);
       }
     }

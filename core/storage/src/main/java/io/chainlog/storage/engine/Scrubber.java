@@ -2,12 +2,13 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.FileVerifier;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.BatchRun;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,7 +36,13 @@ final class Scrubber {
   private record Target(
       StoreFile file, BooleanSupplier isInUse, Supplier<FileVerifier> verifier, Runnable repair) {}
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final CheckpointRequests checkpoints;
+  private final Compactor compactor;
+  private final HintMerger hintMerger;
+  private final ClientMerger clientMerger;
+  private final Supplier<List<StoreFile>> checkpointFiles;
 
   /** Rotates each pass, so that a node that often restarts still verifies all files. */
   private final int rotation;
@@ -47,8 +54,22 @@ final class Scrubber {
   private long bytesPerSecond;
   private boolean running;
 
-  Scrubber(SharedFileStore store, int rotation) {
-    this.store = store;
+  Scrubber(
+      StoreRuntime runtime,
+      StoreState storeState,
+      CheckpointRequests checkpoints,
+      Compactor compactor,
+      HintMerger hintMerger,
+      ClientMerger clientMerger,
+      Supplier<List<StoreFile>> checkpointFiles,
+      int rotation) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.checkpoints = checkpoints;
+    this.compactor = compactor;
+    this.hintMerger = hintMerger;
+    this.clientMerger = clientMerger;
+    this.checkpointFiles = checkpointFiles;
     this.rotation = rotation;
   }
 
@@ -56,7 +77,7 @@ final class Scrubber {
   void startChecks() {
     List<Target> metadataTargets = listMetadataTargets();
     List<DataFile> dataFiles =
-        store.state.dataFiles.stream().filter(file -> file.length > 0 && isInUse(file)).toList();
+        storeState.dataFiles.stream().filter(file -> file.length > 0 && isInUse(file)).toList();
     if (!probing) {
       probeFiles(metadataTargets, dataFiles);
     }
@@ -67,7 +88,8 @@ final class Scrubber {
       Collections.rotate(remainingTargets, rotation);
       Collections.rotate(remainingDataFiles, rotation);
       long dataBytes = dataFiles.stream().mapToLong(file -> file.length).sum();
-      bytesPerSecond = Math.max(store.options.scrubBytesPerSecond(), dataBytes / MAX_PASS_SECONDS);
+      bytesPerSecond =
+          Math.max(runtime.options().scrubBytesPerSecond(), dataBytes / MAX_PASS_SECONDS);
       verifyNextTarget();
     }
   }
@@ -78,29 +100,31 @@ final class Scrubber {
     for (int count = Math.min(dataFiles.size(), PROBED_FILE_COUNT); count > 0; count--) {
       addDataTargets(dataFiles.get(Math.floorMod(probeIndex++, dataFiles.size())), openedTargets);
     }
-    store.tasks.runTask(
-        Lane.BACKGROUND,
-        () -> {
-          var names = new HashSet<>(store.directory.listFiles());
-          var failed = new ArrayList<Target>();
-          metadataTargets.stream()
-              .filter(target -> !names.contains(target.file.name()))
-              .forEach(failed::add);
-          dataFiles.stream()
-              .filter(dataFile -> !names.contains(dataFile.file.name()))
-              .map(this::createDataTarget)
-              .forEach(failed::add);
-          for (Target target : openedTargets) {
-            if (target.file.readSize(store.directory) == 0) {
-              failed.add(target);
-            }
-          }
-          return failed;
-        },
-        failed -> {
-          probing = false;
-          failed.forEach(Scrubber::repairTarget);
-        });
+    runtime
+        .tasks()
+        .runTask(
+            TaskQueue.BACKGROUND,
+            () -> {
+              var names = new HashSet<>(runtime.directory().listFiles());
+              var failed = new ArrayList<Target>();
+              metadataTargets.stream()
+                  .filter(target -> !names.contains(target.file.name()))
+                  .forEach(failed::add);
+              dataFiles.stream()
+                  .filter(dataFile -> !names.contains(dataFile.file.name()))
+                  .map(this::createDataTarget)
+                  .forEach(failed::add);
+              for (Target target : openedTargets) {
+                if (target.file.readSize(runtime.directory()) == 0) {
+                  failed.add(target);
+                }
+              }
+              return failed;
+            },
+            failed -> {
+              probing = false;
+              failed.forEach(Scrubber::repairTarget);
+            });
   }
 
   private void verifyNextTarget() {
@@ -118,17 +142,23 @@ final class Scrubber {
   }
 
   private void runStep(Target target, FileVerifier verifier) {
-    store.tasks.runRead(
-        Lane.BACKGROUND,
-        () -> verifier.verifyBytes(STEP_BYTES),
-        byteCount ->
-            store.scheduler.schedule(
-                TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond,
-                byteCount < STEP_BYTES ? this::verifyNextTarget : () -> runStep(target, verifier)),
-        () -> {
-          repairTarget(target);
-          verifyNextTarget();
-        });
+    runtime
+        .tasks()
+        .runRead(
+            TaskQueue.BACKGROUND,
+            () -> verifier.verifyBytes(STEP_BYTES),
+            byteCount ->
+                runtime
+                    .scheduler()
+                    .schedule(
+                        TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond,
+                        byteCount < STEP_BYTES
+                            ? this::verifyNextTarget
+                            : () -> runStep(target, verifier)),
+            () -> {
+              repairTarget(target);
+              verifyNextTarget();
+            });
   }
 
   private static void repairTarget(Target target) {
@@ -139,36 +169,35 @@ final class Scrubber {
   }
 
   private List<Target> listMetadataTargets() {
-    StoreState state = store.state;
-    StorageDirectory directory = store.directory;
+    StorageDirectory directory = runtime.directory();
     var targets = new ArrayList<Target>();
-    for (HintRun run : state.hints.getRuns()) {
+    for (HintRun run : storeState.hints.getRuns()) {
       targets.add(
           new Target(
               run.file(),
-              () -> state.hints.getRuns().contains(run),
+              () -> storeState.hints.getRuns().contains(run),
               () ->
                   FileVerifier.createRowVerifier(
                       directory, run.file(), HintRun.COLUMN_COUNT, run.rowCount()),
-              () -> store.hintMerger.repairRun(run)));
+              () -> hintMerger.repairRun(run)));
     }
-    for (ClientRun run : state.clients.getRuns()) {
+    for (ClientRun run : storeState.clients.getRuns()) {
       for (StoreFile copy : run.listCopies()) {
         targets.add(
             new Target(
                 copy,
-                () -> state.clients.getRuns().contains(run),
+                () -> storeState.clients.getRuns().contains(run),
                 () -> FileVerifier.createTreeVerifier(directory, copy),
-                () -> store.clientMerger.repairRun(run)));
+                () -> clientMerger.repairRun(run)));
       }
     }
-    for (StoreFile file : store.checkpointer.listMirroredFiles()) {
+    for (StoreFile file : checkpointFiles.get()) {
       targets.add(
           new Target(
               file,
-              () -> store.checkpointer.listMirroredFiles().contains(file),
+              () -> checkpointFiles.get().contains(file),
               () -> FileVerifier.createChunkVerifier(directory, file),
-              () -> store.checkpointer.requestCheckpoint(Checkpointer.Priority.NOW)));
+              () -> checkpoints.requestCheckpoint(Priority.NOW)));
     }
     return targets;
   }
@@ -181,8 +210,9 @@ final class Scrubber {
     return new Target(
         dataFile.file,
         () -> isInUse(dataFile),
-        () -> FileVerifier.createRecordVerifier(store.directory, dataFile.file, dataFile.length),
-        () -> store.compactor.repairFile(dataFile, () -> {}));
+        () ->
+            FileVerifier.createRecordVerifier(runtime.directory(), dataFile.file, dataFile.length),
+        () -> compactor.repairFile(dataFile, () -> {}));
   }
 
   private void addDataTargets(DataFile dataFile, List<Target> targets) {
@@ -192,7 +222,10 @@ final class Scrubber {
       Supplier<FileVerifier> verifier =
           () ->
               FileVerifier.createRowVerifier(
-                  store.directory, dataFile.indexFile, BatchRun.COLUMN_COUNT, dataFile.rowCount);
+                  runtime.directory(),
+                  dataFile.indexFile,
+                  BatchRun.COLUMN_COUNT,
+                  dataFile.rowCount);
       targets.add(new Target(dataFile.indexFile, data.isInUse, verifier, data.repair));
     }
   }

@@ -10,6 +10,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.dedup.ClientQuery;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.index.DataFile;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One log of a {@link SharedFileStore}. Each change is checked, queued as a record and applied. */
 final class SharedFileLog implements LogStore {
   final LogState state;
-  private final SharedFileStore store;
+  private final LogServices services;
   private final LogReader reader;
   private final LogSweeper sweeper;
   private final ClientImporter clientImporter;
@@ -45,15 +46,23 @@ final class SharedFileLog implements LogStore {
   private long retainedOffset = Long.MAX_VALUE;
   private boolean deleted;
 
-  SharedFileLog(SharedFileStore store, LogState state) {
-    this.store = store;
+  SharedFileLog(LogServices services, LogState state) {
+    this.services = services;
     this.state = state;
     this.durablePosition = state.getEndPosition();
     this.syncingPosition = durablePosition;
     this.recordedCommitOffset = state.commitOffset;
-    this.reader = new LogReader(store, this, state);
-    this.sweeper = new LogSweeper(store, this, state);
-    this.clientImporter = new ClientImporter(store, this, state);
+    this.reader = new LogReader(services.runtime(), services.compactor(), this, state);
+    this.sweeper = new LogSweeper(services.runtime(), services.checkpoints(), this, state);
+    this.clientImporter =
+        new ClientImporter(
+            services.runtime(),
+            services.storeState(),
+            services.checkpoints(),
+            services.space(),
+            services.clientMerger(),
+            this,
+            state);
   }
 
   @Override
@@ -105,9 +114,9 @@ final class SharedFileLog implements LogStore {
     if (batch.isMarker()) {
       appendMarker(new LogPosition(batch.getEpoch(), batch.getFirstOffset()));
     } else {
-      int position = store.stream.appendBatch(state.logId, batch, state.commitOffset);
+      int position = services.stream().appendBatch(state.logId, batch, state.commitOffset);
       recordedCommitOffset = state.commitOffset;
-      state.appendBatch(batch, store.stream.getDataFile(), position);
+      state.appendBatch(batch, services.stream().getDataFile(), position);
       joinQueuedRound();
     }
   }
@@ -187,7 +196,7 @@ final class SharedFileLog implements LogStore {
     if (!missingRanges.isEmpty()) {
       offset = Math.min(offset, missingRanges.getFirst().fromOffset());
     }
-    pendingFillOffsets.keySet().removeIf(store.checkpointer::isDurable);
+    pendingFillOffsets.keySet().removeIf(services.checkpoints()::isDurable);
     for (long fillOffset : pendingFillOffsets.values()) {
       offset = Math.min(offset, fillOffset);
     }
@@ -200,7 +209,7 @@ final class SharedFileLog implements LogStore {
     if (range.countEntries() > 0) {
       state.segments.removeRange(range.fromOffset(), range.toOffset());
       state.suspectRanges.removeRange(range.fromOffset(), range.toOffset());
-      store.checkpointer.requestCheckpoint(Checkpointer.Priority.SOON);
+      services.checkpoints().requestCheckpoint(Priority.SOON);
     }
   }
 
@@ -211,12 +220,12 @@ final class SharedFileLog implements LogStore {
 
   @Override
   public void fillBatches(List<RecordBatch> batches, Runnable callback) {
-    store.copyWriter.storeBatches(this, batches, null, () -> runUnlessDeleted(callback));
+    services.copyWriter().storeBatches(this, batches, null, () -> runUnlessDeleted(callback));
   }
 
   @Override
   public boolean isComplete() {
-    return state.decidesAllRequests() && store.checkpointer.isDurable(fillCheckpointSequence);
+    return state.decidesAllRequests() && services.checkpoints().isDurable(fillCheckpointSequence);
   }
 
   @Override
@@ -245,15 +254,19 @@ final class SharedFileLog implements LogStore {
   @Override
   public boolean isNewRequest(
       byte[] buffer, int clientIdIndex, int clientIdLength, long requestId) {
-    return store.state.clients.isNewId(
-        state.clients, buffer, clientIdIndex, clientIdLength, requestId);
+    return services
+        .storeState()
+        .clients
+        .isNewId(state.clients, buffer, clientIdIndex, clientIdLength, requestId);
   }
 
   @Override
   public boolean isLatestRequest(
       byte[] buffer, int clientIdIndex, int clientIdLength, long requestId) {
-    return store.state.clients.isLatestId(
-        state.clients, buffer, clientIdIndex, clientIdLength, requestId);
+    return services
+        .storeState()
+        .clients
+        .isLatestId(state.clients, buffer, clientIdIndex, clientIdLength, requestId);
   }
 
   @Override
@@ -265,7 +278,7 @@ final class SharedFileLog implements LogStore {
                 query.hasHighestId()
                     ? OptionalLong.of(query.getHighestId())
                     : OptionalLong.empty());
-    store.clientFinder.submitQuery(query, () -> runUnlessDeleted(answer));
+    services.clientFinder().submitQuery(query, () -> runUnlessDeleted(answer));
   }
 
   @Override
@@ -275,7 +288,7 @@ final class SharedFileLog implements LogStore {
 
   @Override
   public void exportClientPage(ClientPageRequest request, Consumer<ClientPage> callback) {
-    store.clientExporter.exportPage(this, request, callback);
+    services.clientExporter().exportPage(this, request, callback);
   }
 
   @Override
@@ -285,7 +298,7 @@ final class SharedFileLog implements LogStore {
 
   @Override
   public void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback) {
-    store.requestFinder.findRequest(this, clientId, requestId, callback);
+    services.requestFinder().findRequest(this, clientId, requestId, callback);
   }
 
   @Override
@@ -296,6 +309,13 @@ final class SharedFileLog implements LogStore {
   @Override
   public long getLastTimestampMs() {
     return state.lastTimestampMs;
+  }
+
+  @Override
+  public long getTrimmedTimestampMs() {
+    return state.lastTimestampMs > 0
+        ? Math.min(state.trimmedTimestampMs, state.lastTimestampMs)
+        : state.trimmedTimestampMs;
   }
 
   @Override
@@ -317,14 +337,14 @@ final class SharedFileLog implements LogStore {
 
   /** Records that the deduplication state covers more offsets, which is not durable yet. */
   void recordCoverageChange() {
-    fillCheckpointSequence = store.checkpointer.getNextSequence();
+    fillCheckpointSequence = services.checkpoints().getNextSequence();
   }
 
   /** Points the log at a copy of a batch that is missing or that moves out of another file. */
   void addCopiedBatch(RecordBatch batch, DataFile dataFile, int position) {
     if (!state.segments.overlapsRange(batch.getFirstOffset(), batch.getEndOffset())) {
       pendingFillOffsets.merge(
-          store.checkpointer.getNextSequence(), batch.getFirstOffset(), Math::min);
+          services.checkpoints().getNextSequence(), batch.getFirstOffset(), Math::min);
     }
     state.segments.removeBatch(batch);
     state.segments.addBatch(batch, dataFile, position);
@@ -375,7 +395,7 @@ final class SharedFileLog implements LogStore {
   }
 
   void deferTask(Runnable task) {
-    store.scheduler.schedule(0, () -> runUnlessDeleted(task));
+    services.runtime().scheduler().schedule(0, () -> runUnlessDeleted(task));
   }
 
   private void appendMarker(LogPosition marker) {
@@ -398,23 +418,23 @@ final class SharedFileLog implements LogStore {
     long oldBytes = state.uncommittedBytes;
     int batchCount = state.batches.findIndex(offset) - state.batches.findIndex(state.commitOffset);
     state.commitTo(offset);
-    store.cache.addBatches(this, batchCount, oldBytes - state.uncommittedBytes);
+    services.cache().addBatches(this, batchCount, oldBytes - state.uncommittedBytes);
   }
 
   private void queueRecord(RecordType type, long argument, long offset) {
-    store.stream.appendRecord(type, state.logId, argument, offset);
+    services.stream().appendRecord(type, state.logId, argument, offset);
     joinQueuedRound();
   }
 
   private void queueRepeatedRecord(RecordType type, long argument, long offset) {
-    store.stream.appendRepeatedRecord(type, state.logId, argument, offset);
+    services.stream().appendRepeatedRecord(type, state.logId, argument, offset);
     joinQueuedRound();
   }
 
   private void joinQueuedRound() {
     if (!inQueuedRound) {
       inQueuedRound = true;
-      store.stream.addRoundLog(this);
+      services.stream().addRoundLog(this);
     }
   }
 

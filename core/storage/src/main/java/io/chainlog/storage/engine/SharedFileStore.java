@@ -6,7 +6,7 @@ import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.destruction.DestructionRecorder;
-import io.chainlog.storage.engine.Checkpointer.Priority;
+import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.io.ReadRetryDirectory;
 import io.chainlog.storage.io.ReservedSpaceDirectory;
@@ -30,41 +30,27 @@ public final class SharedFileStore implements NodeStore {
   /** The tick interval once no sync has completed for as long. Each tick wakes two threads. */
   private static final long IDLE_TICK_NANOS = 4 * TICK_NANOS;
 
-  /** Bounds the index rows that a file of tiny batches keeps in memory. */
-  private static final int MAX_FILE_RECORD_COUNT = 1 << 18;
-
   /** The interval of file checks, in multiples of {@code checkpointDelayMs}. */
   private static final int FILE_CHECK_DELAY_FACTOR = 5;
 
   private static final int RESERVE_STEP_COUNT = 64;
 
-  final ReadRetryDirectory directory;
-  final Scheduler scheduler;
-  final StorageOptions options;
-  final StoreState state;
-  final TaskRunner tasks;
-  final BatchCache cache;
-  final StreamWriter stream;
-  final CopyWriter copyWriter;
-  final Checkpointer checkpointer;
-  final RequestFinder requestFinder;
-  final Compactor compactor;
-  final HintMerger hintMerger;
-  final ClientFinder clientFinder;
-  final ClientMerger clientMerger;
-  final ClientExporter clientExporter;
-  final FileDeleter fileDeleter;
-  private final ReservedSpaceDirectory reservedSpace;
+  private final ReadRetryDirectory directory;
+  private final StoreRuntime runtime;
+  private final StoreState state;
+  private final CheckpointRequests checkpoints;
+  private final DiskSpace space;
+  private final BatchCache cache;
+  private final StreamWriter stream;
+  private final Checkpointer checkpointer;
+  private final Compactor compactor;
+  private final HintMerger hintMerger;
+  private final LogServices services;
   private final Scrubber scrubber;
   private final DestructionRecorder destructionRecorder = new DestructionRecorder();
   private final ReplaceableTimer tickTimer;
   private final TreeMap<Integer, SharedFileLog> logs = new TreeMap<>();
   private @Nullable Listener listener;
-
-  /** The last measurement, less the batches that were appended since. */
-  private long freeDiskBytes;
-
-  private boolean measuringFreeBytes;
   private long ticksSinceSync;
 
   private SharedFileStore(
@@ -75,31 +61,56 @@ public final class SharedFileStore implements NodeStore {
       StorageOptions options,
       RandomGenerator random)
       throws IOException {
-    this.reservedSpace =
+    var reservedSpace =
         new ReservedSpaceDirectory(
             directory, Math.max(1, options.reservedDiskBytes() / RESERVE_STEP_COUNT));
     this.directory = new ReadRetryDirectory(reservedSpace, scheduler::getMonotonicNanos);
-    this.scheduler = scheduler;
-    this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
-    this.options = options;
+    var tasks = new TaskRunner(executor, scheduler, cause -> getListener().handleFailure(cause));
+    this.runtime = new StoreRuntime(this.directory, tasks, scheduler, options);
     this.state = new Recovery(this.directory).recoverState(nodeId, random);
-    this.directory.setTimeoutNanos(TimeUnit.MILLISECONDS.toNanos(options.checkpointDelayMs()));
-    this.freeDiskBytes = this.directory.getFreeBytes();
-    this.tasks = new TaskRunner(executor, scheduler, cause -> getListener().handleFailure(cause));
-    this.fileDeleter = new FileDeleter(state, this.directory, tasks, destructionRecorder);
-    this.cache = new BatchCache(options.cacheBytes());
-    this.stream = new StreamWriter(this, state);
-    this.copyWriter = new CopyWriter(this);
-    this.checkpointer = new Checkpointer(this, state);
-    this.requestFinder = new RequestFinder(this);
-    this.compactor = new Compactor(this);
-    this.hintMerger = new HintMerger(this);
-    this.clientFinder = new ClientFinder(state, this.directory, tasks);
-    this.clientMerger = new ClientMerger(this, state, options.dataFileBytes());
-    this.clientExporter = new ClientExporter(this);
+    this.directory.setTimeoutNanos(runtime.getCheckpointDelayNanos());
     state.clients.setCacheBytes(options.clientCacheBytes());
-    this.scrubber = new Scrubber(this, random.nextInt(Integer.MAX_VALUE));
-    state.logs.forEach((logId, log) -> logs.put(logId, new SharedFileLog(this, log)));
+    this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
+    this.checkpoints = new CheckpointRequests(runtime, state);
+    this.space = new DiskSpace(reservedSpace, tasks, options.reservedDiskBytes());
+    this.cache = new BatchCache(options.cacheBytes());
+    this.stream = new StreamWriter(runtime, state, this::handleSync);
+    var copyWriter = new CopyWriter(runtime, state, checkpoints, space);
+    var fileDeleter = new FileDeleter(runtime, state, space, destructionRecorder);
+    this.checkpointer =
+        new Checkpointer(
+            runtime, state, checkpoints, stream, copyWriter, fileDeleter, this::handleCheckpoint);
+    copyWriter.setListener(checkpointer);
+    this.compactor = new Compactor(runtime, state, checkpoints, space, copyWriter, logs::get);
+    this.hintMerger = new HintMerger(runtime, state, checkpoints, space);
+    var clientFinder = new ClientFinder(state, this.directory, tasks);
+    var clientMerger =
+        new ClientMerger(runtime, state, checkpoints, space, options.dataFileBytes());
+    this.scrubber =
+        new Scrubber(
+            runtime,
+            state,
+            checkpoints,
+            compactor,
+            hintMerger,
+            clientMerger,
+            checkpointer::listMirroredFiles,
+            random.nextInt(Integer.MAX_VALUE));
+    this.services =
+        new LogServices(
+            runtime,
+            state,
+            checkpoints,
+            space,
+            cache,
+            stream,
+            copyWriter,
+            compactor,
+            new RequestFinder(runtime, state, clientFinder),
+            clientFinder,
+            clientMerger,
+            new ClientExporter(runtime, state, checkpoints));
+    state.logs.forEach((logId, log) -> logs.put(logId, new SharedFileLog(services, log)));
   }
 
   /**
@@ -133,8 +144,8 @@ public final class SharedFileStore implements NodeStore {
     boolean isFirst = this.listener == null;
     this.listener = listener;
     if (isFirst) {
-      checkpointer.requestCheckpoint(Priority.NOW);
-      checkpointer.startIfDue();
+      checkpoints.requestCheckpoint(Priority.NOW);
+      checkpointer.startCheckpointIfDue();
       tickTimer.setDelay(TICK_NANOS);
       scheduleFileChecks();
     }
@@ -154,7 +165,7 @@ public final class SharedFileStore implements NodeStore {
   public void setClusterId(long clusterId) {
     stream.appendRepeatedRecord(RecordType.CLUSTER, 0, clusterId, 0);
     state.clusterId = clusterId;
-    checkpointer.requestCheckpoint(Priority.SOON);
+    checkpoints.requestCheckpoint(Priority.SOON);
   }
 
   @Override
@@ -166,10 +177,10 @@ public final class SharedFileStore implements NodeStore {
   public LogStore openLog(int logId) {
     SharedFileLog log = logs.get(logId);
     if (log == null) {
-      log = new SharedFileLog(this, state.openLog(logId));
+      log = new SharedFileLog(services, state.openLog(logId));
       logs.put(logId, log);
       // If the stream file is lost, only a checkpoint can tell that the log existed.
-      checkpointer.requestCheckpoint(Priority.SOON);
+      checkpoints.requestCheckpoint(Priority.SOON);
     }
     return log;
   }
@@ -181,7 +192,7 @@ public final class SharedFileStore implements NodeStore {
       stream.appendRepeatedRecord(RecordType.DELETE, logId, 0, 0);
       log.markDeleted();
       state.deleteLog(logId);
-      checkpointer.requestCheckpoint(Priority.SOON);
+      checkpoints.requestCheckpoint(Priority.SOON);
     }
   }
 
@@ -192,7 +203,7 @@ public final class SharedFileStore implements NodeStore {
 
   @Override
   public void flushWrites() {
-    checkpointer.startIfDue();
+    checkpointer.startCheckpointIfDue();
     stream.startRound();
   }
 
@@ -213,12 +224,12 @@ public final class SharedFileStore implements NodeStore {
 
   @Override
   public boolean isDiskFull() {
-    return !hasSpaceFor(0);
+    return space.isDiskFull();
   }
 
   @Override
   public long getFreeDiskBytes() {
-    return freeDiskBytes;
+    return space.getFreeBytes();
   }
 
   @Override
@@ -231,37 +242,25 @@ public final class SharedFileStore implements NodeStore {
     return state.resolveSuspectFiles().stream().map(dataFile -> dataFile.file.name()).toList();
   }
 
-  @Nullable SharedFileLog findLog(int logId) {
-    return logs.get(logId);
-  }
-
-  boolean hasSpaceFor(long byteCount) {
-    return freeDiskBytes - byteCount >= options.reservedDiskBytes();
-  }
-
-  boolean isFileFull(int length, int recordCount) {
-    return length >= options.dataFileBytes() || recordCount >= MAX_FILE_RECORD_COUNT;
-  }
-
-  void handleSync(long batchBytes) {
-    freeDiskBytes = Math.max(0, freeDiskBytes - batchBytes);
+  private void handleSync(long batchBytes) {
+    space.recordWrite(batchBytes);
     if (isIdle()) {
       tickTimer.setDelay(TICK_NANOS);
     }
     ticksSinceSync = 0;
     cache.evictBatches();
-    clientFinder.startTask();
+    services.clientFinder().startTask();
     getListener().handleSync();
   }
 
-  void handleCheckpoint() {
+  private void handleCheckpoint() {
     if (!stream.isStarted()) {
       stream.startWriting();
       getListener().handleSync();
     }
     hintMerger.startMerges();
-    clientMerger.startMerges();
-    clientExporter.handleCheckpoint();
+    services.clientMerger().startMerges();
+    services.clientExporter().handleCheckpoint();
     resumeBackgroundWork();
   }
 
@@ -274,51 +273,32 @@ public final class SharedFileStore implements NodeStore {
     tickTimer.setDelay(isIdle() && !isDiskFull() ? IDLE_TICK_NANOS : TICK_NANOS);
     logs.values().forEach(SharedFileLog::recordCommitOffset);
     stream.appendSyncProof();
-    if (compactor.isSpaceLow()) {
+    if (space.isSpaceLow()) {
       compactor.searchFiles();
     }
     resumeBackgroundWork();
     stream.startRound();
-    if (!measuringFreeBytes) {
-      measuringFreeBytes = true;
-      tasks.runTask(StorageExecutor.Lane.READER, directory::getFreeBytes, this::setFreeDiskBytes);
-    }
-  }
-
-  private void setFreeDiskBytes(long byteCount) {
-    measuringFreeBytes = false;
-    freeDiskBytes = byteCount;
+    space.startMeasurement();
   }
 
   private void resumeBackgroundWork() {
-    checkpointer.startIfDue();
-    copyWriter.startWrite();
+    checkpointer.startDueWrites();
     compactor.startNextFile();
     logs.values().forEach(SharedFileLog::continueRebuild);
   }
 
   private void scheduleFileChecks() {
-    long delayMs = (long) FILE_CHECK_DELAY_FACTOR * options.checkpointDelayMs();
-    scheduler.schedule(
-        TimeUnit.MILLISECONDS.toNanos(delayMs),
-        () -> {
-          compactor.searchFiles();
-          scrubber.startChecks();
-          adjustReserve();
-          scheduleFileChecks();
-        });
-  }
-
-  /** Allocates what compaction needs to free a disk that another program has filled. */
-  private void adjustReserve() {
-    long storedBytes = logs.values().stream().mapToLong(SharedFileLog::getStoredBytes).sum();
-    long targetBytes = Math.min(options.reservedDiskBytes(), storedBytes) / 2;
-    if (!isDiskFull()) {
-      tasks.runAction(
-          StorageExecutor.Lane.BACKGROUND,
-          () -> reservedSpace.adjustReserve(targetBytes),
-          () -> {});
-    }
+    runtime
+        .scheduler()
+        .schedule(
+            FILE_CHECK_DELAY_FACTOR * runtime.getCheckpointDelayNanos(),
+            () -> {
+              compactor.searchFiles();
+              scrubber.startChecks();
+              space.adjustReserve(
+                  logs.values().stream().mapToLong(SharedFileLog::getStoredBytes).sum());
+              scheduleFileChecks();
+            });
   }
 
   private Listener getListener() {

@@ -37,6 +37,12 @@ final class StoreState {
   /** Files that the last checkpoint may refer to, which are deleted after the next one. */
   final List<StoreFile> retiredFiles = new ArrayList<>();
 
+  /** Data files that no log refers to, and that the next checkpoint makes obsolete. */
+  final List<DataFile> retiredDataFiles = new ArrayList<>();
+
+  /** Data files that await their deletion. Every checkpoint lists them until then. */
+  final Set<StoreFile> obsoleteDataFiles = new LinkedHashSet<>();
+
   /** The format version of the checkpoint that recovery read. */
   int recoveredFormatVersion = Checkpoint.FORMAT_VERSION;
 

@@ -6,11 +6,12 @@ import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,9 @@ final class StreamWriter {
     }
   }
 
-  private final SharedFileStore store;
+  private final StoreRuntime runtime;
+  private final StoreState storeState;
+  private final LongConsumer syncHandler;
   private final ArrayDeque<PendingRepeat> pendingRepeats = new ArrayDeque<>();
   private DataFile dataFile;
   private int position;
@@ -90,9 +93,12 @@ final class StreamWriter {
   /** Nothing is written until a checkpoint has made the outcome of recovery durable. */
   private boolean started;
 
-  StreamWriter(SharedFileStore store, StoreState state) {
-    this.store = store;
-    this.dataFile = state.addDataFile(state.getFile(StoreFile.Kind.STREAM, state.streamNumber));
+  StreamWriter(StoreRuntime runtime, StoreState storeState, LongConsumer syncHandler) {
+    this.runtime = runtime;
+    this.storeState = storeState;
+    this.syncHandler = syncHandler;
+    this.dataFile =
+        storeState.addDataFile(storeState.getFile(StoreFile.Kind.STREAM, storeState.streamNumber));
   }
 
   DataFile getDataFile() {
@@ -127,7 +133,7 @@ final class StreamWriter {
 
   long getSyncDelayNanos() {
     Round oldest = runningRound != null ? runningRound : queuedRound;
-    return oldest == null ? 0 : store.scheduler.getMonotonicNanos() - oldest.firstChangeNanos;
+    return oldest == null ? 0 : runtime.scheduler().getMonotonicNanos() - oldest.firstChangeNanos;
   }
 
   /** Queues a batch, and returns its position in {@link #getDataFile}. */
@@ -158,7 +164,7 @@ final class StreamWriter {
   void appendSyncProof() {
     if (needsSyncProof) {
       boolean sharesRound = queuedRound != null;
-      appendRecord(RecordType.SYNCED, 0, store.state.computeEndDigest(), 0);
+      appendRecord(RecordType.SYNCED, 0, storeState.computeEndDigest(), 0);
       needsSyncProof = sharesRound;
     }
   }
@@ -166,11 +172,11 @@ final class StreamWriter {
   /** Continues the stream in a new file, unless the present one is empty. */
   void endFile() {
     if (position > 0) {
-      StoreFile nextFile = store.state.getFile(StoreFile.Kind.STREAM, ++store.state.streamNumber);
+      StoreFile nextFile = storeState.getFile(StoreFile.Kind.STREAM, ++storeState.streamNumber);
       addRepeats(0);
       addFrame(new Frame(RecordType.END, 0, getQueuedWrite().position, 0, 0));
       getQueuedWrite().nextFile = nextFile;
-      dataFile = store.state.addDataFile(nextFile);
+      dataFile = storeState.addDataFile(nextFile);
       position = 0;
       allocatedBytes = 0;
       recordCount = 0;
@@ -195,14 +201,16 @@ final class StreamWriter {
     queuedRound = null;
     runningRound = round;
     round.logs.forEach(SharedFileLog::handleRoundStart);
-    store.tasks.runAction(
-        Lane.WRITER,
-        () -> {
-          for (FileWrite write : round.writes) {
-            write.writeAndSync(store.directory);
-          }
-        },
-        () -> completeRound(round));
+    runtime
+        .tasks()
+        .runAction(
+            TaskQueue.WRITER,
+            () -> {
+              for (FileWrite write : round.writes) {
+                write.writeAndSync(runtime.directory());
+              }
+            },
+            () -> completeRound(round));
   }
 
   private void completeRound(Round round) {
@@ -210,13 +218,13 @@ final class StreamWriter {
     round.writes.forEach(write -> write.dataFile.length = write.endPosition);
     round.logs.forEach(SharedFileLog::handleRoundSync);
     round.callbacks.forEach(Runnable::run);
-    store.handleSync(round.batchBytes);
+    syncHandler.accept(round.batchBytes);
   }
 
   /** Adds what must precede the next record, and returns that record's synced position. */
   private int beginRecord() {
     // A checkpoint normally ends the file at half of this size.
-    if (position >= 2 * store.options.dataFileBytes()) {
+    if (position >= 2 * runtime.options().dataFileBytes()) {
       endFile();
     }
     addRepeats(REPEAT_DISTANCE_BYTES);
@@ -246,14 +254,14 @@ final class StreamWriter {
     write.endPosition = position;
     if (position > allocatedBytes) {
       int stepBytes = Math.clamp(position, MIN_ALLOCATION_BYTES, MAX_ALLOCATION_BYTES);
-      allocatedBytes = position + (int) Math.min(stepBytes, store.options.dataFileBytes());
+      allocatedBytes = position + (int) Math.min(stepBytes, runtime.options().dataFileBytes());
       write.newFileSize = allocatedBytes;
     }
   }
 
   private Round getQueuedRound() {
     if (queuedRound == null) {
-      queuedRound = new Round(store.scheduler.getMonotonicNanos());
+      queuedRound = new Round(runtime.scheduler().getMonotonicNanos());
     }
     return queuedRound;
   }

@@ -4,7 +4,7 @@ import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.io.IoErrors;
 import io.chainlog.storage.io.StorageExecutor;
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -41,9 +41,9 @@ final class TaskRunner {
     this.failureHandler = failureHandler;
   }
 
-  void runAction(Lane lane, Action task, Runnable callback) {
+  void runAction(TaskQueue taskQueue, Action task, Runnable callback) {
     runTask(
-        lane,
+        taskQueue,
         () -> {
           task.run();
           return task;
@@ -51,17 +51,18 @@ final class TaskRunner {
         _ -> callback.run());
   }
 
-  <T> void runTask(Lane lane, Task<T> task, Consumer<T> callback) {
-    new Execution<>(lane, task, callback, null).submitTask();
+  <T> void runTask(TaskQueue taskQueue, Task<T> task, Consumer<T> callback) {
+    new Execution<>(taskQueue, task, callback, null).submitTask();
   }
 
   /** Runs a task that reports a damaged file by throwing {@link MalformedDataException}. */
-  <T> void runRead(Lane lane, Task<T> task, Consumer<T> callback, Runnable damageHandler) {
-    new Execution<>(lane, task, callback, damageHandler).submitTask();
+  <T> void runRead(
+      TaskQueue taskQueue, Task<T> task, Consumer<T> callback, Runnable damageHandler) {
+    new Execution<>(taskQueue, task, callback, damageHandler).submitTask();
   }
 
   private final class Execution<T> {
-    private final Lane lane;
+    private final TaskQueue taskQueue;
     private final Task<T> task;
     private final Consumer<T> callback;
     private final @Nullable Runnable damageHandler;
@@ -69,8 +70,9 @@ final class TaskRunner {
     private @Nullable Throwable error;
     private long retryCount;
 
-    Execution(Lane lane, Task<T> task, Consumer<T> callback, @Nullable Runnable damageHandler) {
-      this.lane = lane;
+    Execution(
+        TaskQueue taskQueue, Task<T> task, Consumer<T> callback, @Nullable Runnable damageHandler) {
+      this.taskQueue = taskQueue;
       this.task = task;
       this.callback = callback;
       this.damageHandler = damageHandler;
@@ -79,12 +81,12 @@ final class TaskRunner {
     void submitTask() {
       if (isAllowed()) {
         error = null;
-        executor.submitTask(lane, this::executeTask, this::completeTask);
+        executor.submitTask(taskQueue, this::executeTask, this::completeTask);
       }
     }
 
     private boolean isAllowed() {
-      return !failed || lane == Lane.READER;
+      return !failed || taskQueue.isConcurrent();
     }
 
     private void executeTask() {
@@ -106,7 +108,7 @@ final class TaskRunner {
         if (++retryCount % RETRIES_PER_WARNING == RETRIES_PER_WARNING / 12) {
           LOGGER.warn(
               "a disk task of queue={} has failed retryCount={} times: {}",
-              lane,
+              taskQueue,
               retryCount,
               error.toString());
         }

@@ -3,6 +3,7 @@ package io.chainlog.storage.engine;
 import io.chainlog.storage.format.FileNumbers;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
+import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.HashSet;
@@ -34,8 +35,8 @@ final class UnusedFiles {
 
   /** Retires files, and moves the state's sequence numbers past those of all {@code files}. */
   void classifyFiles(List<StoreFile> files) {
-    state.retiredFiles.retainAll(new HashSet<>(files));
-    var knownFiles = new HashSet<>(state.retiredFiles);
+    state.obsoleteDataFiles.retainAll(new HashSet<>(files));
+    var knownFiles = new HashSet<StoreFile>();
     state.dataFiles.forEach(
         dataFile -> knownFiles.addAll(List.of(dataFile.file, dataFile.indexFile)));
     state.clients.getRuns().forEach(run -> knownFiles.addAll(run.listCopies()));
@@ -50,8 +51,12 @@ final class UnusedFiles {
         continue;
       }
       long sequence = FileNumbers.getSequence(file.number());
-      if (!file.isDataFile() || isCreatedAfterCheckpoint(file) || isEmpty(file)) {
+      if (!file.isDataFile()) {
         state.retiredFiles.add(file);
+      } else if (state.obsoleteDataFiles.contains(file)
+          || isCreatedAfterCheckpoint(file)
+          || isEmpty(file)) {
+        state.retiredDataFiles.add(new DataFile(file));
       } else {
         keepForeignFile(
             file,

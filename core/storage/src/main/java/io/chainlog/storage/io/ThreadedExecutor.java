@@ -11,14 +11,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** Runs each lane on its own threads, which start on first use. */
+/** Runs each queue on its own threads, which start on first use. */
 public final class ThreadedExecutor implements StorageExecutor, Closeable {
   private static final int READER_THREAD_COUNT = 8;
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
   private static final long MAX_READ_RESULT_BYTES = 1 << 20;
 
-  private final Map<Lane, ThreadPoolExecutor> pools = new EnumMap<>(Lane.class);
+  private final Map<TaskQueue, ThreadPoolExecutor> pools = new EnumMap<>(TaskQueue.class);
   private final Executor coreThread;
 
   /** A read holds a permit until its completion has run, so readers cannot outrun a busy core. */
@@ -44,18 +44,18 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
   }
 
   @Override
-  public void submitTask(Lane lane, Runnable task, Runnable completion) {
-    getPool(lane)
+  public void submitTask(TaskQueue taskQueue, Runnable task, Runnable completion) {
+    getPool(taskQueue)
         .execute(
             () -> {
-              if (lane == Lane.READER && !closed) {
+              if (taskQueue == TaskQueue.READER && !closed) {
                 readPermits.acquireUninterruptibly();
               }
               if (!closed) {
                 task.run();
               }
               if (!closed) {
-                coreThread.execute(() -> completeTask(lane, completion));
+                coreThread.execute(() -> completeTask(taskQueue, completion));
               }
             });
   }
@@ -66,8 +66,8 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
     closed = true;
     readPermits.release(READER_THREAD_COUNT);
     try {
-      for (Lane lane : Lane.values()) {
-        ThreadPoolExecutor pool = getPool(lane);
+      for (TaskQueue taskQueue : TaskQueue.values()) {
+        ThreadPoolExecutor pool = getPool(taskQueue);
         pool.shutdown();
         pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       }
@@ -76,20 +76,20 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
     }
   }
 
-  private void completeTask(Lane lane, Runnable completion) {
+  private void completeTask(TaskQueue taskQueue, Runnable completion) {
     completion.run();
-    if (lane == Lane.READER) {
+    if (taskQueue == TaskQueue.READER) {
       readPermits.release();
     }
   }
 
-  private synchronized ThreadPoolExecutor getPool(Lane lane) {
-    return pools.computeIfAbsent(lane, ThreadedExecutor::createPool);
+  private synchronized ThreadPoolExecutor getPool(TaskQueue taskQueue) {
+    return pools.computeIfAbsent(taskQueue, ThreadedExecutor::createPool);
   }
 
-  private static ThreadPoolExecutor createPool(Lane lane) {
-    int threadCount = lane == Lane.READER ? READER_THREAD_COUNT : 1;
-    String namePrefix = "storage-" + lane.name().toLowerCase(Locale.ROOT) + "-";
+  private static ThreadPoolExecutor createPool(TaskQueue taskQueue) {
+    int threadCount = taskQueue.isConcurrent() ? READER_THREAD_COUNT : 1;
+    String namePrefix = "storage-" + taskQueue.name().toLowerCase(Locale.ROOT) + "-";
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,

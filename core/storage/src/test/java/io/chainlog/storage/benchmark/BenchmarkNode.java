@@ -30,6 +30,8 @@ final class BenchmarkNode implements Scheduler, NodeStore.Listener, AutoCloseabl
     }
   }
 
+  static final String NODE_ID = "benchmark";
+
   final NodeStore store;
 
   private final DelayQueue<Task> tasks = new DelayQueue<>();
@@ -38,8 +40,7 @@ final class BenchmarkNode implements Scheduler, NodeStore.Listener, AutoCloseabl
 
   BenchmarkNode(Path path, StorageOptions options) throws IOException {
     directory = DiskDirectory.openDirectory(path);
-    store =
-        SharedFileStore.openStore("benchmark", directory, executor, this, options, new Random());
+    store = SharedFileStore.openStore(NODE_ID, directory, executor, this, options, new Random());
     store.setListener(this);
     runUntil(() -> !store.isWriterBusy());
   }

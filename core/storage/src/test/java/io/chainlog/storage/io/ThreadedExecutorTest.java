@@ -2,7 +2,7 @@ package io.chainlog.storage.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.storage.io.StorageExecutor.Lane;
+import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ final class ThreadedExecutorTest {
     try (var executor = new ThreadedExecutor(completions::add, 64 << 20)) {
       for (int index = 0; index < READ_COUNT; index++) {
         executor.submitTask(
-            Lane.READER,
+            TaskQueue.READER,
             resultCount::incrementAndGet,
             () -> assertThat(resultCount.getAndDecrement()).isBetween(1, 4));
       }

@@ -31,7 +31,7 @@ final class SimulatedDisk implements StorageDirectory, StorageExecutor {
   private final SimulatedProcess process;
   private final SimulatedNode node;
   private final MemoryDirectory directory;
-  private final Map<Lane, ArrayDeque<Task>> lanes = new EnumMap<>(Lane.class);
+  private final Map<TaskQueue, ArrayDeque<Task>> queues = new EnumMap<>(TaskQueue.class);
 
   SimulatedDisk(EventLoop loop, SimulatedProcess process, SimulatedNode node) {
     this.loop = loop;
@@ -41,11 +41,11 @@ final class SimulatedDisk implements StorageDirectory, StorageExecutor {
   }
 
   @Override
-  public void submitTask(Lane lane, Runnable work, Runnable completion) {
+  public void submitTask(TaskQueue taskQueue, Runnable work, Runnable completion) {
     ArrayDeque<Task> queue =
-        lane == Lane.READER
+        taskQueue.isConcurrent()
             ? new ArrayDeque<>(1)
-            : lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>());
+            : queues.computeIfAbsent(taskQueue, _ -> new ArrayDeque<>());
     queue.add(new Task(work, completion));
     if (queue.size() == 1) {
       startFirstTask(queue);
