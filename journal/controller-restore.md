@@ -48,11 +48,36 @@ They were keyed by topic name and index, so a new topic with a lost name inherit
 The key alone is not enough: a running reader would save its old offset under the new id. A store therefore pins each log's id
 at first use. `CheckpointStoreTest` covers both cases.
 
+## Rebuilding from the nodes
+
+The first release left four holes, and reproductions on real processes lost data or stopped the cluster through each.
+
+| Hole | Fix |
+| --- | --- |
+| Controllers on empty disks formed a new cluster, and every node exited. | Nodes store a catalog, and adoption also takes the cluster id. |
+| Nothing waited for a stopped node that had joined after the backup. | The catalog lists it. A log without any replica needs an accepted loss. |
+| Adoption patched the stale table, so a stale trim offset or a node's newer limit survived. | It builds every log record anew and publishes the whole table. |
+| One node of a restore drill halted production for good. | Leadership ids, below. |
+
+What nodes store, reasoned and not measured:
+
+| Option | Result |
+| --- | --- |
+| The whole table | Rejected: every failover and trim would cost a sync on 300 nodes. |
+| A record in the log stream | Rejected: it needs checkpoint support, for data that has a copy on every node. |
+| One file, rewritten for a new topic, node, accepted loss or leader | Chosen. |
+
+A drill's node and a node that is ahead of rolled-back controllers look alike: both know higher epochs. The first guess was
+to ignore a process whose node id has a live owner. It fails when the real node is down. With leadership ids, a node that is
+ahead *under a known leader* proves lost decisions, and halts the leader. A node under an unknown leader proves only a fork. Every
+running node learns of every election, so after a rollback most nodes are on the other branch, and in a drill few are. The
+majority decides, and that halt is not stored, so it ends by itself.
+
+The simulator broke the first version in 20 of 261 seeds: to a deposed leader, every node has an unknown leader, and it rejected
+them. A rejection now waits until a later command of that leader has committed.
+
 ## Not solved
 
-- A stopped node that joined after the restored log ended is unknown, so nothing waits for it.
-- Copying old directories back to all controllers, without `controller restore`, is noticed only through a node that knows more.
-- If every node that knew the newest logs is lost, adoption cannot see their ids, and a new topic gets them again. With the same
-  name and index too, such a log inherits the lost log's checkpoints.
-- Checkpoints do not follow a log to its `adopted-` name. Storing topic names on the nodes would
-  remove the `adopted-` topics altogether, at the cost of a new record in the storage format.
+- Copying old directories back to all controllers, without `controller restore`, is noticed only through nodes that know more.
+- A node that joined after the backup is unknown if every node that stored it is also lost. The preview says that entries which
+  the listed nodes lack are lost.

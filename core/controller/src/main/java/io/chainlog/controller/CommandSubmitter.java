@@ -1,42 +1,68 @@
 package io.chainlog.controller;
 
+import io.chainlog.controller.retention.ClockEstimator;
+import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.PublishedState;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.StateCodec;
-import io.chainlog.protocol.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Submits the commands of one leadership, and tracks which have committed. At most one command with
- * changes is in flight, because each is conditional on the revision before it. No-ops are
- * independent of it, so they never delay a decision.
+ * Submits the commands of one leadership, and tracks which have committed. Decisions about distinct
+ * logs can be in flight together; any other decision is in flight alone. No-ops are independent of
+ * both, so they never delay a decision.
  */
 final class CommandSubmitter {
+  /** Well below the consensus library's limit for one entry. */
+  static final int MAX_COMMAND_BYTES = 1 << 20;
+
   private static final long CONFIRMATION_INTERVAL_MS = 140;
   private static final long RESUBMIT_TIMEOUT_MS = 500;
 
-  /** {@code callback} learns whether the changes were applied. */
-  private record PendingDecision(Command command, Consumer<Boolean> callback) {}
+  /** The pipeline drains after this many decisions, so that other kinds of decision get a turn. */
+  private static final int MAX_PIPELINED_DECISIONS = 4;
 
-  private final Scheduler scheduler;
+  private static final class PendingDecision {
+    final Command command;
+    final List<Change> remainingChanges;
+
+    /** Learns whether the changes were applied. */
+    final Consumer<Boolean> callback;
+
+    long submitTimeMs;
+
+    PendingDecision(
+        Command command, List<Change> remainingChanges, Consumer<Boolean> callback, long nowMs) {
+      this.command = command;
+      this.remainingChanges = remainingChanges;
+      this.callback = callback;
+      submitTimeMs = nowMs;
+    }
+  }
+
   private final ControllerEnvironment environment;
   private final ClusterState state;
+  private final ClockEstimator clock;
   private final long leadershipId;
   private final PublishedState published;
+  private final List<PendingDecision> pendingDecisions = new ArrayList<>();
+  private int pipelinedCount;
   private long submitTimeMs;
   private long commitTimeMs;
-  private long decisionTimeMs;
-  private @Nullable PendingDecision pendingDecision;
 
-  CommandSubmitter(Scheduler scheduler, ControllerEnvironment environment, ClusterState state) {
-    this.scheduler = scheduler;
+  CommandSubmitter(
+      ControllerEnvironment environment,
+      ClusterState state,
+      PublishedState published,
+      ClockEstimator clock) {
     this.environment = environment;
     this.state = state;
-    published = new PublishedState(state.getTable());
+    this.published = published;
+    this.clock = clock;
     leadershipId = environment.generateRandomLong();
   }
 
@@ -45,33 +71,73 @@ final class CommandSubmitter {
       List<Command.CommitOffset> commitOffsets,
       long nowMs,
       Consumer<Boolean> callback) {
-    var command =
-        new Command(
-            leadershipId,
-            published.allocateSequence(),
-            state.getRevision(),
-            scheduler.getWallClockMillis(),
-            changes,
-            commitOffsets);
     if (!changes.isEmpty()) {
-      pendingDecision = new PendingDecision(command, callback);
-      decisionTimeMs = nowMs;
+      pipelinedCount = hasPendingDecision() ? pipelinedCount + 1 : 1;
     }
-    submitTimeMs = nowMs;
-    environment.submitCommand(StateCodec.encodeCommand(command));
+    boolean changesOnlyLogs = changes.stream().allMatch(Change.PutLog.class::isInstance);
+    submitPart(
+        changesOnlyLogs ? Command.Scope.LOGS : Command.Scope.CLUSTER,
+        changes,
+        commitOffsets,
+        nowMs,
+        callback);
   }
 
-  void submitNoOp(long nowMs) {
-    submitChanges(List.of(), List.of(), nowMs, _ -> {});
+  void submitChanges(List<Change> changes, long nowMs) {
+    submitChanges(changes, List.of(), nowMs, _ -> {});
+  }
+
+  /** Submits as many of the changes as fit one command. {@code finalScope} applies if all do. */
+  private void submitPart(
+      Command.Scope finalScope,
+      List<Change> changes,
+      List<Command.CommitOffset> commitOffsets,
+      long nowMs,
+      Consumer<Boolean> callback) {
+    long sequence = published.allocateSequence();
+    long timeMs = clock.getTimeMs(nowMs);
+    // The recorded time stays behind until the suspensions that its gap calls for have committed.
+    boolean recordsTime =
+        clock.getEstimate().hostCount() > 0
+            && RetentionRules.planSuspensions(state, timeMs).isEmpty();
+    var partScope =
+        finalScope == Command.Scope.LAST_PART
+            ? Command.Scope.MIDDLE_PART
+            : Command.Scope.FIRST_PART;
+    for (int count = changes.size(); ; count /= 2) {
+      var command =
+          new Command(
+              leadershipId,
+              sequence,
+              state.getRevision(),
+              timeMs,
+              changes.subList(0, count),
+              commitOffsets,
+              count == changes.size() ? finalScope : partScope,
+              recordsTime);
+      byte[] bytes = StateCodec.encodeCommand(command);
+      if (bytes.length <= MAX_COMMAND_BYTES || count <= 1) {
+        if (count > 0) {
+          pendingDecisions.add(
+              new PendingDecision(
+                  command, changes.subList(count, changes.size()), callback, nowMs));
+        }
+        submitTimeMs = nowMs;
+        environment.submitCommand(bytes);
+        return;
+      }
+    }
   }
 
   void handleTick(long nowMs) {
-    if (pendingDecision != null && nowMs - decisionTimeMs >= RESUBMIT_TIMEOUT_MS) {
-      decisionTimeMs = nowMs;
-      environment.submitCommand(StateCodec.encodeCommand(pendingDecision.command()));
+    for (PendingDecision decision : pendingDecisions) {
+      if (nowMs - decision.submitTimeMs >= RESUBMIT_TIMEOUT_MS) {
+        decision.submitTimeMs = nowMs;
+        environment.submitCommand(StateCodec.encodeCommand(decision.command));
+      }
     }
     if (nowMs - submitTimeMs >= CONFIRMATION_INTERVAL_MS) {
-      submitNoOp(nowMs);
+      submitChanges(List.of(), nowMs);
     }
   }
 
@@ -84,30 +150,43 @@ final class CommandSubmitter {
     published.publishCommit(committedSequence, state.getTable());
   }
 
-  /** Ends the pending decision, because {@code applied} has used up its base revision. */
-  void resolveDecision(@Nullable Command applied) {
-    PendingDecision decision = pendingDecision;
-    pendingDecision = null;
-    if (decision != null) {
-      decision
-          .callback()
-          .accept(
-              applied != null
-                  && applied.leadershipId() == leadershipId
-                  && applied.sequence() == decision.command().sequence());
+  /** Ends or continues each pending decision that {@code accepted} is, or has invalidated. */
+  void resolveDecisions(Command accepted, long nowMs) {
+    for (PendingDecision decision : List.copyOf(pendingDecisions)) {
+      if (state.acceptsCommand(decision.command)) {
+        continue;
+      }
+      pendingDecisions.remove(decision);
+      boolean isAccepted =
+          accepted.leadershipId() == leadershipId
+              && accepted.sequence() == decision.command.sequence();
+      if (isAccepted && !decision.remainingChanges.isEmpty()) {
+        submitPart(
+            Command.Scope.LAST_PART,
+            decision.remainingChanges,
+            List.of(),
+            nowMs,
+            decision.callback);
+      } else {
+        decision.callback.accept(isAccepted);
+      }
+    }
+  }
+
+  void abandonDecisions() {
+    while (hasPendingDecision()) {
+      pendingDecisions.removeFirst().callback.accept(false);
     }
   }
 
   boolean hasPendingDecision() {
-    return pendingDecision != null;
+    return !pendingDecisions.isEmpty();
   }
 
-  PublishedState getPublishedState() {
-    return published;
-  }
-
-  long getCommittedSequence() {
-    return published.getCommittedSequence();
+  /** Returns whether a decision about other logs may follow the pending ones. */
+  boolean canPipeline() {
+    return pipelinedCount < MAX_PIPELINED_DECISIONS
+        && pendingDecisions.getFirst().command.scope() == Command.Scope.LOGS;
   }
 
   /** Returns when a command of this leadership last committed. */

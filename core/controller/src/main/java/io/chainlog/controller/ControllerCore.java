@@ -2,16 +2,19 @@ package io.chainlog.controller;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.admin.RequestCounts;
+import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.Snapshot;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.Scheduler;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,13 +70,18 @@ public final class ControllerCore {
   }
 
   /** Calls {@code callback} exactly once, possibly before it returns or in the background. */
-  public void handleAdmin(AdminRequest request, Consumer<AdminResponse> callback) {
+  public void handleAdmin(AdminCall call, Consumer<AdminResponse> callback) {
     requestCounts.countAdminRequest();
     if (leadership == null) {
-      callback.accept(Leadership.createUnavailable("this controller is not the leader"));
+      callback.accept(AdminQueue.createUnavailable("this controller is not the leader"));
     } else {
-      leadership.handleAdmin(request, callback);
+      leadership.handleAdmin(call, callback);
     }
+  }
+
+  /** Handles a request that has no condition. */
+  public void handleAdmin(AdminRequest request, Consumer<AdminResponse> callback) {
+    handleAdmin(new AdminCall(request), callback);
   }
 
   /** Applies the next committed entry of the consensus log. */
@@ -82,9 +90,10 @@ public final class ControllerCore {
   }
 
   public void applyCommand(Command command) {
-    boolean hasChangedState = state.applyCommand(command);
+    boolean isAccepted = state.acceptsCommand(command);
+    List<Change> changes = state.applyCommand(command);
     if (leadership != null) {
-      leadership.handleCommit(command, hasChangedState);
+      leadership.handleCommit(command, isAccepted, changes);
     }
   }
 

@@ -3,25 +3,32 @@ package io.chainlog.controller;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.controller.admin.AdminHistory;
 import io.chainlog.controller.admin.AdminOutcome;
 import io.chainlog.controller.admin.AdminPlanner;
+import io.chainlog.controller.admin.HaltOperations;
 import io.chainlog.controller.admin.RequestCounts;
 import io.chainlog.controller.admin.StaleStateGuard;
 import io.chainlog.controller.admin.StatusBuilder;
+import io.chainlog.controller.retention.ClockEstimator;
+import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.NodeRegistry;
+import io.chainlog.controller.session.PublishedState;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
 import io.chainlog.protocol.Scheduler;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One period in which this controller leads. It decides nothing until one of its own commands has
- * committed, which proves that it has applied all commands of earlier leaders.
+ * One period in which this controller leads. It decides nothing until its {@link
+ * Change.StartLeadership} has applied, which proves that it has all commands of earlier leaders.
  */
 final class Leadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
@@ -42,27 +49,39 @@ final class Leadership {
   /** A leader without a commit for this long may have been deposed, and answers no operator. */
   private static final long MAJORITY_TIMEOUT_MS = 2000;
 
-  private static final int MAX_QUEUED_ADMIN_REQUESTS = 256;
+  /** After this long without a leader, no head admits appends, and the cluster may be a copy. */
+  private static final long COLD_START_GAP_MS = 3000;
 
   private record EarlyPoll(PollConnection connection, Poll poll) {}
 
-  private record QueuedRequest(AdminRequest request, Consumer<AdminResponse> callback) {}
+  /**
+   * Waits until the command with {@code sequence} commits: to a deposed leader, every node has
+   * another history.
+   */
+  private record PendingRejection(
+      long sequence, PollConnection connection, PollReply.Rejected reply) {}
 
   private final Scheduler scheduler;
   private final ControllerEnvironment environment;
   private final ClusterState state;
+  private final PublishedState published;
+  private final ClockEstimator clock;
   private final CommandSubmitter submitter;
   private final Map<NodeIdentity, EarlyPoll> earlyPolls = new LinkedHashMap<>();
-  private final Deque<QueuedRequest> adminRequests = new ArrayDeque<>();
+  private final SequencedMap<NodeIdentity, PendingRejection> pendingRejections =
+      new LinkedHashMap<>();
+  private final AdminQueue adminQueue;
   private final RequestCounts requestCounts;
   private final StaleStateGuard guard;
 
-  /** Null until the first command has committed and the cluster has an id. */
-  private @Nullable DecisionMaker decisionMaker;
+  /** Null until the leadership has started. */
+  private @Nullable Reconciler reconciler;
+
+  /** Operators and the reconciler alternate, so that neither starves the other. */
+  private boolean isOperatorTurn;
 
   private boolean hasEnded;
   private long eventTimeMs;
-
   private long pushedVersion;
 
   Leadership(
@@ -75,175 +94,209 @@ final class Leadership {
     this.state = state;
     this.requestCounts = requestCounts;
     guard = new StaleStateGuard(state);
-    submitter = new CommandSubmitter(scheduler, environment, state);
+    published = new PublishedState(state.getTable(), scheduler::getMonotonicNanos);
+    clock = new ClockEstimator(scheduler::getWallClockMillis);
+    submitter = new CommandSubmitter(environment, state, published, clock);
+    adminQueue = new AdminQueue(submitter, this::planCall);
   }
 
   void startLeadership() {
-    submitter.submitNoOp(readClockMs());
+    submitStart(readClockMs());
     scheduler.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::handleTick);
   }
 
   void endLeadership() {
     hasEnded = true;
-    if (decisionMaker != null) {
-      decisionMaker.getRegistry().revokeResponders();
+    if (reconciler != null) {
+      reconciler.getRegistry().revokeResponders();
     }
-    submitter.resolveDecision(null);
-    failQueuedRequests("the leader changed");
-  }
-
-  private void failQueuedRequests(String message) {
-    while (!adminRequests.isEmpty()) {
-      adminRequests.removeFirst().callback().accept(createUnavailable(message));
-    }
+    submitter.abandonDecisions();
+    adminQueue.abandonCalls();
   }
 
   boolean isReady() {
-    return decisionMaker != null;
+    return reconciler != null;
   }
 
   void handlePoll(PollConnection connection, Poll poll) {
-    if (decisionMaker == null) {
+    if (reconciler == null) {
       earlyPolls.put(poll.node().identity(), new EarlyPoll(connection, poll));
       return;
     }
     long nowMs = readClockMs();
-    recordPoll(decisionMaker.getRegistry(), connection, poll, nowMs);
+    recordPoll(connection, poll, nowMs);
     decideNext(nowMs);
   }
 
-  private void recordPoll(NodeRegistry registry, PollConnection connection, Poll poll, long nowMs) {
+  private void recordPoll(PollConnection connection, Poll received, long nowMs) {
+    Poll poll = received.omitReplicas(state::isLogDeleted);
     NodeIdentity identity = poll.node().identity();
+    NodeRegistry registry = getReconciler().getRegistry();
     String rejection = registry.findRejection(poll, nowMs);
-    if (rejection != null) {
-      LOGGER.warn("Rejected a node: {}", rejection);
-      connection.sendReply(new PollReply.Rejected(identity.incarnation(), rejection));
+    PollReply refusal =
+        rejection != null
+            ? new PollReply.Rejected(identity.incarnation(), rejection)
+            : guard.examinePoll(poll, registry.hasOtherLiveOwner(identity, nowMs), nowMs);
+    followHalt(nowMs);
+    if (refusal instanceof PollReply.Rejected rejected) {
+      if (!pendingRejections.containsKey(identity)) {
+        pendingRejections.put(
+            identity, new PendingRejection(published.getNextSequence(), connection, rejected));
+        submitter.submitChanges(List.of(), nowMs);
+      }
       return;
     }
-    boolean wasHalted = guard.isHalted();
-    guard.recordPoll(poll, nowMs);
-    if (!guard.isHalted()) {
-      registry.handlePoll(connection, poll, nowMs);
-      return;
+    clock.recordPoll(poll, nowMs);
+    published.publishClock(clock.getEstimate());
+    if (refusal == null) {
+      getReconciler().getRegistry().handlePoll(connection, poll, nowMs);
+    } else {
+      connection.sendReply(refusal);
     }
-    if (!wasHalted) {
+  }
+
+  private void sendConfirmedRejections() {
+    while (!pendingRejections.isEmpty()
+        && pendingRejections.firstEntry().getValue().sequence()
+            <= published.getCommittedSequence()) {
+      PendingRejection rejection = pendingRejections.pollFirstEntry().getValue();
+      LOGGER.warn("Rejected a node: {}", rejection.reply().reason());
+      rejection.connection().sendReply(rejection.reply());
+    }
+  }
+
+  /** A halt ends all sessions for good, so its end needs a new reconciler. */
+  private void followHalt(long nowMs) {
+    NodeRegistry registry = getReconciler().getRegistry();
+    if (guard.isHalted() && !registry.isRevoked()) {
       registry.revokeResponders();
+    } else if (!guard.isHalted() && registry.isRevoked()) {
+      reconciler = new Reconciler(state, published, nowMs);
     }
-    connection.sendReply(new PollReply.Halted());
   }
 
   void handleConnectionClose(PollConnection connection) {
     earlyPolls.values().removeIf(early -> early.connection().equals(connection));
-    if (decisionMaker != null) {
-      decisionMaker.getRegistry().handleConnectionClose(connection);
+    if (reconciler != null) {
+      reconciler.getRegistry().handleConnectionClose(connection);
       decideNext(readClockMs());
     }
   }
 
-  void handleAdmin(AdminRequest request, Consumer<AdminResponse> callback) {
+  void handleAdmin(AdminCall call, Consumer<AdminResponse> callback) {
     long nowMs = readClockMs();
-    if (decisionMaker == null || nowMs - submitter.getCommitTimeMs() > MAJORITY_TIMEOUT_MS) {
-      callback.accept(createUnavailable("the controller leader has not confirmed its majority"));
-    } else if (request instanceof AdminRequest.GetStatus(long afterSequence)) {
-      var builder =
-          new StatusBuilder(
-              state, decisionMaker.getObserver(), guard, requestCounts, afterSequence, nowMs);
-      List<ControllerStatus> controllers = environment.getControllers();
-
-      environment.runInBackground(
-          () -> callback.accept(new AdminResponse.Status(builder.buildStatus(controllers))));
-    } else if (guard.isHalted()) {
-      submitOutcome(
-          guard.planRequest(request, nowMs, scheduler.getWallClockMillis()), callback, nowMs);
-    } else if (adminRequests.size() == MAX_QUEUED_ADMIN_REQUESTS) {
-      callback.accept(createUnavailable(MAX_QUEUED_ADMIN_REQUESTS + " admin requests are queued"));
-    } else {
-      adminRequests.add(new QueuedRequest(request, callback));
-      decideNext(nowMs);
+    if (reconciler == null || nowMs - submitter.getCommitTimeMs() > MAJORITY_TIMEOUT_MS) {
+      callback.accept(
+          AdminQueue.createUnavailable("the controller leader has not confirmed its majority"));
+      return;
+    }
+    switch (call.request()) {
+      case AdminRequest.GetStatus(long afterSequence) -> {
+        var builder =
+            new StatusBuilder(
+                state, reconciler.getObserver(), guard, clock, requestCounts, afterSequence, nowMs);
+        List<ControllerStatus> controllers = environment.getControllers();
+        environment.runInBackground(
+            () -> callback.accept(new AdminResponse.Status(builder.buildStatus(controllers))));
+      }
+      case AdminRequest.GetRevision _ ->
+          callback.accept(
+              new AdminResponse.Revision(state.getAdminRevision(), clock.getTimeMs(nowMs)));
+      case AdminRequest.GetHistory _ ->
+          callback.accept(new AdminResponse.History(state.getAdminChanges()));
+      default -> {
+        adminQueue.addCall(call, callback, nowMs);
+        decideNext(nowMs);
+      }
     }
   }
 
-  /** Follows the application of a command. {@code hasChangedState} tells if its changes applied. */
-  void handleCommit(Command command, boolean hasChangedState) {
+  private AdminOutcome planCall(AdminCall call, long nowMs) {
+    long timeMs = clock.getTimeMs(nowMs);
+    return new AdminHistory(state)
+        .planCall(
+            call,
+            timeMs,
+            request ->
+                guard.isHalted() && !(request instanceof AdminRequest.ReplaceController)
+                    ? new HaltOperations(state, guard, nowMs)
+                        .planRequest(request, timeMs, environment::generateRandomLong)
+                    : new AdminPlanner(
+                            state,
+                            getReconciler().getObserver(),
+                            environment::generateRandomLong,
+                            nowMs)
+                        .planRequest(request));
+  }
+
+  /** Follows the application of a command, which has put {@code changes} into effect. */
+  void handleCommit(Command command, boolean isAccepted, List<Change> changes) {
     long nowMs = readClockMs();
-    DecisionMaker maker = decisionMaker;
-    if (maker != null && guard.handleCommit(environment.getRestoreId(), nowMs)) {
-      decisionMaker = new DecisionMaker(state, submitter.getPublishedState(), nowMs);
-      maker = null;
-    }
-    if (hasChangedState && maker != null) {
-      for (Change change : command.changes()) {
-        maker.handleChange(change, nowMs);
+    if (reconciler != null) {
+      if (!guard.isHalted()) {
+        for (Change change : changes) {
+          reconciler.handleChange(change, nowMs);
+        }
+      } else if (!changes.isEmpty()) {
+        reconciler = new Reconciler(state, published, nowMs);
       }
+      guard.handleCommit(environment.getRestoreId(), nowMs);
+      followHalt(nowMs);
     }
     // A process that the command has replaced is no longer answered when the commit is published.
     submitter.recordCommit(command, nowMs);
-    if (hasChangedState) {
-      if (maker != null) {
-        publishChanges(maker, command);
+    sendConfirmedRejections();
+    if (reconciler != null) {
+      if (state.getTableVersion() > pushedVersion) {
+        pushedVersion = state.getTableVersion();
+        reconciler.getRegistry().pushUpdates(changes);
       }
-      submitter.resolveDecision(command);
+      changes.forEach(ChangeLogger::logChange);
     }
-    if (decisionMaker == null && submitter.getCommittedSequence() > 0) {
-      becomeReady(nowMs);
+    if (isAccepted) {
+      submitter.resolveDecisions(command, nowMs);
     }
     decideNext(nowMs);
   }
 
-  private void publishChanges(DecisionMaker maker, Command command) {
-    if (state.getTableVersion() > pushedVersion) {
-      pushedVersion = state.getTableVersion();
-      maker.getRegistry().pushUpdates(command.changes());
-    }
-    for (Change change : command.changes()) {
-      if (change instanceof Change.PutLog put && put.cause() != null) {
-        LOGGER.info(
-            "Log {} epoch {} {} {}: {}",
-            put.log().formatName(),
-            put.log().chain().epoch(),
-            put.cause().kind(),
-            put.log().getMemberIds(),
-            put.cause().reason());
-      }
-    }
+  private void submitStart(long nowMs) {
+    var changes = new ArrayList<>(planSettings());
+    changes.add(new Change.StartLeadership(environment.generateRandomLong()));
+    submitter.submitChanges(
+        changes,
+        List.of(),
+        nowMs,
+        isApplied -> {
+          if (isApplied) {
+            becomeReady(eventTimeMs);
+          } else if (!hasEnded) {
+            submitStart(eventTimeMs);
+          }
+        });
   }
 
   private void becomeReady(long nowMs) {
-    if (state.getSettings().clusterId() == 0) {
-      updateSettings(nowMs);
-      return;
+    reconciler = new Reconciler(state, published, nowMs);
+    if (clock.getTimeMs(nowMs) - state.getRecordedTimeMs() >= COLD_START_GAP_MS) {
+      reconciler.getRegistry().expectColdStart();
     }
-    decisionMaker = new DecisionMaker(state, submitter.getPublishedState(), nowMs);
-
-    guard.handleCommit(environment.getRestoreId(), nowMs);
+    guard.startObservation(environment.getRestoreId(), nowMs);
+    followHalt(nowMs);
     LOGGER.info("Leading with table version {}", state.getTableVersion());
-    for (EarlyPoll early : earlyPolls.values()) {
-      recordPoll(decisionMaker.getRegistry(), early.connection(), early.poll(), nowMs);
-    }
+    earlyPolls.values().forEach(early -> recordPoll(early.connection(), early.poll(), nowMs));
     earlyPolls.clear();
   }
 
   /** Gives a new cluster its id, and keeps the table's controller addresses current. */
-  private void updateSettings(long nowMs) {
+  private List<Change> planSettings() {
     ClusterSettings settings = state.getSettings();
-    var next =
-        new ClusterSettings(
+    ClusterSettings next =
+        settings.withControllers(
             settings.clusterId() != 0
                 ? settings.clusterId()
                 : environment.generateRandomLong() >>> 1 | 1,
-            environment.getControllers().stream().map(ControllerStatus::address).toList(),
-            settings.copyLimitBytesPerSecond(),
-            settings.restore());
-    if (!next.equals(settings) && !submitter.hasPendingDecision() && !guard.isHalted()) {
-      submitter.submitChanges(List.of(new Change.PutSettings(next)), List.of(), nowMs, _ -> {});
-    }
-  }
-
-  private void updateHalt(long nowMs) {
-    List<Change> changes = guard.isHalted() ? guard.planChanges(nowMs) : List.of();
-    if (!changes.isEmpty() && !submitter.hasPendingDecision()) {
-      submitter.submitChanges(changes, List.of(), nowMs, _ -> {});
-    }
+            environment.getControllers().stream().map(ControllerStatus::address).toList());
+    return next.equals(settings) ? List.of() : List.of(new Change.PutSettings(next));
   }
 
   private void handleTick() {
@@ -252,64 +305,51 @@ final class Leadership {
     }
     scheduler.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::handleTick);
     long nowMs = readClockMs();
-    if (decisionMaker != null) {
-      decisionMaker.handleTick(nowMs);
-      updateSettings(nowMs);
-      updateHalt(nowMs);
+    if (reconciler != null) {
+      clock.handleTick(nowMs);
+      published.publishClock(clock.getEstimate());
+      reconciler.handleTick(nowMs);
+      submitIfIdle(guard.isHalted() ? guard.planChanges(nowMs) : planSettings(), nowMs);
       decideNext(nowMs);
     }
     submitter.handleTick(nowMs);
   }
 
-  /** Submits the next command with changes, if none is in flight. Repairs go before operators. */
   private void decideNext(long nowMs) {
-    if (guard.isHalted()) {
-      failQueuedRequests("the controller leader has stopped deciding");
+    if (reconciler == null) {
       return;
     }
-    if (decisionMaker == null || submitter.hasPendingDecision()) {
-      return;
+    if (isOperatorTurn && !submitter.hasPendingDecision()) {
+      isOperatorTurn = false;
+      adminQueue.submitCalls(nowMs);
     }
-    DecisionMaker.Decision decision = decisionMaker.makeDecision(nowMs);
-    if (!decision.changes().isEmpty() || !decision.commitOffsets().isEmpty()) {
-      submitter.submitChanges(decision.changes(), decision.commitOffsets(), nowMs, _ -> {});
+    if (!guard.isHalted()) {
+      // A due suspension precedes the reconciler, which therefore plans no trim that it forbids.
+      if (clock.getEstimate().hostCount() > 0) {
+        submitIfIdle(RetentionRules.planSuspensions(state, clock.getTimeMs(nowMs)), nowMs);
+      }
+      isOperatorTurn |= reconciler.submitDecision(submitter, nowMs);
     }
-    while (!submitter.hasPendingDecision() && !adminRequests.isEmpty()) {
-      QueuedRequest queued = adminRequests.removeFirst();
-      var planner =
-          new AdminPlanner(
-              state, decisionMaker.getObserver(), environment::generateRandomLong, nowMs);
-      submitOutcome(planner.planRequest(queued.request()), queued.callback(), nowMs);
+    adminQueue.submitCalls(nowMs);
+  }
+
+  private void submitIfIdle(List<Change> changes, long nowMs) {
+    if (!changes.isEmpty() && !submitter.hasPendingDecision()) {
+      submitter.submitChanges(changes, nowMs);
     }
   }
 
-  private void submitOutcome(AdminOutcome outcome, Consumer<AdminResponse> callback, long nowMs) {
-    if (outcome.changes().isEmpty()) {
-      callback.accept(outcome.response());
-    } else if (submitter.hasPendingDecision()) {
-      callback.accept(createUnavailable("another change has not committed yet"));
-    } else {
-      submitter.submitChanges(
-          outcome.changes(),
-          List.of(),
-          nowMs,
-          isApplied ->
-              callback.accept(
-                  isApplied ? outcome.response() : createUnavailable("the leader changed")));
-    }
+  private Reconciler getReconciler() {
+    return Objects.requireNonNull(reconciler);
   }
 
   /** Reads the clock, and notices if the leader has not run since the last event. */
   private long readClockMs() {
     long nowMs = Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000);
-    if (decisionMaker != null && nowMs - eventTimeMs > PAUSE_MS) {
-      decisionMaker.getRegistry().discountPause(nowMs - eventTimeMs);
+    if (reconciler != null && nowMs - eventTimeMs > PAUSE_MS) {
+      reconciler.getRegistry().discountPause(nowMs - eventTimeMs);
     }
     eventTimeMs = nowMs;
     return nowMs;
-  }
-
-  static AdminResponse createUnavailable(String message) {
-    return new AdminResponse.Failure(AdminResponse.Code.UNAVAILABLE, message);
   }
 }

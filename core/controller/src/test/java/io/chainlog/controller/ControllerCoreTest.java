@@ -3,6 +3,7 @@ package io.chainlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -119,6 +120,17 @@ class ControllerCoreTest {
     cluster.scheduler.skipTime(2500);
     cluster.runFor(1000);
     assertThat(restarted.rejection).isNull();
+  }
+
+  @Test
+  void rejectsCopyOfDataDirectory() {
+    ModelNode copy = cluster.addNode();
+    copy.identity = new NodeIdentity(copy.id, node.identity.storageId(), 1);
+
+    cluster.runFor(200);
+
+    assertThat(copy.rejection).contains("is a copy of that of node " + node.id);
+    assertThat(node.rejection).isNull();
   }
 
   @Test

@@ -2,6 +2,9 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminCall;
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -26,6 +29,7 @@ final class ModelCluster implements ControllerEnvironment {
   final List<ModelNode> nodes = new ArrayList<>();
   ControllerCore core = new ControllerCore(scheduler, this);
   boolean hasMajority = true;
+  long commitDelayMs = 5;
   long restoreId;
   long logBytes;
   long endOffset;
@@ -74,7 +78,7 @@ final class ModelCluster implements ControllerEnvironment {
   @Override
   public void submitCommand(byte[] command) {
     if (hasMajority) {
-      scheduler.scheduleMs(5, () -> commitCommand(command));
+      scheduler.scheduleMs(commitDelayMs, () -> commitCommand(command));
     }
   }
 
@@ -85,7 +89,7 @@ final class ModelCluster implements ControllerEnvironment {
 
   @Override
   public List<ControllerStatus> getControllers() {
-    return List.of(new ControllerStatus("c0", "c0:1", true));
+    return List.of(new ControllerStatus("c0", "c0:1", true, true));
   }
 
   @Override
@@ -128,10 +132,28 @@ final class ModelCluster implements ControllerEnvironment {
   }
 
   AdminResponse sendAdmin(AdminRequest request) {
+    return sendAdmin(request, AdminCondition.NONE);
+  }
+
+  AdminResponse sendAdmin(AdminRequest request, AdminCondition condition) {
+    String json = AdminJson.encodeRequest(request, condition);
     var responses = new ArrayList<AdminResponse>();
-    core.handleAdmin(AdminJson.decodeRequest(AdminJson.encodeJson(request)), responses::add);
+    core.handleAdmin(
+        new AdminCall(AdminJson.decodeRequest(json), AdminJson.decodeCondition(json), "operator"),
+        responses::add);
     waitUntil(1000, () -> !responses.isEmpty());
     return responses.getFirst();
+  }
+
+  void assertRefusal(AdminResponse response, String expectedFragment) {
+    assertThat(response)
+        .isInstanceOfSatisfying(
+            AdminResponse.Failure.class,
+            failure -> assertThat(failure.message()).contains(expectedFragment));
+  }
+
+  List<TopicDescriptor> listTopics() {
+    return ((AdminResponse.Topics) sendAdmin(new AdminRequest.ListTopics())).topics();
   }
 
   ClusterStatus getStatus() {

@@ -1,8 +1,10 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeDelay;
@@ -15,15 +17,15 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ReplicaReport.Status;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
-import io.chainlog.cluster.TopicDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -50,7 +52,7 @@ final class ModelNode implements PollConnection {
   }
 
   final String id;
-  final SortedMap<Integer, Replica> replicas = new TreeMap<>();
+  final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
   final Map<Integer, ChainConfiguration> chains = new TreeMap<>();
 
   /** The nodes whose messages do not arrive here. */
@@ -78,14 +80,18 @@ final class ModelNode implements PollConnection {
   long sequence;
   long confirmedSequence;
   String rejection;
+  long clockSkewMs;
+  TableStamp stamp = TableStamp.NONE;
+  Catalog catalog;
+  ClusterTime clusterTime = ClusterTime.UNKNOWN;
+  final Map<String, NodeDescriptor> knownNodes = new TreeMap<>();
 
   private final ModelCluster cluster;
   private final Map<NodeIdentity, Long> faultDurationsMs = new HashMap<>();
   private List<Suspicion> suspicions = List.of();
   private long msSincePoll;
   private boolean isPollDue;
-  private boolean leaderHalted;
-  private final Map<String, TopicDescriptor> topics = new TreeMap<>();
+  private boolean catalogRequested;
 
   ModelNode(ModelCluster cluster, String id) {
     this.cluster = cluster;
@@ -103,7 +109,7 @@ final class ModelNode implements PollConnection {
     sequence = 0;
     confirmedSequence = 0;
     chains.clear();
-    topics.clear();
+
     faultDurationsMs.clear();
     suspicions = List.of();
     for (Replica replica : replicas.values()) {
@@ -121,6 +127,8 @@ final class ModelNode implements PollConnection {
     identity = new NodeIdentity(id, cluster.generateRandomLong(), 0);
     replicas.clear();
     clusterId = 0;
+    stamp = TableStamp.NONE;
+    catalog = null;
   }
 
   @Override
@@ -128,7 +136,7 @@ final class ModelNode implements PollConnection {
     if (!running || paused || cutOffFromController) {
       return;
     }
-    leaderHalted = reply instanceof PollReply.Halted;
+    catalogRequested = reply instanceof PollReply.Halted halted && halted.needsCatalog();
     if (reply instanceof PollReply.Rejected rejected
         && rejected.incarnation() == identity.incarnation()) {
       rejection = rejected.reason();
@@ -136,13 +144,19 @@ final class ModelNode implements PollConnection {
     } else if (reply instanceof PollReply.Accepted accepted
         && accepted.incarnation() == identity.incarnation()) {
       clusterId = accepted.clusterId();
+      clusterTime = accepted.time();
       confirmedSequence = Math.max(confirmedSequence, accepted.confirmedSequence());
       TableUpdate update = accepted.update();
       if (update != null
           && update.baseVersion() <= tableVersion
           && tableVersion < update.version()) {
         tableVersion = update.version();
-        update.topics().forEach(topic -> topics.put(topic.name(), topic));
+        stamp = update.getStamp();
+        update.nodes().forEach(node -> knownNodes.put(node.identity().nodeId(), node));
+        if (update.catalog() != null) {
+          catalog = update.catalog();
+          catalog.deletedTopics().forEach(topic -> topic.logIds().forEach(replicas::remove));
+        }
         update.chains().forEach(this::applyChain);
       }
     }
@@ -340,6 +354,8 @@ final class ModelNode implements PollConnection {
         NodeDelay.UNKNOWN,
         suspicions,
         reports,
-        leaderHalted ? List.copyOf(topics.values()) : List.of());
+        cluster.scheduler.getWallClockMillis() + clockSkewMs,
+        stamp,
+        catalogRequested ? catalog : null);
   }
 }

@@ -2,11 +2,17 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.TableStamp;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.StateCodec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -59,10 +65,14 @@ class RestoreTest {
   }
 
   @Test
-  void namesTopicByFirstLogIdIfEveryNodeHasRestarted() {
+  void namesTopicByFirstLogIdIfNoNodeHasCatalog() {
     cluster.sendAdmin(new AdminRequest.CreateTopic("later", 2, 3, 2, 0, 0));
     cluster.waitUntilWhole(1000);
-    cluster.nodes.forEach(ModelNode::startProcess);
+    for (ModelNode node : cluster.nodes) {
+      node.catalog = null;
+      node.stamp = TableStamp.NONE;
+      node.startProcess();
+    }
     restoreControllers(oldSnapshot);
 
     cluster.sendAdmin(ADOPT);
@@ -173,5 +183,134 @@ class RestoreTest {
     cluster.sendAdmin(new AdminRequest.CreateTopic("new", 1, 1, 1, 0, 0));
 
     assertThat(cluster.getStatus().logs()).hasSize(2).allMatch(log -> log.epoch() > lostEpoch);
+  }
+
+  @Test
+  void rebuildsTableAfterLossOfEveryControllerDisk() {
+    cluster.sendAdmin(new AdminRequest.CreateTopic("deleted", 1, 3, 2, 0, 0));
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 2, 2, 1, 0, 0));
+    cluster.sendAdmin(new AdminRequest.DeleteTopic("deleted", false));
+    cluster.waitUntilWhole(1000);
+    cluster.runFor(200);
+    List<TopicDescriptor> topics = cluster.listTopics();
+    long clusterId = head.clusterId;
+    cluster.nodes.forEach(ModelNode::startProcess);
+    tail.killProcess();
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    cluster.runFor(5000);
+
+    assertRefusal(ADOPT, tail.id);
+    tail.startProcess();
+    cluster.runFor(500);
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.rejection == null);
+    assertThat(cluster.listTopics()).isEqualTo(topics);
+    assertThat(cluster.getStatus().clusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void waitsForStoppedNodeThatJoinedAfterBackup() {
+    ModelNode added = cluster.addNode();
+    cluster.runFor(500);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    added.killProcess();
+
+    restoreControllers(oldSnapshot);
+
+    assertRefusal(ADOPT, added.id);
+  }
+
+  @Test
+  void resumesLogWithoutReplicaOnlyAfterAcceptedLoss() {
+    for (ModelNode node : cluster.nodes) {
+      node.replicas.clear();
+      node.startProcess();
+    }
+    cluster.endOffset = 0;
+    // The backup predates the first recorded commit offset.
+    var backup = new ClusterState();
+    for (int index = 0; backup.getLogIds().isEmpty(); index++) {
+      backup.applyCommand(StateCodec.decodeCommand(cluster.committedCommands.get(index)));
+    }
+    restoreControllers(StateCodec.encodeSnapshot(backup.createSnapshot()));
+
+    cluster.sendAdmin(ADOPT);
+    cluster.runFor(5000);
+
+    assertThat(cluster.getLog().resolution()).contains("accept-data-loss");
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, false));
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void appliesNoTrimOfLostOrRestoredDecisions() {
+    cluster.sendAdmin(new AdminRequest.TrimLog(ModelCluster.TOPIC, 0, 600, false));
+    byte[] backup = cluster.core.createSnapshot();
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 1000, 0, false));
+    restoreControllers(backup);
+    List.of(head, middle, tail).forEach(node -> node.replicas.get(0).retentionOffset = 900);
+
+    cluster.sendAdmin(ADOPT);
+    cluster.runFor(5000);
+
+    assertThat(head.chains.get(0).trimOffset()).isZero();
+  }
+
+  @Test
+  void keepsReplicaThatReturnsWithMoreThanAdoptedLog() {
+    head.killProcess();
+    cluster.endOffset = 5000;
+    cluster.waitUntilChain(3000, middle, tail, spare);
+    List<ModelNode> lostNodes = List.of(middle, tail, spare);
+    lostNodes.forEach(ModelNode::killProcess);
+    head.startProcess();
+    cluster.endOffset = 1000;
+    restoreControllers(oldSnapshot);
+    lostNodes.forEach(node -> cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)));
+    cluster.sendAdmin(ADOPT);
+    cluster.addNode();
+    cluster.addNode();
+    cluster.waitUntilWhole(10_000);
+
+    middle.startProcess();
+    cluster.runFor(3 * Timeouts.DELETION_MS);
+
+    assertThat(middle.replicas).containsKey(0);
+    assertThat(cluster.getLog().otherReplicas())
+        .extracting(LogStatus.Replica::state)
+        .containsExactly(LogStatus.ReplicaState.DIVERGED);
+  }
+
+  @Test
+  void rejectsNodeOfRestoredCopyAndKeepsDeciding() {
+    spare.killProcess();
+    cluster.runFor(2000);
+    spare.startProcess();
+    spare.stamp = new TableStamp(spare.stamp.version() + 10, 42);
+    spare.replicas.computeIfAbsent(0, _ -> new ModelNode.Replica()).position =
+        new LogPosition(99, 1000);
+
+    cluster.runFor(2000);
+
+    assertThat(spare.rejection).contains(spare.id, "restored copy");
+    assertThat(cluster.getStatus().whole()).isTrue();
+  }
+
+  @Test
+  void withholdsAddressOfNodeThatHasNotPolledSinceColdStart() {
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.runFor(5000);
+    cluster.replaceLeader(oldSnapshot);
+
+    spare.startProcess();
+    cluster.runFor(2000);
+    assertThat(spare.knownNodes.get(head.id).clientAddress()).isEmpty();
+
+    head.running = true;
+    cluster.runFor(500);
+    assertThat(spare.knownNodes.get(head.id).clientAddress()).isNotEmpty();
   }
 }

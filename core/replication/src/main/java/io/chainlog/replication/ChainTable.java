@@ -21,6 +21,7 @@ public final class ChainTable {
   private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
   private final List<IntConsumer> chainListeners = new ArrayList<>();
+  private final Map<Integer, TopicDescriptor> deletedTopicsByLogId = new HashMap<>();
   private long version;
   private long topicGeneration;
   private long copyLimitBytesPerSecond;
@@ -35,6 +36,9 @@ public final class ChainTable {
     copyLimitBytesPerSecond = update.copyLimitBytesPerSecond();
     update.nodes().forEach(node -> nodes.put(node.identity().nodeId(), node));
     update.chains().forEach(chain -> chains.put(chain.logId(), chain));
+    if (update.catalog() != null) {
+      update.catalog().deletedTopics().forEach(this::deleteTopic);
+    }
     for (TopicDescriptor topic : update.topics()) {
       for (int logId : topic.logIds()) {
         // Adoption after a controller restore renames a topic, and its old name must not resolve.
@@ -49,6 +53,22 @@ public final class ChainTable {
         .chains()
         .forEach(chain -> chainListeners.forEach(listener -> listener.accept(chain.logId())));
     return true;
+  }
+
+  private void deleteTopic(TopicDescriptor topic) {
+    for (int logId : topic.logIds()) {
+      deletedTopicsByLogId.put(logId, topic);
+      chains.remove(logId);
+      TopicDescriptor listed = topicsByLogId.remove(logId);
+      if (listed != null) {
+        topics.remove(listed.name(), listed);
+      }
+    }
+  }
+
+  /** Returns the topic of {@code logId} if an operator has deleted it. */
+  public @Nullable TopicDescriptor findDeletedTopic(int logId) {
+    return deletedTopicsByLogId.get(logId);
   }
 
   /** Passes the log id of each updated chain to {@code listener}, after the whole update. */
@@ -100,6 +120,12 @@ public final class ChainTable {
         addresses.add(node.clientAddress());
       }
     }
-    return new LogRoute(logId, chain.epoch(), addresses);
+    // The controllers withhold an address that they have not verified, and the head's comes first.
+    return new LogRoute(
+        logId,
+        chain.epoch(),
+        addresses.indexOf("") == 0
+            ? List.of()
+            : addresses.stream().filter(address -> !address.isEmpty()).toList());
   }
 }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Polls the controller leader, finds a new one, and tracks contact with a majority (P5). An
@@ -21,6 +23,9 @@ import java.util.stream.Stream;
  * brings a new confirmation, so a lost leader or majority restores the usual rate.
  */
 final class ControllerPoller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerPoller.class);
+  private static final long FIRST_WARNING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
   private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(190);
 
@@ -55,6 +60,7 @@ final class ControllerPoller {
   private boolean searching;
   private long searchStartNanos;
   private long nextProbeNanos;
+  private long nextWarningNanos;
   private long confirmedSequence;
 
   /** The time at which the poll {@code confirmedSequence} was sent. */
@@ -113,6 +119,15 @@ final class ControllerPoller {
   /** Returns whether a majority has confirmed a poll that was sent in the last 3 seconds. */
   boolean hasMajorityContact() {
     return scheduler.getMonotonicNanos() - confirmedNanos < MAJORITY_TIMEOUT_NANOS;
+  }
+
+  long getConfirmedSequence() {
+    return confirmedSequence;
+  }
+
+  /** Returns the time since the last confirmed poll was sent. */
+  long measureConfirmationAgeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos() - confirmedNanos);
   }
 
   /** A deposed leader may still answer, so only confirmations show that it leads. */
@@ -213,6 +228,13 @@ final class ControllerPoller {
       searching = true;
       searchStartNanos = nowNanos;
       nextProbeNanos = nowNanos;
+      nextWarningNanos = nowNanos + FIRST_WARNING_DELAY_NANOS;
+    } else if (nowNanos - nextWarningNanos >= 0) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.warn(
+          "no controller leader has confirmed a poll for {} s; check the setting controllers={} and chainlog cluster status",
+          TimeUnit.NANOSECONDS.toSeconds(nowNanos - searchStartNanos),
+          controllerAddresses);
     }
     candidateNanos.values().removeIf(nanos -> nowNanos - nanos > LEADER_TIMEOUT_NANOS);
   }

@@ -34,6 +34,7 @@ public final class NodeContext {
   private final BulkPacer bulkPacer;
   private final WorkScheduler workScheduler;
   private final DataDestroyer destroyer;
+  private final ClusterClock clock;
 
   NodeContext(
       NodeIdentity identity,
@@ -44,6 +45,7 @@ public final class NodeContext {
     this.identity = identity;
     this.store = store;
     this.scheduler = scheduler;
+    this.clock = new ClusterClock(scheduler);
     this.environment = environment;
     this.poller = poller;
     this.memoryLimits = new MemoryLimits(environment.getMaxHeapBytes());
@@ -75,6 +77,10 @@ public final class NodeContext {
 
   public Scheduler getScheduler() {
     return scheduler;
+  }
+
+  public ClusterClock getClock() {
+    return clock;
   }
 
   public long getNowNanos() {

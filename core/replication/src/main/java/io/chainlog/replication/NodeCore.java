@@ -8,14 +8,17 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.health.DelayMeter;
+import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ public final class NodeCore {
 
   private final NodeDescriptor descriptor;
   private final NodeStore store;
+  private final CatalogKeeper catalogKeeper;
   private final Scheduler scheduler;
   private final NodeEnvironment environment;
   private final ControllerPoller poller;
@@ -46,7 +50,7 @@ public final class NodeCore {
   private long syncStartNanos;
   private boolean idleTickScheduled;
   private boolean stopping;
-  private boolean leaderHalted;
+  private boolean catalogRequested;
   private long shutdownStartNanos;
   private @Nullable Runnable shutdownCallback;
 
@@ -54,10 +58,12 @@ public final class NodeCore {
       NodeDescriptor descriptor,
       List<String> controllerAddresses,
       NodeStore store,
+      CatalogFile catalogFile,
       Scheduler scheduler,
       NodeEnvironment environment) {
     this.descriptor = descriptor;
     this.store = store;
+    this.catalogKeeper = new CatalogKeeper(catalogFile, store.getStorageId());
     this.scheduler = scheduler;
     this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
     this.environment = environment;
@@ -139,8 +145,8 @@ public final class NodeCore {
       case PollReply.Rejected rejected when rejected.incarnation() == incarnation ->
           environment.stopWithError("the controller rejected this node: " + rejected.reason());
       case PollReply.Elected _ -> poller.handleElection(controllerAddress);
-      case PollReply.Halted _ -> {
-        leaderHalted = true;
+      case PollReply.Halted halted -> {
+        catalogRequested = halted.needsCatalog();
         poller.handleConfirmation(controllerAddress, 0);
       }
       case PollReply.NotLeader notLeader -> {
@@ -182,6 +188,10 @@ public final class NodeCore {
 
   public MemoryLimits getMemoryLimits() {
     return context.getMemoryLimits();
+  }
+
+  public ClusterClock getClock() {
+    return context.getClock();
   }
 
   public ChainTable getTable() {
@@ -228,7 +238,9 @@ public final class NodeCore {
         getDelays().getDelay(),
         context.getHealth().listSuspicions(),
         createReports(),
-        leaderHalted ? getTable().getTopics() : List.of());
+        scheduler.getWallClockMillis(),
+        catalogKeeper.getStamp(),
+        catalogRequested ? catalogKeeper.findCatalog() : null);
   }
 
   private void recordSync() {
@@ -285,8 +297,12 @@ public final class NodeCore {
               .formatted(store.getClusterId(), controllerAddress, reply.clusterId()));
       return;
     }
-    leaderHalted = false;
+    catalogRequested = false;
     poller.handleConfirmation(controllerAddress, reply.confirmedSequence());
+    if (reply.confirmedSequence() > 0
+        && reply.confirmedSequence() == poller.getConfirmedSequence()) {
+      getClock().recordTime(reply.time(), poller.measureConfirmationAgeMs());
+    }
     TableUpdate update = reply.update();
     if (update != null) {
       applyTableUpdate(reply.clusterId(), update);
@@ -301,11 +317,25 @@ public final class NodeCore {
       store.setClusterId(clusterId);
     }
     if (getTable().applyUpdate(update)) {
+      catalogKeeper.recordUpdate(update);
+      if (update.catalog() != null) {
+        deleteReplicasOfDeletedTopics();
+      }
       poller.setControllerAddresses(update.controllerAddresses());
       update.nodes().forEach(node -> context.getHealth().handleRegistration(node.identity()));
       update.chains().forEach(this::applyConfiguration);
     } else if (update.version() > getTable().getVersion()) {
       poller.requestUrgentPoll();
+    }
+  }
+
+  private void deleteReplicasOfDeletedTopics() {
+    for (LogStore log : store.getLogs()) {
+      TopicDescriptor tombstone = getTable().findDeletedTopic(log.getLogId());
+      if (tombstone != null) {
+        Objects.requireNonNull(replicas.remove(log.getLogId())).stopReplica();
+        context.getDestroyer().deleteLogOfTopic(log, tombstone);
+      }
     }
   }
 

@@ -134,7 +134,7 @@ final class RequestRouter {
 
   private void refuseAbsentReplica(
       ClientConnection connection, int correlationId, int logId, ErrorCode code) {
-    if (table.findChain(logId) != null) {
+    if (table.findChain(logId) != null || table.findDeletedTopic(logId) != null) {
       refuseByTable(connection, correlationId, logId, code);
     } else {
       // The log may be newer than this node's table, and UNKNOWN_LOG is final.
@@ -146,7 +146,13 @@ final class RequestRouter {
 
   private void refuseByTable(
       ClientConnection connection, int correlationId, int logId, ErrorCode code) {
-    if (table.findChain(logId) == null) {
+    TopicDescriptor deleted = table.findDeletedTopic(logId);
+    if (deleted != null) {
+      String message =
+          "topic=%s with topicId=%d was deleted".formatted(deleted.name(), deleted.topicId());
+      connection.sendResponse(
+          new Response.Refused(correlationId, ErrorCode.UNKNOWN_TOPIC, message, null));
+    } else if (table.findChain(logId) == null) {
       refuseUnknown(connection, correlationId, ErrorCode.UNKNOWN_LOG, "logId=" + logId);
     } else {
       connection.sendResponse(

@@ -1,8 +1,10 @@
 package io.chainlog.replication;
 
+import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.storage.LogStore;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +47,12 @@ final class RetentionTracker {
     if (checkedTopic != null && checkedTopic.retentionBytes() > 0) {
       log.findSizeBoundary(checkedTopic.retentionBytes(), offsetRecorder);
     }
-    if (checkedTopic != null && checkedTopic.retentionMs() > 0) {
+    OptionalLong timeMs = node.getClock().findConfirmedTimeMs();
+    if (checkedTopic != null && checkedTopic.hasActiveAgeLimit() && timeMs.isPresent()) {
+      // A timestamp can be behind the cluster time by the tolerated skew.
       log.findTimestamp(
-          node.getScheduler().getWallClockMillis() - checkedTopic.retentionMs(), offsetRecorder);
+          timeMs.getAsLong() - ClusterTime.MAX_SKEW_MS - checkedTopic.retentionMs(),
+          offsetRecorder);
     }
   }
 

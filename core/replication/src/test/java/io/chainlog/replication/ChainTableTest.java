@@ -13,7 +13,16 @@ class ChainTableTest {
   private void applyTopics(TopicDescriptor... topics) {
     table.applyUpdate(
         new TableUpdate(
-            0, table.getVersion() + 1, List.of(), List.of(topics), List.of(), List.of(), 0, 0));
+            0,
+            table.getVersion() + 1,
+            List.of(),
+            List.of(topics),
+            List.of(),
+            List.of(),
+            0,
+            0,
+            0,
+            null));
   }
 
   private static TopicDescriptor createTopic(String name, Integer... logIds) {

@@ -1,6 +1,8 @@
 package io.chainlog.cluster;
 
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's whole state, sent to the controller leader every 100 ms (400 ms if idle) and at once
@@ -14,7 +16,8 @@ import java.util.List;
  * @param extraDelayMs how much later than usual the next poll may follow, because the node is idle
  * @param suspicions at most one for each peer
  * @param replicas a report for every replica on the node's disk
- * @param topics those of the node's table after a {@link PollReply.Halted}, and otherwise none
+ * @param stamp that of the node's table, or before it has one, that of its stored catalog
+ * @param catalog present only if a {@link PollReply.Halted} has asked for it
  */
 public record Poll(
     long clusterId,
@@ -29,7 +32,9 @@ public record Poll(
     NodeDelay delay,
     List<Suspicion> suspicions,
     List<ReplicaReport> replicas,
-    List<TopicDescriptor> topics) {
+    long wallClockMs,
+    TableStamp stamp,
+    @Nullable Catalog catalog) {
   public Poll withReports(List<Suspicion> nextSuspicions, List<ReplicaReport> nextReplicas) {
     return new Poll(
         clusterId,
@@ -44,6 +49,16 @@ public record Poll(
         delay,
         nextSuspicions,
         nextReplicas,
-        topics);
+        wallClockMs,
+        stamp,
+        catalog);
+  }
+
+  public Poll omitReplicas(IntPredicate isOmittedLogId) {
+    return replicas.stream().noneMatch(report -> isOmittedLogId.test(report.logId()))
+        ? this
+        : withReports(
+            suspicions,
+            replicas.stream().filter(report -> !isOmittedLogId.test(report.logId())).toList());
   }
 }

@@ -14,7 +14,11 @@ public sealed interface PollReply {
    */
   @Tag(1)
   record Accepted(
-      long clusterId, long incarnation, long confirmedSequence, @Nullable TableUpdate update)
+      long clusterId,
+      long incarnation,
+      long confirmedSequence,
+      @Nullable TableUpdate update,
+      ClusterTime time)
       implements PollReply {}
 
   /** The controller does not lead. {@code leaderAddress} is empty if it knows no leader. */
@@ -25,9 +29,12 @@ public sealed interface PollReply {
   @Tag(3)
   record Elected() implements PollReply {}
 
-  /** The leader decides and confirms nothing, because its table may be stale. */
+  /**
+   * The leader decides and confirms nothing, because its table may be stale or the process has
+   * another history. With {@code needsCatalog}, the next poll carries the node's catalog.
+   */
   @Tag(4)
-  record Halted() implements PollReply {}
+  record Halted(boolean needsCatalog) implements PollReply {}
 
   /** The process must exit: it is of another cluster, was removed, or its node id is in use. */
   @Tag(5)

@@ -2,6 +2,7 @@ package io.chainlog.cluster;
 
 import io.chainlog.cluster.wire.Broadcast;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything in the chain table that changed after {@code baseVersion}, as committed at {@code
@@ -11,6 +12,8 @@ import java.util.List;
  * @param controllerAddresses the addresses at which the current controllers take polls
  * @param copyLimitBytesPerSecond the cap on each replica's copy rate, or 0 for none
  * @param topicGeneration a topic name denotes the same logs for as long as this value is unchanged
+ * @param leadershipId see {@link TableStamp}
+ * @param catalog null if it has not changed
  */
 @Broadcast
 public record TableUpdate(
@@ -21,4 +24,10 @@ public record TableUpdate(
     List<ChainConfiguration> chains,
     List<String> controllerAddresses,
     long copyLimitBytesPerSecond,
-    long topicGeneration) {}
+    long topicGeneration,
+    long leadershipId,
+    @Nullable Catalog catalog) {
+  public TableStamp getStamp() {
+    return new TableStamp(version, leadershipId);
+  }
+}

@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param logIds the cluster-wide id of each log, by log index
  * @param retentionBytes the size to which each log is trimmed, or 0 for no limit
  * @param retentionMs the age after which entries are trimmed, or 0 for no limit
+ * @param ageLimitSuspended whether {@code retentionMs} is ignored until an operator sets it again
  */
 public record TopicDescriptor(
     String name,
@@ -18,7 +20,22 @@ public record TopicDescriptor(
     int chainLength,
     int minChainLength,
     long retentionBytes,
-    long retentionMs) {
+    long retentionMs,
+    @JsonProperty(defaultValue = "false") boolean ageLimitSuspended) {
+  @JsonCreator
+  public TopicDescriptor {}
+
+  public TopicDescriptor(
+      String name,
+      long topicId,
+      List<Integer> logIds,
+      int chainLength,
+      int minChainLength,
+      long retentionBytes,
+      long retentionMs) {
+    this(name, topicId, logIds, chainLength, minChainLength, retentionBytes, retentionMs, false);
+  }
+
   /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
   public static long createTopicId(long randomBits) {
     return randomBits >>> 11 | 1;
@@ -26,10 +43,26 @@ public record TopicDescriptor(
 
   public TopicDescriptor withTopicId(long value) {
     return new TopicDescriptor(
-        name, value, logIds, chainLength, minChainLength, retentionBytes, retentionMs);
+        name,
+        value,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        ageLimitSuspended);
   }
 
   public TopicDescriptor withRetention(long bytes, long ageMs) {
     return new TopicDescriptor(name, topicId, logIds, chainLength, minChainLength, bytes, ageMs);
+  }
+
+  public boolean hasActiveAgeLimit() {
+    return retentionMs > 0 && !ageLimitSuspended;
+  }
+
+  public TopicDescriptor suspendAgeLimit() {
+    return new TopicDescriptor(
+        name, topicId, logIds, chainLength, minChainLength, retentionBytes, retentionMs, true);
   }
 }

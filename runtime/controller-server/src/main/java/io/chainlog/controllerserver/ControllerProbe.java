@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -34,7 +35,7 @@ final class ControllerProbe implements ProcessProbe {
   public CompletableFuture<MetricSet> collectMetrics() {
     var status = new CompletableFuture<Optional<ClusterStatus>>();
     driver.handleAdmin(
-        new AdminRequest.GetStatus(Long.MAX_VALUE),
+        new AdminCall(new AdminRequest.GetStatus(Long.MAX_VALUE)),
         response ->
             status.complete(
                 response instanceof AdminResponse.Status(var cluster)
@@ -63,6 +64,20 @@ final class ControllerProbe implements ProcessProbe {
         "cluster_halted", "Whether the leader has stopped deciding.", !status.halt().isEmpty());
     metrics.addCounter("cluster_reconfigurations", "New epochs.", counters.reconfigurations());
     metrics.addCounter("cluster_removals", "Members removed for a fault.", counters.removals());
+    metrics.addGauge(
+        "cluster_warnings", "Warnings in the cluster status.", status.warnings().size());
+    metrics.addGauge(
+        "cluster_controllers_down",
+        "Controllers that the leader does not reach.",
+        status.controllers().stream().filter(controller -> !controller.up()).count());
+    for (NodeStatus node : status.nodes()) {
+      metrics.addGauge(
+          "cluster_clock_skew_seconds",
+          "A node's wall clock minus the cluster time.",
+          node.clockSkewMs() / 1000.0,
+          "node",
+          node.id());
+    }
     for (NodeStatus.State state : NodeStatus.State.values()) {
       long count = status.nodes().stream().filter(node -> node.state() == state).count();
       metrics.addGauge("cluster_nodes", "Nodes by state.", count, "state", formatState(state));

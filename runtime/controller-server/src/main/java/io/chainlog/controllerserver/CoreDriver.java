@@ -1,6 +1,7 @@
 package io.chainlog.controllerserver;
 
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
@@ -59,19 +60,25 @@ final class CoreDriver implements ReplicatedState {
    * Runs a request, or else passes the leader's poll address, or "", to {@code redirectHandler}.
    */
   void handleAdmin(
-      AdminRequest request,
-      Consumer<AdminResponse> responseHandler,
-      Consumer<String> redirectHandler) {
+      AdminCall call, Consumer<AdminResponse> responseHandler, Consumer<String> redirectHandler) {
     scheduler.execute(
         () -> {
           if (!leading) {
             redirectHandler.accept(findLeaderAddress());
-          } else if (request instanceof AdminRequest.ReplaceController replacement) {
-            var _ =
-                ControllerReplacement.replaceController(getReplica(), replacement)
-                    .thenAccept(responseHandler);
+          } else if (call.request() instanceof AdminRequest.ReplaceController replacement) {
+            core.handleAdmin(
+                call,
+                response -> {
+                  if (response instanceof AdminResponse.Failure) {
+                    responseHandler.accept(response);
+                  } else {
+                    var _ =
+                        ControllerReplacement.replaceController(getReplica(), replacement)
+                            .thenAccept(responseHandler);
+                  }
+                });
           } else {
-            core.handleAdmin(request, responseHandler);
+            core.handleAdmin(call, responseHandler);
           }
         });
   }
@@ -152,9 +159,15 @@ final class CoreDriver implements ReplicatedState {
 
   private List<ControllerStatus> getControllerStatuses() {
     String leaderId = getReplica().getLeaderId();
+    List<String> silentIds = getReplica().findSilentFollowerIds();
     return getReplica().getMembers().stream()
         .map(
-            peer -> new ControllerStatus(peer.id(), peer.pollAddress(), peer.id().equals(leaderId)))
+            peer ->
+                new ControllerStatus(
+                    peer.id(),
+                    peer.pollAddress(),
+                    peer.id().equals(leaderId),
+                    !silentIds.contains(peer.id())))
         .toList();
   }
 

@@ -3,8 +3,8 @@ package io.chainlog.controllerserver;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminJson;
-import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
@@ -89,8 +89,8 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private void handleFrame(ByteBuf input, int frameBytes) {
     switch (deltas.restoreMessage(ControlCodec.decodeMessage(input, frameBytes))) {
       case ControlMessage.PollRequest request -> handlePoll(request.poll());
-      case ControlMessage.AdminRequest(long correlationId, String json) ->
-          handleAdmin(correlationId, json);
+      case ControlMessage.AdminRequest(long correlationId, String json, String credentialId) ->
+          handleAdmin(correlationId, json, credentialId);
       case ControlMessage other ->
           throw new MalformedDataException("unexpected " + other.getClass().getSimpleName());
     }
@@ -132,10 +132,12 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
     driver.handlePoll(this, poll);
   }
 
-  private void handleAdmin(long correlationId, String json) {
-    AdminRequest request;
+  private void handleAdmin(long correlationId, String json, String credentialId) {
+    AdminCall call;
     try {
-      request = AdminJson.decodeRequest(json);
+      call =
+          new AdminCall(
+              AdminJson.decodeRequest(json), AdminJson.decodeCondition(json), credentialId);
     } catch (MalformedDataException exception) {
       String reason = String.valueOf(exception.getMessage());
       sendResponse(
@@ -143,7 +145,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
       return;
     }
     driver.handleAdmin(
-        request,
+        call,
         response -> sendResponse(correlationId, response),
         leader -> writeMessage(new ControlMessage.AdminRedirect(correlationId, leader)));
   }

@@ -9,6 +9,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -147,7 +148,9 @@ class ControllerServerTest {
                   NodeDelay.UNKNOWN,
                   List.of(),
                   List.of(),
-                  List.of())));
+                  System.currentTimeMillis(),
+                  TableStamp.NONE,
+                  null)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -67,8 +67,9 @@ class StatusPageTest {
                     0,
                     0,
                     false,
-                    NodeDelay.UNKNOWN)),
-            List.of(new ControllerStatus("c1", "h:2", true)),
+                    NodeDelay.UNKNOWN,
+                    0)),
+            List.of(new ControllerStatus("c1", "h:2", true, true)),
             List.of(
                 createLog(0, LogStatus.State.WHOLE, List.of(serving)),
                 createLog(1, LogStatus.State.COPYING, List.of(serving, syncing))),
@@ -84,7 +85,8 @@ class StatusPageTest {
                     List.of("n3"),
                     List.of(),
                     MARKUP)),
-            new ClusterStatus.Counters(0, 0, 0, 0, 0));
+            new ClusterStatus.Counters(0, 0, 0, 0, 0),
+            List.of());
 
     String page = renderPage(new AdminResponse.Status(status));
 

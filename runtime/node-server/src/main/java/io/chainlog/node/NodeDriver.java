@@ -10,6 +10,7 @@ import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.control.PollSender;
 import io.chainlog.node.peer.PeerAcceptor;
 import io.chainlog.node.peer.PeerSender;
+import io.chainlog.replication.CatalogFile;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.replication.NodeEnvironment;
 import io.chainlog.storage.NodeStore;
@@ -28,7 +29,8 @@ final class NodeDriver implements NodeEnvironment {
   private final ClientListener clientListener;
   private final ClientDelayProbe delayProbe;
 
-  NodeDriver(NodeRuntime runtime, NodeStore store, List<NodeLoop> clientLoops) {
+  NodeDriver(
+      NodeRuntime runtime, NodeStore store, CatalogFile catalogFile, List<NodeLoop> clientLoops) {
     this.runtime = runtime;
     this.store = store;
     NodeConfig config = runtime.config();
@@ -41,7 +43,9 @@ final class NodeDriver implements NodeEnvironment {
             httpAddress == null ? "" : httpAddress.advertised().toString(),
             config.host(),
             config.rack());
-    core = new NodeCore(descriptor, config.controllerAddresses(), store, runtime.coreLoop(), this);
+    core =
+        new NodeCore(
+            descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);
     peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
     clientListener = new ClientListener(runtime, clientLoops, core);

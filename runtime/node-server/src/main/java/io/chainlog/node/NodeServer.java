@@ -5,6 +5,7 @@ import io.chainlog.http.NodeHttpServer;
 import io.chainlog.http.api.ClientGateway;
 import io.chainlog.linux.BatchScheduling;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
+import io.chainlog.node.control.DiskCatalogFile;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;
@@ -154,7 +155,9 @@ public final class NodeServer implements AutoCloseable {
             coreLoop,
             backgroundGroup.next(),
             handshakeGroup);
-    var driver = new NodeDriver(runtime, store, clientLoops);
+    var catalogFile = new DiskCatalogFile(config.dataDirectory());
+    resources.push(catalogFile);
+    var driver = new NodeDriver(runtime, store, catalogFile, clientLoops);
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
     ListenAddress httpAddress = config.httpAddress();

@@ -9,6 +9,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.peer.PeerHandshake;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.transport.security.SecurityConfig;
@@ -81,7 +82,9 @@ class CrashDetectionTest {
               NodeDelay.UNKNOWN,
               List.of(),
               List.of(),
-              List.of());
+              System.currentTimeMillis(),
+              TableStamp.NONE,
+              null);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

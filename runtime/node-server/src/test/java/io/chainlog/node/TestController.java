@@ -47,7 +47,8 @@ final class TestController extends ScriptedController {
                     long clusterId,
                     long incarnation,
                     long sequence,
-                    TableUpdate table))
+                    TableUpdate table,
+                    var time))
         && table != null) {
       var update =
           new TableUpdate(
@@ -58,10 +59,12 @@ final class TestController extends ScriptedController {
               table.chains(),
               table.controllerAddresses(),
               table.copyLimitBytesPerSecond(),
-              topicGeneration);
+              topicGeneration,
+              0,
+              null);
       message =
           new ControlMessage.PollResponse(
-              new PollReply.Accepted(clusterId, incarnation, sequence, update));
+              new PollReply.Accepted(clusterId, incarnation, sequence, update, time));
     }
     super.sendMessage(channel, message);
   }

@@ -2,10 +2,12 @@ package io.chainlog.launcher;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -28,13 +30,33 @@ public final class AdminClient {
   }
 
   /**
-   * Returns the answer to {@code request}.
+   * Returns the answer to {@code request}. A change is applied at most once, and neither after the
+   * timeout nor after a later change of its subject.
    *
    * @throws AdminException if the answer is a failure
    * @throws ChainlogException if no node answers, or the credential is refused
    */
   public <T extends AdminResponse> T sendRequest(AdminRequest request, Class<T> responseType) {
-    String json = AdminJson.encodeJson(request);
+    return responseType == AdminResponse.Result.class
+        ? responseType.cast(sendChange(request, fetchRevision()))
+        : sendJson(AdminJson.encodeJson(request), responseType);
+  }
+
+  public AdminResponse.Revision fetchRevision() {
+    return sendRequest(new AdminRequest.GetRevision(), AdminResponse.Revision.class);
+  }
+
+  /** Sends a change that fails if an operator has changed its subject after {@code base}. */
+  public AdminResponse.Result sendChange(AdminRequest request, AdminResponse.Revision base) {
+    var condition =
+        new AdminCondition(
+            new SecureRandom().nextLong(1, 1L << 53),
+            base.revision(),
+            base.timeMs() + timeout.toMillis());
+    return sendJson(AdminJson.encodeRequest(request, condition), AdminResponse.Result.class);
+  }
+
+  private <T extends AdminResponse> T sendJson(String json, Class<T> responseType) {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     CompletableFuture<String> answer = client.sendAdminRequest(json);
     while (true) {

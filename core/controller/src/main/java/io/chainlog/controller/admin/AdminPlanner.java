@@ -50,6 +50,13 @@ public final class AdminPlanner {
           TopicOperations.createTopic(create, state, placement, random);
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));
+      case AdminRequest.DeleteTopic delete ->
+          TopicOperations.deleteTopic(
+              getTopic(delete.topic()), viewLogs(delete.topic()), delete.preview());
+      // The driver changes the Raft group once the request has been checked and recorded.
+      case AdminRequest.ReplaceController replace ->
+          AdminOutcome.createResult(
+              replace.preview(), List.of(new Change.PutSettings(state.getSettings())), List.of());
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());
       case AdminRequest.TrimLog trim when trim.topic().equals(TopicNames.CHECKPOINTS) ->
           throw AdminException.rejectArgument(
@@ -74,7 +81,7 @@ public final class AdminPlanner {
       case AdminRequest.Rebalance rebalance -> rebalanceReplicas(rebalance.preview(), placement);
       case AdminRequest.AdoptNodeState _ ->
           throw AdminException.rejectState("no node knows more than the controllers");
-      case AdminRequest.GetStatus _, AdminRequest.ReplaceController _ ->
+      case AdminRequest.GetStatus _, AdminRequest.GetRevision _, AdminRequest.GetHistory _ ->
           throw AdminException.rejectArgument(
               request.getClass().getSimpleName() + " does not change the chain table");
     };
@@ -106,7 +113,7 @@ public final class AdminPlanner {
           "Log %s (%d bytes) moves from %s to %s."
               .formatted(
                   change.log().formatName(),
-                  views.get(change.log().chain().logId()).getLogBytes(),
+                  observer.viewChain(change.log().chain().logId(), nowMs).getLogBytes(),
                   move.sourceNode(),
                   move.targetNode()));
     }
@@ -120,6 +127,12 @@ public final class AdminPlanner {
       throw AdminException.rejectName("topic '%s' does not exist".formatted(name));
     }
     return topic;
+  }
+
+  private List<ChainView> viewLogs(String topicName) {
+    return getTopic(topicName).logIds().stream()
+        .map(logId -> observer.viewChain(logId, nowMs))
+        .toList();
   }
 
   private ChainView viewLog(String topicName, int index) {

@@ -1,170 +1,228 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
-/** Rebuilds a stale table from the nodes' polls. One instance plans one adoption. */
-final class Adoption {
+/**
+ * Rebuilds a stale or empty table from the nodes' catalogs and replicas. One instance plans one
+ * adoption.
+ */
+public final class Adoption {
   /**
    * A node that is lost or unknown may return with a higher version or epoch than any that polls.
    * Its replicas must then rank below those that have committed entries since.
    */
   private static final long SKIPPED_NUMBER_COUNT = 1_000_000;
 
-  private static final int ADOPTED_CHAIN_LENGTH = 3;
-  private static final int ADOPTED_MIN_CHAIN_LENGTH = 2;
+  /** Such a node may also hold logs that no other node knows. */
+  private static final int SKIPPED_LOG_ID_COUNT = 16_384;
+
+  /** The resume position of a log whose recovery has not chosen a replica yet. */
+  private static final LogPosition UNDECIDED_POSITION =
+      new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  private static final Change.Cause CAUSE =
+      new Change.Cause(
+          Reconfiguration.Kind.FENCE, List.of(), "an operator adopted the nodes' state");
 
   private final ClusterState state;
+  private final StaleStateGuard guard;
+  private final Catalog catalog;
+
+  /** Each is live or lost. */
   private final List<NodeView> nodes;
+
   private final List<Change> changes = new ArrayList<>();
   private final List<String> effects = new ArrayList<>();
 
-  /** By log id. */
-  private final NavigableMap<Integer, List<NodeIdentity>> reporters = new TreeMap<>();
-
-  /** The topics of the newest table that a node has, in order of log id. */
-  private final List<TopicDescriptor> knownTopics;
+  /** The replicas that have been in an epoch, by log id. */
+  private final Map<Integer, Map<NodeIdentity, ReplicaReport>> reports = new TreeMap<>();
 
   private long knownEpoch;
   private long knownVersion;
 
-  /** Each of {@code nodes} is live or lost. */
-  Adoption(ClusterState state, List<NodeView> nodes) {
+  Adoption(ClusterState state, StaleStateGuard guard, long nowMs) {
     this.state = state;
-    this.nodes = nodes;
+    this.guard = guard;
+    catalog = guard.selectCatalog();
+    nodes = guard.viewNodes(nowMs);
     knownVersion = state.getTableVersion();
     knownEpoch = state.getSettings().restore().baseEpoch();
-    List<Poll> polls =
-        nodes.stream()
-            .filter(NodeView::isLive)
-            .map(node -> Objects.requireNonNull(node.poll()))
-            .toList();
-    polls.forEach(this::recordPoll);
-    knownTopics =
-        polls.stream().max(Comparator.comparingLong(Poll::tableVersion)).stream()
-            .flatMap(poll -> poll.topics().stream())
-            .sorted(Comparator.comparing(topic -> topic.logIds().getFirst()))
-            .toList();
-  }
-
-  static long getKnownEpoch(ReplicaReport report) {
-    return Math.max(report.epoch(), report.durablePosition().epoch());
+    nodes.stream()
+        .filter(NodeView::isLive)
+        .forEach(node -> recordPoll(Objects.requireNonNull(node.poll())));
   }
 
   private void recordPoll(Poll poll) {
-    knownVersion = Math.max(knownVersion, poll.tableVersion());
+    knownVersion = Math.max(knownVersion, Math.max(poll.tableVersion(), poll.stamp().version()));
     for (ReplicaReport report : poll.replicas()) {
-      reporters.computeIfAbsent(report.logId(), _ -> new ArrayList<>()).add(poll.node().identity());
-      knownEpoch = Math.max(knownEpoch, getKnownEpoch(report));
+      var logReports = reports.computeIfAbsent(report.logId(), _ -> new LinkedHashMap<>());
+      if (report.durablePosition().epoch() > 0) {
+        logReports.put(poll.node().identity(), report);
+      }
+      knownEpoch = Math.max(knownEpoch, HistoryConflict.getKnownEpoch(report));
     }
   }
 
-  /** Registers every polling node, and fences every log above the epochs that they know. */
-  AdminOutcome planAdoption(long restoreId, long wallClockMs, boolean preview) {
+  /**
+   * Publishes the whole table again, because running nodes may hold any part of it from a lost
+   * decision, and fences every log above the epochs that they know.
+   */
+  AdminOutcome planAdoption(long clusterTimeMs, long leadershipId, boolean preview) {
+    var merge = new TopicMerge(state, catalog, reports.keySet());
+    changes.add(new Change.SkipTableVersions(knownVersion + SKIPPED_NUMBER_COUNT));
+    changes.add(new Change.StartLeadership(leadershipId));
+    updateSettings(clusterTimeMs, Math.max(merge.getNextLogId(), catalog.nextLogId()));
+    registerNodes();
+    effects.addAll(merge.getEffects());
+    merge.getDeletedTopics().forEach(topic -> changes.add(new Change.DeleteTopic(topic)));
+    state.getTopics().stream()
+        .filter(topic -> !merge.getTopics().containsKey(topic.name()))
+        .forEach(topic -> changes.add(new Change.UnlistTopic(topic.name())));
+    Map<Integer, List<Catalog.AcceptedLoss>> losses =
+        catalog.losses().stream().collect(Collectors.groupingBy(Catalog.AcceptedLoss::logId));
+    for (TopicDescriptor topic : merge.getTopics().values()) {
+      disableRetention(topic);
+      for (int logId : topic.logIds()) {
+        fenceLog(topic, logId, losses.getOrDefault(logId, List.of()));
+      }
+    }
+    return AdminOutcome.createResult(preview, changes, effects);
+  }
+
+  private void updateSettings(long clusterTimeMs, int nextLogId) {
+    ClusterSettings settings = state.getSettings();
+    long clusterId = guard.selectClusterId();
+    long restoreId = guard.getRestoreId();
+    if (clusterId != settings.clusterId()) {
+      effects.add("The controllers become those of cluster %016x.".formatted(clusterId));
+      // The consensus log keeps its first cluster id as its own id, which now reads as a restore
+      // id.
+      restoreId = restoreId != 0 ? restoreId : settings.clusterId();
+    }
     // The table may also have lost an earlier adoption, so a counter alone could repeat a value.
     long topicGeneration =
-        Math.max(state.getSettings().restore().topicGeneration() + 1, wallClockMs);
+        Math.max(
+            Math.max(settings.restore().topicGeneration(), catalog.topicGeneration()) + 1,
+            clusterTimeMs);
+    int minLogId =
+        nextLogId + (nodes.stream().allMatch(NodeView::isLive) ? 0 : SKIPPED_LOG_ID_COUNT);
     var restore =
-        new RestoreRecord(restoreId, "", topicGeneration, knownEpoch + SKIPPED_NUMBER_COUNT);
-    changes.add(new Change.SkipTableVersions(knownVersion + SKIPPED_NUMBER_COUNT));
-    changes.add(new Change.PutSettings(state.getSettings().withRestore(restore)));
-    registerNodes();
-    state.getTopics().forEach(this::disableRetention);
-    var cause =
-        new Change.Cause(
-            Reconfiguration.Kind.FENCE, List.of(), "an operator adopted the nodes' state");
-    state.getLogs().forEach(log -> fenceLog(log, cause));
-    addUnknownTopics();
-    return AdminOutcome.createResult(preview, changes, effects);
+        new RestoreRecord(
+            restoreId, "", topicGeneration, knownEpoch + SKIPPED_NUMBER_COUNT, minLogId);
+    changes.add(
+        new Change.PutSettings(
+            settings
+                .withControllers(clusterId, settings.controllerAddresses())
+                .withRestore(restore)));
   }
 
   private void registerNodes() {
     effects.add(
-        "Every log recovers from its longest replica on the nodes %s."
+        "Every log recovers from its longest replica on the nodes %s. Acknowledged entries that none of them holds are lost."
             .formatted(nodes.stream().filter(NodeView::isLive).map(NodeView::getId).toList()));
+    SortedMap<String, NodeRecord> records = guard.mergeNodeRecords();
     for (NodeView node : nodes) {
-      if (node.isLive()) {
-        changes.add(new Change.PutNode(node.node()));
-      } else {
+      NodeRecord known =
+          records.put(
+              node.getId(), node.isLive() ? node.node() : node.node().withUnverifiedAddress());
+      if (!node.isLive()) {
         effects.add(
             "Node %s was declared lost. Entries that only lost nodes hold are given up."
                 .formatted(node.getId()));
+      } else if (known != null
+          && known.getIdentity().storageId() != node.getIdentity().storageId()) {
+        effects.add(
+            "Node %s has a new data directory. Entries that only its former one held are given up."
+                .formatted(node.getId()));
       }
     }
+    records.values().forEach(node -> changes.add(new Change.PutNode(node)));
   }
 
   /** One of the lost decisions may have raised a limit, and a trim cannot be undone. */
   private void disableRetention(TopicDescriptor topic) {
+    changes.add(new Change.PutTopic(topic.withRetention(0, 0)));
     if (topic.retentionBytes() > 0 || topic.retentionMs() > 0) {
-      changes.add(new Change.PutTopic(topic.withRetention(0, 0)));
       effects.add(
           "Topic %s keeps all entries until its retention is set again. It had retention_bytes=%d and retention_ms=%d, which may be outdated."
               .formatted(topic.name(), topic.retentionBytes(), topic.retentionMs()));
     }
   }
 
-  /** Log ids are consecutive, so the topics that the table lacks follow its last log. */
-  private void addUnknownTopics() {
-    int nextLogId = state.getLogCount();
-    for (TopicDescriptor topic : knownTopics) {
-      if (topic.logIds().getFirst() == nextLogId && state.findTopic(topic.name()) == null) {
-        effects.add("Topic %s is taken from the nodes' tables.".formatted(topic.name()));
-        addTopic(topic);
-        nextLogId += topic.logIds().size();
-      }
-    }
-    if (!reporters.isEmpty() && reporters.lastKey() >= nextLogId) {
-      List<Integer> logIds = IntStream.rangeClosed(nextLogId, reporters.lastKey()).boxed().toList();
-      String name = "adopted-" + nextLogId;
+  /** Keeps nothing of the table's record but its losses: its offsets may be of another history. */
+  private void fenceLog(TopicDescriptor topic, int logId, List<Catalog.AcceptedLoss> knownLosses) {
+    Map<NodeIdentity, ReplicaReport> witnesses = reports.getOrDefault(logId, Map.of());
+    long lastEpoch =
+        Math.max(
+            knownEpoch + SKIPPED_NUMBER_COUNT,
+            state.hasLog(logId) ? state.getLog(logId).chain().epoch() : 0);
+    LogEditor editor =
+        LogRecord.createLog(topic.name(), logId - topic.logIds().getFirst(), logId, 1, List.of())
+            .editLog()
+            .fenceUnknownEpochs(lastEpoch, List.copyOf(witnesses.keySet()));
+    var losses =
+        new LinkedHashSet<>(
+            state.hasLog(logId) ? state.getLog(logId).dataLosses() : List.<DataLoss>of());
+    knownLosses.forEach(loss -> losses.add(new DataLoss(loss.epoch(), loss.resumePosition())));
+    losses.add(new DataLoss(lastEpoch + 1, UNDECIDED_POSITION));
+    witnesses.values().stream()
+        .max(Comparator.comparing(ReplicaReport::durablePosition))
+        .ifPresent(longest -> editor.raiseTrimOffset(longest.startOffset()));
+    LogRecord log = editor.setDataLosses(losses).buildLog();
+    if (witnesses.isEmpty()) {
       effects.add(
-          "%d logs whose topics no running process knows become topic %s."
-              .formatted(logIds.size(), name));
-      addTopic(
-          new TopicDescriptor(
-              name,
-              state.deriveTopicId(nextLogId),
-              logIds,
-              ADOPTED_CHAIN_LENGTH,
-              ADOPTED_MIN_CHAIN_LENGTH,
-              0,
-              0));
+          "Log %s has no replica on these nodes. It waits until its loss is accepted."
+              .formatted(log.formatName()));
     }
+    changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));
   }
 
-  private void addTopic(TopicDescriptor topic) {
-    changes.add(new Change.PutTopic(topic));
-    disableRetention(topic);
-    List<NodeIdentity> liveNodes =
-        nodes.stream().filter(NodeView::isLive).map(NodeView::getIdentity).toList();
-    for (int logId : topic.logIds()) {
-      NodeIdentity owner = reporters.getOrDefault(logId, liveNodes).getFirst();
-      int index = logId - topic.logIds().getFirst();
-      fenceLog(LogRecord.createLog(topic.name(), index, logId, 1, List.of(owner)), null);
+  /**
+   * Adds to the first decision that gives an adopted log a member where the log resumes. A replica
+   * that returns with more has diverged, so only an operator deletes it.
+   */
+  public static Change.PutLog recordResumePosition(ChainView view, Change.PutLog change) {
+    LogRecord log = change.log();
+    if (log.chain().members().isEmpty()
+        || log.dataLosses().stream().noneMatch(Adoption::isUndecided)) {
+      return change;
     }
+    ReplicaReport report = view.getReplica(log.getMemberIdentities().getFirst()).report();
+    LogPosition position = report == null ? LogPosition.ZERO : report.durablePosition();
+    List<DataLoss> losses =
+        log.dataLosses().stream()
+            .map(loss -> isUndecided(loss) ? new DataLoss(loss.epoch(), position) : loss)
+            .toList();
+    return new Change.PutLog(log.editLog().setDataLosses(losses).buildLog(), change.cause());
   }
 
-  private void fenceLog(LogRecord log, Change.@Nullable Cause cause) {
-    int logId = log.chain().logId();
-    LogEditor editor = log.editLog();
-    editor.fenceUnknownEpochs(
-        knownEpoch + SKIPPED_NUMBER_COUNT, reporters.getOrDefault(logId, List.of()));
-    changes.add(new Change.PutLog(editor.buildLog(), cause));
+  private static boolean isUndecided(DataLoss loss) {
+    return loss.resumePosition().equals(UNDECIDED_POSITION);
   }
 }

@@ -1,46 +1,64 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
-import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.admin.AdminRequest;
-import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.PollReply;
 import io.chainlog.controller.planning.NodeHealth;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
-import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Halts a leader whose table may be older than the nodes' state, because an epoch or a log id that
- * it issued twice would lose data. A deposed leader then only waits to step down. For any other,
- * the halt is part of the replicated state, so it outlasts both the leader and the node that caused
- * it.
+ * Keeps apart a table and nodes with a {@link HistoryConflict}, because an epoch or a log id that
+ * is issued twice would lose data. It halts the leader if the table is the stale side:
  *
  * <ul>
- *   <li>A restore starts a halt, which ends by itself if every node has kept running and none knows
+ *   <li>After a restore. That halt ends by itself if every node has kept running and none knows
  *       more than the table.
- *   <li>Every other halt ends with an {@link Adoption}, which needs every node that is not lost.
+ *   <li>If a node proves that decisions were lost. That halt is part of the replicated state, so it
+ *       outlasts both the leader and that node.
+ *   <li>While most nodes have another history, as when every controller has lost its disk.
  * </ul>
+ *
+ * An {@link Adoption} ends every halt. A minority of nodes with another history is rejected.
  */
 public final class StaleStateGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(StaleStateGuard.class);
   private static final String ADOPT_COMMAND = "chainlog controller adopt-node-state";
 
-  private record TimedPoll(Poll poll, long timeMs) {}
+  /** The latest poll of a node, and the catalog that its process has sent. */
+  record Observation(
+      Poll poll, long timeMs, @Nullable HistoryConflict conflict, @Nullable Catalog catalog) {
+    boolean needsCatalog() {
+      return conflict != null && catalog == null && poll.stamp().version() > 0;
+    }
+  }
 
   private final ClusterState state;
 
-  /** The latest poll of each node since the halt. */
-  private final SortedMap<String, TimedPoll> polls = new TreeMap<>();
+  /** By node id, since the start of the halt. */
+  private final SortedMap<String, Observation> observations = new TreeMap<>();
+
+  private final Set<String> consistentNodeIds = new HashSet<>();
+
+  /** The conflicts of the nodes with another history, by node id. */
+  private final SortedMap<String, HistoryConflict> foreignNodes = new TreeMap<>();
 
   private RestoreRecord restore = RestoreRecord.NONE;
   private long restoreId;
@@ -48,61 +66,100 @@ public final class StaleStateGuard {
   /** Differs from {@code restore.newerState} until the halt has committed. */
   private String newerState = "";
 
-  private long haltTimeMs;
+  private boolean isOutnumbered;
+  private long observationStartMs;
 
   public StaleStateGuard(ClusterState state) {
     this.state = state;
   }
 
   public boolean isHalted() {
-    return !newerState.isEmpty() || restoreId != restore.restoreId();
+    return !newerState.isEmpty() || isRestored() || isOutnumbered;
   }
 
-  /** Follows the application of a command, and returns whether that ended the halt. */
-  public boolean handleCommit(long currentRestoreId, long nowMs) {
+  private boolean isRestored() {
+    return restoreId != 0 && restoreId != restore.restoreId();
+  }
+
+  public void startObservation(long currentRestoreId, long nowMs) {
+    observationStartMs = nowMs;
+    handleCommit(currentRestoreId, nowMs);
+  }
+
+  /** Follows the application of a command. */
+  public void handleCommit(long currentRestoreId, long nowMs) {
     boolean wasHalted = isHalted();
     restoreId = currentRestoreId;
-    if (!restore.equals(state.getSettings().restore())) {
-      restore = state.getSettings().restore();
+    RestoreRecord committed = state.getSettings().restore();
+    if (committed.baseEpoch() != restore.baseEpoch()) {
+      foreignNodes.clear();
+      isOutnumbered = false;
+    }
+    if (!restore.equals(committed)) {
+      restore = committed;
       newerState = restore.newerState();
     }
+    followTransition(wasHalted, nowMs);
+  }
+
+  private void followTransition(boolean wasHalted, long nowMs) {
     if (wasHalted != isHalted()) {
-      haltTimeMs = nowMs;
-      polls.clear();
+      observationStartMs = nowMs;
+      observations.clear();
+      if (isHalted()) {
+        LOGGER.error("This leader stops deciding: {}; see chainlog cluster status", getReason());
+      }
     }
-    return wasHalted && !isHalted();
   }
 
-  public void recordPoll(Poll poll, long nowMs) {
-    String nodeId = poll.node().identity().nodeId();
-    String finding = newerState.isEmpty() ? findNewerState(poll) : null;
-    if (finding != null) {
-      haltTimeMs = isHalted() ? haltTimeMs : nowMs;
-      newerState = "node %s knows %s".formatted(nodeId, finding);
-      LOGGER.error("This leader stops deciding: {}; see chainlog cluster status", newerState);
+  /**
+   * Returns the reply to a poll, or null if the poll may enter the leader's decisions.
+   *
+   * @param hasOtherLiveOwner whether another process with this node id is registered and polls
+   */
+  public @Nullable PollReply examinePoll(Poll poll, boolean hasOtherLiveOwner, long nowMs) {
+    NodeIdentity identity = poll.node().identity();
+    HistoryConflict conflict = HistoryConflict.findConflict(state, poll);
+    boolean wasHalted = isHalted();
+    if (conflict == null) {
+      consistentNodeIds.add(identity.nodeId());
+    } else if (hasOtherLiveOwner && !wasHalted) {
+      return new PollReply.Rejected(identity.incarnation(), conflict.description());
+    } else if (conflict.kind() != HistoryConflict.Kind.NEWER) {
+      foreignNodes.put(identity.nodeId(), conflict);
+    } else if (newerState.isEmpty()) {
+      newerState = conflict.description();
     }
+    isOutnumbered =
+        foreignNodes.size() > consistentNodeIds.size()
+            && (isOutnumbered || hasObservedNodes(nowMs));
+    followTransition(wasHalted, nowMs);
     if (isHalted()) {
-      polls.put(nodeId, new TimedPoll(poll, nowMs));
+      return new PollReply.Halted(recordObservation(poll, conflict, nowMs));
     }
+    if (conflict == null) {
+      return null;
+    }
+    // Controllers without a topic may have lost their disks, and then need this node's data.
+    return hasObservedNodes(nowMs) && !state.getLogIds().isEmpty()
+        ? new PollReply.Rejected(identity.incarnation(), conflict.description())
+        : new PollReply.Halted(false);
   }
 
-  private @Nullable String findNewerState(Poll poll) {
-    if (poll.tableVersion() > state.getTableVersion()) {
-      return "table version %d, but the leader has %d"
-          .formatted(poll.tableVersion(), state.getTableVersion());
+  /** Returns whether the process must send its catalog. */
+  private boolean recordObservation(Poll poll, @Nullable HistoryConflict conflict, long nowMs) {
+    NodeIdentity identity = poll.node().identity();
+    Observation previous = observations.get(identity.nodeId());
+    Catalog catalog = poll.catalog();
+    if (previous != null && previous.poll().node().identity().equals(identity)) {
+      catalog = catalog != null ? catalog : previous.catalog();
+    } else if (previous != null && nowMs - previous.timeMs() < Timeouts.LIVE_MS) {
+      // Of two processes with one node id, the first counts for as long as it polls.
+      return false;
     }
-    for (ReplicaReport report : poll.replicas()) {
-      int logId = report.logId();
-      if (logId < 0 || logId >= state.getLogCount()) {
-        return "log id %d, but the leader has %d logs".formatted(logId, state.getLogCount());
-      }
-      LogRecord log = state.getLog(logId);
-      if (Adoption.getKnownEpoch(report) > log.chain().epoch()) {
-        return "epoch %d of log %s, but the leader has %d"
-            .formatted(Adoption.getKnownEpoch(report), log.formatName(), log.chain().epoch());
-      }
-    }
-    return null;
+    var observation = new Observation(poll, nowMs, conflict, catalog);
+    observations.put(identity.nodeId(), observation);
+    return observation.needsCatalog();
   }
 
   /** Returns the change that records the halt or ends it without an operator, if one is due. */
@@ -110,7 +167,7 @@ public final class StaleStateGuard {
     var next = restore;
     if (!newerState.isEmpty()) {
       next = restore.withNewerState(newerState);
-    } else if (hasObservedNodes(nowMs) && isTableConfirmed(nowMs)) {
+    } else if (isRestored() && hasObservedNodes(nowMs) && isTableConfirmed(nowMs)) {
       next = restore.withRestoreId(restoreId);
     }
     return next.equals(restore)
@@ -120,102 +177,124 @@ public final class StaleStateGuard {
 
   /** A restarted node has no table, so it cannot show that a change of settings was lost. */
   private boolean isTableConfirmed(long nowMs) {
-    return viewNodes(nowMs).stream()
-        .allMatch(node -> node.isLost() || (node.isLive() && node.hasTable(1)));
+    return listObservations().stream().allMatch(observation -> observation.conflict() == null)
+        && viewNodes(nowMs).stream()
+            .allMatch(node -> node.isLost() || (node.isLive() && node.hasTable(1)));
   }
 
   /** Nodes that the table lacks get this long to poll. */
-  private boolean hasObservedNodes(long nowMs) {
-    return nowMs - haltTimeMs >= Timeouts.UNREACHABLE_MS;
+  boolean hasObservedNodes(long nowMs) {
+    return nowMs - observationStartMs >= Timeouts.UNREACHABLE_MS;
+  }
+
+  long getRestoreId() {
+    return restoreId;
   }
 
   /** Returns why the leader has halted. */
   String getReason() {
-    return newerState.isEmpty()
-        ? "the controllers were restored, and their table may be older than the nodes' state"
-        : newerState;
+    if (!newerState.isEmpty()) {
+      return newerState;
+    }
+    return isOutnumbered
+        ? "most nodes have another history than the controllers: "
+            + foreignNodes.firstEntry().getValue().description()
+        : "the controllers were restored, and their table may be older than the nodes' state";
   }
 
   /** Returns what ends the halt. */
   String formatAdvice(long nowMs) {
     List<NodeView> missingNodes = findMissingNodes(nowMs);
-    return missingNodes.isEmpty()
-        ? "run: " + ADOPT_COMMAND
-        : Diagnosis.formatRestartAdvice(missingNodes) + "; then run: " + ADOPT_COMMAND;
+    return (isOutnumbered && !isRestored()
+            ? "start the controllers on their own data directories, or if those are lost, "
+            : "")
+        + (missingNodes.isEmpty() ? "" : Diagnosis.formatRestartAdvice(missingNodes) + "; then ")
+        + "run: "
+        + ADOPT_COMMAND;
   }
 
-  /** Returns the nodes of the table and those that only their polls show, in order of id. */
-  List<NodeView> viewNodes(long nowMs) {
-    var views = new TreeMap<String, NodeView>();
-    for (NodeRecord node : state.getNodes()) {
-      if (node.presence() != NodeRecord.Presence.REMOVED) {
-        views.put(node.getIdentity().nodeId(), createView(node, null, nowMs - haltTimeMs));
+  /** Returns the cluster to adopt: that of most nodes if the table is empty, else the table's. */
+  long selectClusterId() {
+    long ownId = state.getSettings().clusterId();
+    if (!state.getLogIds().isEmpty()) {
+      return ownId;
+    }
+    return observations.values().stream()
+        .map(observation -> observation.poll().clusterId())
+        .filter(clusterId -> clusterId != 0)
+        .collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(ownId);
+  }
+
+  /** Returns the observations of the cluster to adopt. */
+  List<Observation> listObservations() {
+    long clusterId = selectClusterId();
+    return observations.values().stream()
+        .filter(
+            observation ->
+                observation.poll().clusterId() == 0 || observation.poll().clusterId() == clusterId)
+        .toList();
+  }
+
+  /** Returns the newest catalog that is not older than the table. */
+  Catalog selectCatalog() {
+    return listObservations().stream()
+        .filter(observation -> observation.conflict() != null && observation.catalog() != null)
+        .max(Comparator.comparingLong(observation -> observation.poll().stamp().version()))
+        .map(Observation::catalog)
+        .orElseGet(state::createCatalog);
+  }
+
+  /** Returns the nodes of the table and of the newest catalog, removed ones included, by id. */
+  SortedMap<String, NodeRecord> mergeNodeRecords() {
+    var records = new TreeMap<String, NodeRecord>();
+    state.getNodes().forEach(node -> records.put(node.getIdentity().nodeId(), node));
+    for (Catalog.Node entry : selectCatalog().nodes()) {
+      NodeRecord known = records.get(entry.nodeId());
+      if (known == null
+          || entry.removed()
+          || known.getIdentity().storageId() != entry.storageId()) {
+        records.put(entry.nodeId(), NodeRecord.restoreNode(entry));
       }
     }
-    polls.forEach(
-        (nodeId, timed) -> {
-          long silenceMs = nowMs - timed.timeMs() - timed.poll().extraDelayMs();
-          NodeRecord node = state.findNode(nodeId);
-          if (node == null) {
-            node = NodeRecord.createNode(timed.poll().node());
-          } else if (silenceMs < Timeouts.UNREACHABLE_MS) {
-            node = node.registerProcess(timed.poll().node());
+    return records;
+  }
+
+  /** Returns the nodes that the table, the newest catalog or a poll shows, in order of id. */
+  List<NodeView> viewNodes(long nowMs) {
+    SortedMap<String, NodeRecord> records = mergeNodeRecords();
+    var views = new TreeMap<String, NodeView>();
+    records.forEach(
+        (nodeId, node) -> {
+          if (node.presence() != NodeRecord.Presence.REMOVED) {
+            views.put(nodeId, createView(node, null, nowMs - observationStartMs));
           }
-          views.put(nodeId, createView(node, timed.poll(), silenceMs));
         });
+    for (Observation observation : listObservations()) {
+      Poll poll = observation.poll();
+      String nodeId = poll.node().identity().nodeId();
+      long timeSinceLastPollMs = nowMs - observation.timeMs() - poll.extraDelayMs();
+      NodeRecord node = records.get(nodeId);
+      if (node == null) {
+        node = NodeRecord.createNode(poll.node());
+      } else if (timeSinceLastPollMs < Timeouts.UNREACHABLE_MS) {
+        node = node.registerProcess(poll.node());
+      }
+      views.put(nodeId, createView(node, poll, timeSinceLastPollMs));
+    }
     return List.copyOf(views.values());
   }
 
-  private static NodeView createView(NodeRecord node, @Nullable Poll poll, long silenceMs) {
-    return new NodeView(node, poll, false, silenceMs, 0, NodeHealth.HEALTHY);
+  private static NodeView createView(
+      NodeRecord node, @Nullable Poll poll, long timeSinceLastPollMs) {
+    return new NodeView(node, poll, false, timeSinceLastPollMs, 0, NodeHealth.HEALTHY);
   }
 
-  private List<NodeView> findMissingNodes(long nowMs) {
+  List<NodeView> findMissingNodes(long nowMs) {
     return viewNodes(nowMs).stream().filter(node -> !node.isLive() && !node.isLost()).toList();
-  }
-
-  /** Plans an operator's request during the halt. */
-  public AdminOutcome planRequest(AdminRequest request, long nowMs, long wallClockMs) {
-    if (!hasObservedNodes(nowMs)) {
-      return AdminOutcome.createAnswer(
-          new AdminResponse.Failure(
-              AdminResponse.Code.UNAVAILABLE, "not all nodes have polled yet"));
-    }
-    try {
-      return switch (request) {
-        case AdminRequest.AdoptNodeState adopt -> planAdoption(adopt.preview(), nowMs, wallClockMs);
-        case AdminRequest.DeclareNodeLost lost -> planLoss(lost, nowMs);
-        default ->
-            throw AdminException.rejectState(
-                "the controller leader has stopped deciding: %s; %s"
-                    .formatted(getReason(), formatAdvice(nowMs)));
-      };
-    } catch (AdminException exception) {
-      return AdminOutcome.createAnswer(exception.toResponse());
-    }
-  }
-
-  private AdminOutcome planAdoption(boolean preview, long nowMs, long wallClockMs) {
-    List<NodeView> missingNodes = findMissingNodes(nowMs);
-    if (!missingNodes.isEmpty()) {
-      throw AdminException.rejectState(
-          "a node that does not poll may hold the only copy of acknowledged entries; "
-              + Diagnosis.formatRestartAdvice(missingNodes));
-    }
-
-    return new Adoption(state, viewNodes(nowMs)).planAdoption(restoreId, wallClockMs, preview);
-  }
-
-  private AdminOutcome planLoss(AdminRequest.DeclareNodeLost request, long nowMs) {
-    NodeView node =
-        viewNodes(nowMs).stream()
-            .filter(view -> view.getId().equals(request.node()))
-            .findFirst()
-            .orElseThrow(() -> AdminException.rejectNode(request.node()));
-    return AdminOutcome.createResult(
-        request.preview(),
-        NodeOperations.planLoss(node),
-        "No adoption waits for node %s. Entries that only lost nodes hold are given up."
-            .formatted(node.getId()));
   }
 }

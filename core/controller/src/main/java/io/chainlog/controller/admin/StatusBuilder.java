@@ -5,6 +5,7 @@ import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
@@ -15,6 +16,8 @@ import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.retention.ClockEstimator;
+import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
@@ -35,6 +38,8 @@ public final class StatusBuilder {
   private final ClusterStatus.Counters counters;
   private final List<NodeView> nodes;
   private final List<ChainView> views;
+  private final Map<String, Long> clockSkewsMs;
+  private final List<String> warnings = new ArrayList<>();
 
   /** Null unless the leader has halted. */
   private final @Nullable Diagnosis halt;
@@ -43,6 +48,7 @@ public final class StatusBuilder {
       ClusterState state,
       ClusterObserver observer,
       StaleStateGuard guard,
+      ClockEstimator clock,
       RequestCounts counts,
       long afterSequence,
       long nowMs) {
@@ -62,6 +68,12 @@ public final class StatusBuilder {
             : null;
     nodes = guard.isHalted() ? guard.viewNodes(nowMs) : observer.viewNodes(nowMs);
     views = observer.viewChains(nowMs);
+    clockSkewsMs = clock.measureSkewsMs(nowMs);
+    warnings.addAll(clock.findWarnings(nowMs).values());
+    state.getTopics().stream()
+        .filter(TopicDescriptor::ageLimitSuspended)
+        .map(RetentionRules::formatSuspension)
+        .forEach(warnings::add);
   }
 
   public ClusterStatus buildStatus(List<ControllerStatus> controllers) {
@@ -75,6 +87,13 @@ public final class StatusBuilder {
             .flatMap(log -> log.members().stream())
             .collect(Collectors.groupingBy(LogStatus.Replica::node, Collectors.counting()));
 
+    controllers.stream()
+        .filter(controller -> !controller.up())
+        .forEach(
+            controller ->
+                warnings.add(
+                    "controller %s at %s does not answer the leader; start or replace it"
+                        .formatted(controller.id(), controller.address())));
     return new ClusterStatus(
         settings.clusterId(),
         tableVersion,
@@ -92,7 +111,8 @@ public final class StatusBuilder {
         controllers,
         logs,
         reconfigurations,
-        counters);
+        counters,
+        warnings);
   }
 
   private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {
@@ -111,7 +131,8 @@ public final class StatusBuilder {
         poll == null ? 0 : poll.replicas().stream().mapToLong(ReplicaReport::storedBytes).sum(),
         node.getFreeDiskBytes(),
         node.isDiskFull(),
-        node.getDelay());
+        node.getDelay(),
+        clockSkewsMs.getOrDefault(node.getId(), 0L));
   }
 
   private NodeStatus.State classifyNode(NodeView node) {

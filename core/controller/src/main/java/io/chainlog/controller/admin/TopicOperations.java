@@ -3,6 +3,8 @@ package io.chainlog.controller.admin;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.DurationFormat;
+import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.state.Change;
@@ -31,7 +33,7 @@ final class TopicOperations {
       LongSupplier random) {
     validateRequest(request);
     TopicDescriptor existing = state.findTopic(request.topic());
-    int firstLogId = existing == null ? state.getLogCount() : existing.logIds().getFirst();
+    int firstLogId = existing == null ? state.getNextLogId() : existing.logIds().getFirst();
     var topic =
         new TopicDescriptor(
             request.topic(),
@@ -50,9 +52,10 @@ final class TopicOperations {
       throw AdminException.rejectState(
           "the topic exists with other settings: " + formatTopic(existing));
     }
-    if (firstLogId + request.logCount() > MAX_LOGS) {
+    int logCount = state.getLogIds().size();
+    if (logCount + request.logCount() > MAX_LOGS) {
       throw AdminException.rejectState(
-          "a cluster has at most %d logs, and this one has %d".formatted(MAX_LOGS, firstLogId));
+          "a cluster has at most %d logs, and this one has %d".formatted(MAX_LOGS, logCount));
     }
     long nodeCount = placement.getNodes().stream().filter(NodeView::isAvailable).count();
     if (nodeCount < request.chainLength()) {
@@ -78,6 +81,27 @@ final class TopicOperations {
     TopicDescriptor next = topic.withRetention(request.retentionBytes(), request.retentionMs());
     return AdminOutcome.createResult(
         request.preview(), new Change.PutTopic(next), formatTopic(next));
+  }
+
+  static AdminOutcome deleteTopic(TopicDescriptor topic, List<ChainView> views, boolean preview) {
+    long entryCount =
+        views.stream()
+            .mapToLong(view -> Math.max(0, view.getCommitOffset() - view.getChain().trimOffset()))
+            .sum();
+    return AdminOutcome.createResult(
+        preview,
+        List.of(new Change.DeleteTopic(topic)),
+        List.of(
+            "Topic %s is deleted for good, with %d logs, %d entries and %d bytes on each of %d replicas."
+                .formatted(
+                    topic.name(),
+                    views.size(),
+                    entryCount,
+                    views.stream().mapToLong(ChainView::getLogBytes).sum(),
+                    topic.chainLength()),
+            topic.name().equals(TopicNames.CHECKPOINTS)
+                ? "Every reader of every topic loses its checkpoint."
+                : "Its clients, disk queues and checkpoints fail, and none attaches to a new topic of that name."));
   }
 
   private static void validateRequest(AdminRequest.CreateTopic request) {
@@ -109,7 +133,7 @@ final class TopicOperations {
       limits.add("beyond the last %d bytes of each log".formatted(topic.retentionBytes()));
     }
     if (topic.retentionMs() > 0) {
-      limits.add("older than %d ms".formatted(topic.retentionMs()));
+      limits.add("older than " + DurationFormat.formatMillis(topic.retentionMs()));
     }
     return "Topic %s has %d logs on chains of %d (at least %d), and %s."
         .formatted(

@@ -11,12 +11,13 @@ import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
 /** Combines the replicated state, the polls and the leader's timers into views for decisions. */
 public final class ClusterObserver {
@@ -26,7 +27,7 @@ public final class ClusterObserver {
   private final NodeRegistry registry;
 
   /** By log id. */
-  private final List<LogTimers> logTimers = new ArrayList<>();
+  private final Map<Integer, LogTimers> logTimers = new HashMap<>();
 
   private final NodeLoads loads;
   private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of());
@@ -38,19 +39,19 @@ public final class ClusterObserver {
     this.registry = registry;
     loads = new NodeLoads(state.getLogs());
 
-    state.getLogs().forEach(log -> logTimers.add(new LogTimers(log, nowMs)));
+    state.getLogs().forEach(log -> logTimers.put(log.chain().logId(), new LogTimers(log, nowMs)));
   }
 
   public void handleLogChange(Change.PutLog change, long nowMs) {
     loads.addLog(change.log(), 1);
     int logId = change.log().chain().logId();
-    if (logId == logTimers.size()) {
-      logTimers.add(new LogTimers(change.log(), nowMs));
+    if (!logTimers.containsKey(logId)) {
+      logTimers.put(logId, new LogTimers(change.log(), nowMs));
       return;
     }
-    LogRecord previous = logTimers.get(logId).getLog();
+    LogRecord previous = getTimers(logId).getLog();
     loads.addLog(previous, -1);
-    logTimers.get(logId).recordChange(change, nowMs);
+    getTimers(logId).recordChange(change, nowMs);
   }
 
   /** Updates the cluster-wide conditions, and lists the logs of nodes that have fallen silent. */
@@ -98,7 +99,7 @@ public final class ClusterObserver {
       }
       session.listLogs(
           logId -> {
-            if (!state.getLog(logId).chain().holders().contains(nodeId)) {
+            if (state.hasLog(logId) && !state.getLog(logId).chain().holders().contains(nodeId)) {
               unlisted.computeIfAbsent(logId, _ -> new ArrayList<>()).add(nodeId);
             }
           });
@@ -128,7 +129,7 @@ public final class ClusterObserver {
 
   public ChainView viewChain(int logId, long nowMs) {
     LogRecord log = state.getLog(logId);
-    LogTimers timers = logTimers.get(logId);
+    LogTimers timers = getTimers(logId);
     var replicas = new TreeMap<String, ReplicaView>();
     for (String nodeId : log.chain().holders()) {
       NodeView node = viewNode(Objects.requireNonNull(state.findNode(nodeId), nodeId), nowMs);
@@ -160,10 +161,19 @@ public final class ClusterObserver {
   }
 
   public List<ChainView> viewChains(long nowMs) {
-    return IntStream.range(0, state.getLogCount()).mapToObj(id -> viewChain(id, nowMs)).toList();
+    return state.getLogIds().stream().map(id -> viewChain(id, nowMs)).toList();
   }
 
   public Placement createPlacement(long nowMs) {
     return new Placement(() -> viewNodes(nowMs), loads::createOverlay);
+  }
+
+  public void handleLogDeletion(int logId) {
+    loads.addLog(getTimers(logId).getLog(), -1);
+    logTimers.remove(logId);
+  }
+
+  private LogTimers getTimers(int logId) {
+    return Objects.requireNonNull(logTimers.get(logId));
   }
 }

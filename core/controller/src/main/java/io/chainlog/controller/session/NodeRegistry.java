@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class NodeRegistry {
   private long observationStartMs;
 
   private boolean revoked;
+  private boolean coldStartExpected;
 
   /** {@code changedLogs} gets the id of each log whose reports may call for a decision. */
   public NodeRegistry(
@@ -75,10 +77,10 @@ public final class NodeRegistry {
       return "node id must have 1 to %d characters and no control character"
           .formatted(MAX_NODE_ID_LENGTH);
     }
-    long clusterId = state.getSettings().clusterId();
-    if (poll.clusterId() != 0 && poll.clusterId() != clusterId) {
-      return "the data directory of node %s belongs to cluster %016x, not to cluster %016x"
-          .formatted(nodeId, poll.clusterId(), clusterId);
+    String namesake = findNodeWithSameStorage(identity);
+    if (namesake != null) {
+      return "the data directory of node %s is a copy of that of node %s (storage id %016x); start it with an empty data directory"
+          .formatted(nodeId, namesake, identity.storageId());
     }
     if (node != null
         && node.presence() == NodeRecord.Presence.REMOVED
@@ -98,6 +100,43 @@ public final class NodeRegistry {
           .formatted(nodeId, owner.getPoll().node().clientAddress());
     }
     return null;
+  }
+
+  /** A storage id that the node has registered before passes: release 1.0.0 admitted copies. */
+  private @Nullable String findNodeWithSameStorage(NodeIdentity identity) {
+    NodeRecord node = state.findNode(identity.nodeId());
+    if (node != null && EpochRecord.isSameStorage(node.getIdentity(), identity)) {
+      return null;
+    }
+    return Stream.concat(
+            state.getNodes().stream().map(NodeRecord::getIdentity),
+            unregisteredSessions.keySet().stream())
+        .filter(other -> other.storageId() == identity.storageId())
+        .map(NodeIdentity::nodeId)
+        .filter(nodeId -> !nodeId.equals(identity.nodeId()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether another process is registered under the node id, and polls. */
+  public boolean hasOtherLiveOwner(NodeIdentity identity, long nowMs) {
+    NodeSession owner = sessions.get(identity.nodeId());
+    return owner != null
+        && !owner.getIdentity().equals(identity)
+        && !owner.isDisconnected()
+        && owner.measureSilenceMs(nowMs) < Timeouts.LIVE_MS;
+  }
+
+  /**
+   * Makes the first registration withdraw all other addresses, unless a registered process has
+   * polled.
+   */
+  public void expectColdStart() {
+    coldStartExpected = true;
+  }
+
+  public boolean isRevoked() {
+    return revoked;
   }
 
   /** Records a poll that was not rejected, and answers it unless its connection has. */
@@ -120,7 +159,7 @@ public final class NodeRegistry {
     session.recordPoll(connection, poll, nowMs, needsNoDecision ? _ -> {} : changedLogs);
     if (node == null
         || (isRegistered
-            ? node.presence() == NodeRecord.Presence.LOST
+            ? (node.presence() == NodeRecord.Presence.LOST || node.addressUnverified())
             : canTakeOver(session, node, nowMs))) {
       dueRegistrations.put(identity.nodeId(), poll.node());
     }
@@ -156,6 +195,12 @@ public final class NodeRegistry {
   /** Returns the registrations that are due, and forgets them. The next poll renews a lost one. */
   public List<Change> takeRegistrations() {
     var changes = new ArrayList<Change>();
+    coldStartExpected &= sessions.isEmpty();
+    if (coldStartExpected && !dueRegistrations.isEmpty()) {
+      state.getNodes().stream()
+          .filter(node -> !dueRegistrations.containsKey(node.getIdentity().nodeId()))
+          .forEach(node -> changes.add(new Change.PutNode(node.withUnverifiedAddress())));
+    }
     dueRegistrations.forEach(
         (nodeId, descriptor) -> {
           NodeRecord node = state.findNode(nodeId);
@@ -218,6 +263,7 @@ public final class NodeRegistry {
           chain.learners().forEach(learner -> nodeIds.add(learner.nodeId()));
         }
         case Change.PutNode put -> nodeIds.add(put.node().getIdentity().nodeId());
+        case Change.RecordAdminChange _ -> {}
         default -> nodeIds.addAll(sessions.keySet());
       }
     }

@@ -120,6 +120,7 @@ public final class PollResponder {
   private void sendAccepted(long sequence, @Nullable TableUpdate update) {
     long clusterId = published.getTable().getClusterId();
     connection.sendReply(
-        new PollReply.Accepted(clusterId, identity.incarnation(), sequence, update));
+        new PollReply.Accepted(
+            clusterId, identity.incarnation(), sequence, update, published.readTime()));
   }
 }

@@ -1,15 +1,22 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.ClusterTime;
+import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.state.TableSnapshot;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** What a {@link PollResponder} needs of one leadership. Only the core's thread changes it. */
 public final class PublishedState {
   private final AtomicLong nextSequence = new AtomicLong(1);
+  private final LongSupplier monotonicClock;
   private volatile long committedSequence;
   private volatile TableSnapshot table;
+  private volatile ClockEstimator.Estimate clock = ClockEstimator.Estimate.UNKNOWN;
 
-  public PublishedState(TableSnapshot table) {
+  /** Any thread can read {@code monotonicClock}, which counts nanoseconds. */
+  public PublishedState(TableSnapshot table, LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
     this.table = table;
   }
 
@@ -25,7 +32,7 @@ public final class PublishedState {
   }
 
   /** Returns the sequence of the next command that the leader will submit. */
-  long getNextSequence() {
+  public long getNextSequence() {
     return nextSequence.get();
   }
 
@@ -36,5 +43,13 @@ public final class PublishedState {
 
   TableSnapshot getTable() {
     return table;
+  }
+
+  public void publishClock(ClockEstimator.Estimate estimate) {
+    clock = estimate;
+  }
+
+  ClusterTime readTime() {
+    return clock.getTime(Math.floorDiv(monotonicClock.getAsLong(), 1_000_000));
   }
 }

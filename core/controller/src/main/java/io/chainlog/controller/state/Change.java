@@ -2,6 +2,7 @@ package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,24 @@ public sealed interface Change {
   /** {@code cause} is present exactly if an existing log gets a new epoch. */
   record PutLog(LogRecord log, @Nullable Cause cause) implements Change {}
 
+  /** Removes the topic with this id, if it is listed, and its logs, and keeps a tombstone. */
+  record DeleteTopic(TopicDescriptor topic) implements Change {}
+
+  /** Removes only a name. The same decision gives the topic's logs to other topics. */
+  record UnlistTopic(String name) implements Change {}
+
+  /** Stamps the table versions from this one on with the id of a new leader. */
+  record StartLeadership(long leadershipId) implements Change {}
+
+  record RecordAdminChange(AdminChange change) implements Change {}
+
   /** Lowers the recorded commit offset after an operator has accepted data loss. */
   record ResetCommitOffset(int logId, long commitOffset) implements Change {}
 
-  /** Skips the table versions up to {@code version}, which a lost history may have used. */
+  /**
+   * Skips the table versions up to {@code version}, which a lost history may have used. A stamp
+   * from before the skip conflicts with nothing.
+   */
   record SkipTableVersions(long version) implements Change {}
 
   /**

@@ -11,4 +11,8 @@ public record ClusterSettings(
   public ClusterSettings withRestore(RestoreRecord value) {
     return new ClusterSettings(clusterId, controllerAddresses, copyLimitBytesPerSecond, value);
   }
+
+  public ClusterSettings withControllers(long id, List<String> addresses) {
+    return new ClusterSettings(id, addresses, copyLimitBytesPerSecond, restore);
+  }
 }

@@ -1,37 +1,58 @@
 package io.chainlog.controller.state;
 
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of the controllers. It changes only in {@link #applyCommand}. */
 public final class ClusterState {
   private static final int MAX_RECONFIGURATIONS = 2000;
+  private static final int MAX_ADMIN_CHANGES = 1000;
+  private static final int MAX_LEADERSHIPS = 4096;
 
-  private final SortedMap<String, Versioned<NodeRecord>> nodes = new TreeMap<>();
-  private final SortedMap<String, Versioned<TopicDescriptor>> topics = new TreeMap<>();
+  private final NavigableMap<String, Versioned<NodeRecord>> nodes = new TreeMap<>();
+  private final NavigableMap<String, Versioned<TopicDescriptor>> topics = new TreeMap<>();
 
-  /** By log id. Ids are consecutive from 0, and no log is ever deleted. */
-  private final List<Versioned<LogRecord>> logs = new ArrayList<>();
+  /** By log id. No id is used twice. */
+  private final NavigableMap<Integer, Versioned<LogRecord>> logs = new TreeMap<>();
 
-  private final SortedMap<Integer, Long> commitOffsets = new TreeMap<>();
+  /** Tombstones, by first log id. The log ids of a topic are consecutive. */
+  private final NavigableMap<Integer, TopicDescriptor> deletedTopics = new TreeMap<>();
+
+  /** The most recent leadership ids, by the first table version of each. */
+  private final NavigableMap<Long, Long> leaderships = new TreeMap<>();
+
+  private final Revisions revisions = new Revisions();
+  private final Deque<AdminChange> adminChanges = new ArrayDeque<>();
+
+  private final NavigableMap<Integer, Long> commitOffsets = new TreeMap<>();
   private final Deque<Reconfiguration> reconfigurations = new ArrayDeque<>();
 
   /** Null until it is needed for the present table version. */
   private @Nullable TableSnapshot table;
 
+  /** The last catalog that was needed. Most table versions share it. */
+  private @Nullable Versioned<Catalog> catalog;
+
   private ClusterSettings settings = new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE);
 
-  /** Increases with each command whose changes were applied. */
-  private long revision;
+  /** The table version at which the {@link Catalog} last changed. */
+  private long catalogVersion;
+
+  private long recordedTimeMs;
 
   /** Increases with each command that changed what nodes see. */
   private long tableVersion;
@@ -42,7 +63,12 @@ public final class ClusterState {
 
   public static ClusterState restoreState(Snapshot snapshot) {
     var state = new ClusterState();
-    state.revision = snapshot.revision();
+    state.revisions.restoreSnapshot(snapshot);
+    state.catalogVersion = snapshot.catalogVersion();
+    state.recordedTimeMs = snapshot.recordedTimeMs();
+    state.leaderships.putAll(snapshot.leaderships());
+    state.adminChanges.addAll(snapshot.adminChanges());
+    snapshot.deletedTopics().forEach(state::deleteTopic);
     state.tableVersion = snapshot.tableVersion();
     state.commandCount = snapshot.commandCount();
     state.reconfigurationCount = snapshot.reconfigurationCount();
@@ -50,7 +76,7 @@ public final class ClusterState {
     state.settings = snapshot.settings();
     snapshot.nodes().forEach(node -> state.nodes.put(node.value().getIdentity().nodeId(), node));
     snapshot.topics().forEach(topic -> state.putTopic(topic.value(), topic.version()));
-    state.logs.addAll(snapshot.logs());
+    snapshot.logs().forEach(log -> state.logs.put(log.value().chain().logId(), log));
     state.commitOffsets.putAll(snapshot.commitOffsets());
     state.reconfigurations.addAll(snapshot.reconfigurations());
     return state;
@@ -58,7 +84,7 @@ public final class ClusterState {
 
   public Snapshot createSnapshot() {
     return new Snapshot(
-        revision,
+        getRevision(),
         tableVersion,
         commandCount,
         reconfigurationCount,
@@ -66,40 +92,93 @@ public final class ClusterState {
         settings,
         List.copyOf(nodes.values()),
         List.copyOf(topics.values()),
-        List.copyOf(logs),
+        List.copyOf(logs.values()),
         new TreeMap<>(commitOffsets),
-        List.copyOf(reconfigurations));
+        List.copyOf(reconfigurations),
+        revisions.getLogCommandCount(),
+        revisions.copyLogRevisions(),
+        revisions.copyStagedChanges(),
+        List.copyOf(deletedTopics.values()),
+        catalogVersion,
+        new TreeMap<>(leaderships),
+        recordedTimeMs,
+        getAdminChanges());
   }
 
-  /** Applies a committed command, and returns whether it had changes and they applied. */
-  public boolean applyCommand(Command command) {
+  /** Returns whether the command has changes, and the state is as they require. */
+  public boolean acceptsCommand(Command command) {
+    return revisions.acceptsCommand(command);
+  }
+
+  /** Applies a committed command, and returns the changes that took effect. */
+  public List<Change> applyCommand(Command command) {
     commandCount++;
+    if (command.recordsTime()) {
+      recordedTimeMs = command.timeMs();
+    }
     for (var commit : command.commitOffsets()) {
-      if (commit.logId() < logs.size()
-          && getLog(commit.logId()).chain().epoch() == commit.epoch()) {
+      if (hasLog(commit.logId()) && getLog(commit.logId()).chain().epoch() == commit.epoch()) {
         commitOffsets.merge(commit.logId(), commit.offset(), Math::max);
       }
     }
-    if (command.changes().isEmpty() || command.baseRevision() != revision) {
-      return false;
+    if (!acceptsCommand(command)) {
+      return List.of();
     }
-    revision++;
+    List<Change> changes = revisions.recordCommand(command);
     boolean isVisible = false;
-    for (Change change : command.changes()) {
+    for (Change change : changes) {
+      if (changesCatalog(change)) {
+        catalogVersion = tableVersion + 1;
+        isVisible = true;
+      }
       isVisible |= applyChange(change, tableVersion + 1, command.timeMs());
     }
     if (isVisible) {
       tableVersion++;
       table = null;
     }
-    return true;
+    return changes;
+  }
+
+  private boolean changesCatalog(Change change) {
+    return switch (change) {
+      case Change.PutNode(NodeRecord node) -> {
+        NodeRecord previous = findNode(node.getIdentity().nodeId());
+        yield previous == null || !previous.createCatalogEntry().equals(node.createCatalogEntry());
+      }
+      case Change.PutLog put -> {
+        int logId = put.log().chain().logId();
+        yield !hasLog(logId) || !getLog(logId).dataLosses().equals(put.log().dataLosses());
+      }
+      case Change.PutTopic _, Change.DeleteTopic _, Change.UnlistTopic _, Change.PutSettings _ ->
+          true;
+      default -> false;
+    };
   }
 
   /** Returns whether nodes see the change. */
   private boolean applyChange(Change change, long version, long timeMs) {
     switch (change) {
       case Change.PutSettings put -> settings = put.settings();
-      case Change.SkipTableVersions skip -> tableVersion = Math.max(tableVersion, skip.version());
+      case Change.SkipTableVersions skip -> {
+        tableVersion = Math.max(tableVersion, skip.version());
+        leaderships.clear();
+      }
+      case Change.StartLeadership(long leadershipId) -> {
+        leaderships.put(version, leadershipId);
+        if (leaderships.size() > MAX_LEADERSHIPS) {
+          leaderships.pollFirstEntry();
+        }
+      }
+      case Change.RecordAdminChange(AdminChange adminChange) -> {
+        adminChanges.add(adminChange);
+        if (adminChanges.size() > MAX_ADMIN_CHANGES) {
+          adminChanges.removeFirst();
+        }
+        return false;
+      }
+      case Change.DeleteTopic(TopicDescriptor topic) -> deleteTopic(topic);
+      case Change.UnlistTopic(String name) -> topics.remove(name);
       case Change.PutNode(NodeRecord node) ->
           nodes.put(node.getIdentity().nodeId(), new Versioned<>(node, version));
       case Change.PutTopic(TopicDescriptor topic) -> putTopic(topic, version);
@@ -112,6 +191,13 @@ public final class ClusterState {
       }
     }
     return true;
+  }
+
+  private void deleteTopic(TopicDescriptor topic) {
+    topics.values().removeIf(listed -> listed.value().topicId() == topic.topicId());
+    deletedTopics.put(topic.logIds().getFirst(), topic);
+    topic.logIds().forEach(logs::remove);
+    topic.logIds().forEach(commitOffsets::remove);
   }
 
   private void putTopic(TopicDescriptor topic, long version) {
@@ -130,13 +216,13 @@ public final class ClusterState {
   private boolean putLog(Change.PutLog put, long version, long timeMs) {
     LogRecord log = put.log();
     int logId = log.chain().logId();
-    if (logId == logs.size()) {
-      logs.add(new Versioned<>(log, version));
+    if (!hasLog(logId)) {
+      logs.put(logId, new Versioned<>(log, version));
       return true;
     }
-    Versioned<LogRecord> previous = logs.get(logId);
+    Versioned<LogRecord> previous = getVersionedLog(logId);
     boolean isVisible = !previous.value().chain().equals(log.chain());
-    logs.set(logId, new Versioned<>(log, isVisible ? version : previous.version()));
+    logs.put(logId, new Versioned<>(log, isVisible ? version : previous.version()));
     if (put.cause() != null) {
       recordReconfiguration(previous.value(), log, put.cause(), timeMs);
     }
@@ -175,13 +261,60 @@ public final class ClusterState {
 
   public TableSnapshot getTable() {
     if (table == null) {
-      table = new TableSnapshot(tableVersion, settings, nodes.values(), topics.values(), logs);
+      if (catalog == null || catalog.version() != catalogVersion) {
+        catalog = new Versioned<>(createCatalog(), catalogVersion);
+      }
+      var stamp =
+          new TableStamp(
+              tableVersion, leaderships.isEmpty() ? 0 : leaderships.lastEntry().getValue());
+      table =
+          new TableSnapshot(
+              stamp, settings, nodes.values(), topics.values(), logs.values(), catalog);
     }
     return table;
   }
 
+  public Catalog createCatalog() {
+    var losses = new ArrayList<Catalog.AcceptedLoss>();
+    logs.forEach(
+        (logId, log) ->
+            log.value()
+                .dataLosses()
+                .forEach(
+                    loss ->
+                        losses.add(
+                            new Catalog.AcceptedLoss(logId, loss.epoch(), loss.resumePosition()))));
+    return new Catalog(
+        settings.restore().topicGeneration(),
+        getNextLogId(),
+        getTopics(),
+        List.copyOf(deletedTopics.values()),
+        getNodes().stream().map(NodeRecord::createCatalogEntry).toList(),
+        losses);
+  }
+
+  /** Returns the retained leadership ids, by the first table version of each. */
+  public NavigableMap<Long, Long> getLeaderships() {
+    return Collections.unmodifiableNavigableMap(leaderships);
+  }
+
+  /** Returns the last cluster time at which the cluster is known to have run, or 0. */
+  public long getRecordedTimeMs() {
+    return recordedTimeMs;
+  }
+
+  /** Returns the retained changes by operators, oldest first. */
+  public List<AdminChange> getAdminChanges() {
+    return List.copyOf(adminChanges);
+  }
+
+  /** Returns the revision of the last change by an operator, or 1 before the first. */
+  public long getAdminRevision() {
+    return adminChanges.isEmpty() ? 1 : adminChanges.getLast().revision();
+  }
+
   public long getRevision() {
-    return revision;
+    return revisions.getRevision();
   }
 
   public long getTableVersion() {
@@ -215,21 +348,43 @@ public final class ClusterState {
     return Versioned.selectValues(topics.values(), 0);
   }
 
-  public int getLogCount() {
-    return logs.size();
+  public int getNextLogId() {
+    int lastLogId =
+        Math.max(
+            logs.isEmpty() ? -1 : logs.lastKey(),
+            deletedTopics.isEmpty() ? -1 : deletedTopics.lastEntry().getValue().logIds().getLast());
+    return Math.max(lastLogId + 1, settings.restore().minLogId());
+  }
+
+  /** Returns a view of the log ids, in ascending order. */
+  public Set<Integer> getLogIds() {
+    return Collections.unmodifiableSet(logs.keySet());
+  }
+
+  public boolean hasLog(int logId) {
+    return logs.containsKey(logId);
+  }
+
+  public boolean isLogDeleted(int logId) {
+    var tombstone = deletedTopics.floorEntry(logId);
+    return tombstone != null && logId <= tombstone.getValue().logIds().getLast();
+  }
+
+  private Versioned<LogRecord> getVersionedLog(int logId) {
+    return Objects.requireNonNull(logs.get(logId), "the log id is unknown or deleted");
   }
 
   public LogRecord getLog(int logId) {
-    return logs.get(logId).value();
+    return getVersionedLog(logId).value();
   }
 
   /** Returns the table version at which the log's chain configuration last changed. */
   public long getLogVersion(int logId) {
-    return logs.get(logId).version();
+    return getVersionedLog(logId).version();
   }
 
   public List<LogRecord> getLogs() {
-    return Versioned.selectValues(logs, 0);
+    return Versioned.selectValues(logs.values(), 0);
   }
 
   public long getCommitOffset(int logId) {

@@ -1,5 +1,6 @@
 package io.chainlog.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -8,9 +9,10 @@ import java.util.List;
  *
  * @param leadershipId random for each period of leadership, so a leader recognizes its commands
  * @param sequence increases with each command of a leadership
- * @param baseRevision {@code changes} apply only to the state with this revision
- * @param timeMs the leader's wall clock, for display only
+ * @param baseRevision the revision of the state from which {@code changes} were planned
+ * @param timeMs the cluster time, or the leader's wall clock if that is unknown
  * @param commitOffsets each applies only if its log is still in its epoch
+ * @param recordsTime whether {@code timeMs} becomes {@link ClusterState#getRecordedTimeMs}
  */
 public record Command(
     long leadershipId,
@@ -18,8 +20,28 @@ public record Command(
     long baseRevision,
     long timeMs,
     List<Change> changes,
-    List<CommitOffset> commitOffsets) {
+    List<CommitOffset> commitOffsets,
+    @JsonProperty(defaultValue = "\"CLUSTER\"") Scope scope,
+    @JsonProperty(defaultValue = "true") boolean recordsTime) {
+
+  /** What the changes depend on. All but {@code LOGS} need the state at {@code baseRevision}. */
+  public enum Scope {
+    CLUSTER,
+    /** They replace logs, and apply unless more than other logs has changed since. */
+    LOGS,
+    /** The parts of a decision that is too large for one command apply together, with the last. */
+    FIRST_PART,
+    MIDDLE_PART,
+    LAST_PART
+  }
 
   /** An offset that a member of the active {@code epoch} has seen commit. */
   public record CommitOffset(int logId, long epoch, long offset) {}
+
+  public List<Integer> listChangedLogIds() {
+    return changes.stream()
+        .filter(Change.PutLog.class::isInstance)
+        .map(change -> ((Change.PutLog) change).log().chain().logId())
+        .toList();
+  }
 }

@@ -5,6 +5,7 @@ import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -96,8 +97,10 @@ public final class LogEditor {
   public LogEditor fenceUnknownEpochs(long knownEpoch, List<NodeIdentity> witnesses) {
     epoch = Math.max(epoch, knownEpoch);
     fenceEpoch();
-    if (!witnesses.isEmpty()) {
-      epochs.clear();
+    epochs.clear();
+    if (witnesses.isEmpty()) {
+      // No report covers an epoch without members, so the log waits for an operator.
+      epochs.add(new EpochRecord(epoch, List.of()));
     }
     for (NodeIdentity witness : witnesses) {
       epochs.add(new EpochRecord(epoch, List.of(witness)));
@@ -149,6 +152,12 @@ public final class LogEditor {
 
   public LogEditor raiseTrimOffset(long offset) {
     trimOffset = Math.max(trimOffset, offset);
+    return this;
+  }
+
+  public LogEditor setDataLosses(Collection<DataLoss> value) {
+    dataLosses.clear();
+    dataLosses.addAll(value);
     return this;
   }
 

@@ -1,5 +1,7 @@
 package io.chainlog.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import java.util.ArrayList;
@@ -9,12 +11,15 @@ import java.util.List;
  * A registered node.
  *
  * @param retiredIncarnations its most recent earlier incarnations, oldest first
+ * @param addressUnverified whether it has not polled since a cold start. In a restored copy of a
+ *     cluster, its address is that of the original's node.
  */
 public record NodeRecord(
     NodeDescriptor descriptor,
     boolean draining,
     Presence presence,
-    List<Long> retiredIncarnations) {
+    List<Long> retiredIncarnations,
+    @JsonProperty(defaultValue = "false") boolean addressUnverified) {
   private static final int MAX_RETIRED_INCARNATIONS = 16;
 
   /** What an operator has declared about the node's disk. */
@@ -27,7 +32,7 @@ public record NodeRecord(
   }
 
   public static NodeRecord createNode(NodeDescriptor descriptor) {
-    return new NodeRecord(descriptor, false, Presence.EXPECTED, List.of());
+    return new NodeRecord(descriptor, false, Presence.EXPECTED, List.of(), false);
   }
 
   public NodeIdentity getIdentity() {
@@ -43,14 +48,52 @@ public record NodeRecord(
       retired.removeFirst();
     }
     boolean staysDraining = draining && presence != Presence.REMOVED;
-    return new NodeRecord(next, staysDraining, Presence.EXPECTED, List.copyOf(retired));
+    return new NodeRecord(next, staysDraining, Presence.EXPECTED, List.copyOf(retired), false);
   }
 
   public NodeRecord withDraining(boolean value) {
-    return new NodeRecord(descriptor, value, presence, retiredIncarnations);
+    return new NodeRecord(descriptor, value, presence, retiredIncarnations, addressUnverified);
   }
 
   public NodeRecord withPresence(Presence value) {
-    return new NodeRecord(descriptor, draining, value, retiredIncarnations);
+    return new NodeRecord(descriptor, draining, value, retiredIncarnations, addressUnverified);
+  }
+
+  public NodeRecord withUnverifiedAddress() {
+    return new NodeRecord(descriptor, draining, presence, retiredIncarnations, true);
+  }
+
+  /**
+   * Returns the descriptor for the nodes' tables, from which no client gets an unverified address.
+   */
+  NodeDescriptor getPublishedDescriptor() {
+    return addressUnverified
+        ? new NodeDescriptor(
+            getIdentity(), "", descriptor.peerAddress(), "", descriptor.host(), descriptor.rack())
+        : descriptor;
+  }
+
+  Catalog.Node createCatalogEntry() {
+    return new Catalog.Node(
+        getIdentity().nodeId(),
+        getIdentity().storageId(),
+        descriptor.clientAddress(),
+        descriptor.peerAddress(),
+        presence == Presence.REMOVED);
+  }
+
+  /** Returns the record of a node that only a catalog knows. */
+  public static NodeRecord restoreNode(Catalog.Node entry) {
+    var descriptor =
+        new NodeDescriptor(
+            new NodeIdentity(entry.nodeId(), entry.storageId(), 0),
+            entry.clientAddress(),
+            entry.peerAddress(),
+            "",
+            "",
+            "");
+    return createNode(descriptor)
+        .withPresence(entry.removed() ? Presence.REMOVED : Presence.EXPECTED)
+        .withUnverifiedAddress();
   }
 }

@@ -1,5 +1,7 @@
 package io.chainlog.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /**
  * Whether the table is known to be as new as the nodes' state.
  *
@@ -8,16 +10,21 @@ package io.chainlog.controller.state;
  * @param topicGeneration increases with each adoption, after which a topic name may denote other
  *     logs
  * @param baseEpoch every epoch since the last adoption is higher, and no lost decision's epoch is
+ * @param minLogId new logs get no lower id, because a lost decision may have issued it
  */
 public record RestoreRecord(
-    long restoreId, String newerState, long topicGeneration, long baseEpoch) {
-  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0);
+    long restoreId,
+    String newerState,
+    long topicGeneration,
+    long baseEpoch,
+    @JsonProperty(defaultValue = "0") int minLogId) {
+  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0);
 
   public RestoreRecord withRestoreId(long value) {
-    return new RestoreRecord(value, newerState, topicGeneration, baseEpoch);
+    return new RestoreRecord(value, newerState, topicGeneration, baseEpoch, minLogId);
   }
 
   public RestoreRecord withNewerState(String value) {
-    return new RestoreRecord(restoreId, value, topicGeneration, baseEpoch);
+    return new RestoreRecord(restoreId, value, topicGeneration, baseEpoch, minLogId);
   }
 }

@@ -1,6 +1,8 @@
 package io.chainlog.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.util.List;
 import java.util.Map;
@@ -17,4 +19,12 @@ public record Snapshot(
     List<Versioned<TopicDescriptor>> topics,
     List<Versioned<LogRecord>> logs,
     Map<Integer, Long> commitOffsets,
-    List<Reconfiguration> reconfigurations) {}
+    List<Reconfiguration> reconfigurations,
+    @JsonProperty(defaultValue = "0") long logCommandCount,
+    @JsonProperty(defaultValue = "{}") Map<Integer, Long> logRevisions,
+    @JsonProperty(defaultValue = "[]") List<Change> stagedChanges,
+    @JsonProperty(defaultValue = "[]") List<TopicDescriptor> deletedTopics,
+    @JsonProperty(defaultValue = "0") long catalogVersion,
+    @JsonProperty(defaultValue = "{}") Map<Long, Long> leaderships,
+    @JsonProperty(defaultValue = "0") long recordedTimeMs,
+    @JsonProperty(defaultValue = "[]") List<AdminChange> adminChanges) {}

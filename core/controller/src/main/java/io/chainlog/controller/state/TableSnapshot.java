@@ -1,5 +1,7 @@
 package io.chainlog.controller.state;
 
+import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import java.util.Collection;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** One version of the chain table, from which any thread can make updates for nodes. */
 public final class TableSnapshot {
   private final long version;
+  private final long leadershipId;
+  private final Versioned<Catalog> catalog;
   private final ClusterSettings settings;
   private final List<Versioned<NodeRecord>> nodes;
   private final List<Versioned<TopicDescriptor>> topics;
@@ -20,12 +24,15 @@ public final class TableSnapshot {
   private final Map<Long, TableUpdate> cachedUpdates = new ConcurrentHashMap<>();
 
   TableSnapshot(
-      long version,
+      TableStamp stamp,
       ClusterSettings settings,
       Collection<Versioned<NodeRecord>> nodes,
       Collection<Versioned<TopicDescriptor>> topics,
-      Collection<Versioned<LogRecord>> logs) {
-    this.version = version;
+      Collection<Versioned<LogRecord>> logs,
+      Versioned<Catalog> catalog) {
+    version = stamp.version();
+    leadershipId = stamp.leadershipId();
+    this.catalog = catalog;
     this.settings = settings;
     this.nodes = List.copyOf(nodes);
     this.topics = List.copyOf(topics);
@@ -53,12 +60,14 @@ public final class TableSnapshot {
         version,
         Versioned.selectValues(nodes, baseVersion).stream()
             .filter(node -> node.presence() != NodeRecord.Presence.REMOVED)
-            .map(NodeRecord::descriptor)
+            .map(NodeRecord::getPublishedDescriptor)
             .toList(),
         Versioned.selectValues(topics, baseVersion),
         Versioned.selectValues(logs, baseVersion).stream().map(LogRecord::chain).toList(),
         settings.controllerAddresses(),
         settings.copyLimitBytesPerSecond(),
-        settings.restore().topicGeneration());
+        settings.restore().topicGeneration(),
+        leadershipId,
+        baseVersion == 0 || catalog.version() > baseVersion ? catalog.value() : null);
   }
 }

@@ -15,6 +15,7 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ReplicaReport.Status;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.state.Change;
@@ -235,7 +236,9 @@ class LogPlannerTest {
             NodeDelay.UNKNOWN,
             suspicions,
             List.of(report),
-            List.of());
+            System.currentTimeMillis(),
+            TableStamp.NONE,
+            null);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

@@ -23,7 +23,9 @@ class StateCodecFuzzTest {
                     List.of(
                         new Change.PutTopic(new TopicDescriptor("t", 1, List.of(3), 3, 2, 0, 0)),
                         new Change.ResetCommitOffset(3, 5)),
-                    List.of(new Command.CommitOffset(3, 1, 9)))),
+                    List.of(new Command.CommitOffset(3, 1, 9)),
+                    Command.Scope.CLUSTER,
+                    true)),
             StateCodec.encodeSnapshot(new ClusterState().createSnapshot()))
         .map(bytes -> Arguments.of((Object) bytes));
   }

@@ -49,7 +49,10 @@ class StateMigrationTest {
       state.applyCommand(StateCodec.decodeCommand(command));
     }
 
-    assertThat(state.createSnapshot()).isEqualTo(restoreSnapshot().createSnapshot());
+    assertThat(state.createSnapshot())
+        .usingRecursiveComparison()
+        .ignoringFields("catalogVersion", "recordedTimeMs")
+        .isEqualTo(restoreSnapshot().createSnapshot());
   }
 
   @Test

@@ -89,7 +89,7 @@ final class AppendSequencer {
   void sealBatch() {
     long firstOffset = log.getEndOffset();
     long timestampMs =
-        Math.max(log.getLastTimestampMs(), replica.getNode().getScheduler().getWallClockMillis());
+        Math.max(log.getLastTimestampMs(), replica.getNode().getClock().readTimestampMs());
     byte[] bytes = Arrays.copyOf(openBuffer, openByteCount);
     entries.moveEntries(firstOffset, bytes);
     replica.appendBatch(

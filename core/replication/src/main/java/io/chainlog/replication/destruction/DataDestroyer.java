@@ -6,6 +6,7 @@ import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
@@ -131,6 +132,14 @@ public final class DataDestroyer {
     beforeDeletion.run();
     deleteLog(DestructionReason.DELETION_ORDER, chain.epoch(), log);
     return true;
+  }
+
+  /** Deletes a replica of a topic of which the table has the tombstone and no configuration. */
+  public void deleteLogOfTopic(LogStore log, TopicDescriptor tombstone) {
+    if (tombstone.logIds().contains(log.getLogId())
+        && configurations.apply(log.getLogId()) == null) {
+      deleteLog(DestructionReason.TOPIC_DELETION, log.getEndPosition().epoch(), log);
+    }
   }
 
   private void deleteLog(DestructionReason reason, long epoch, LogStore log) {

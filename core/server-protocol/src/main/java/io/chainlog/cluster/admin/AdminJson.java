@@ -3,14 +3,17 @@ package io.chainlog.cluster.admin;
 import io.chainlog.protocol.MalformedDataException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON form of admin requests, responses and status records. Keys are in snake case. */
 public final class AdminJson {
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .build();
@@ -44,5 +47,38 @@ public final class AdminJson {
       throw new MalformedDataException("invalid %s: null".formatted(type.getSimpleName()));
     }
     return value;
+  }
+
+  /** Encodes a request together with the keys of its condition. */
+  public static String encodeRequest(AdminRequest request, AdminCondition condition) {
+    ObjectNode object = MAPPER.valueToTree(request);
+    return object.setAll(MAPPER.<ObjectNode>valueToTree(condition)).toString();
+  }
+
+  /** Decodes the condition in the JSON of a request, or throws {@link MalformedDataException}. */
+  public static AdminCondition decodeCondition(String json) {
+    try {
+      return MAPPER
+          .readerFor(AdminCondition.class)
+          .withoutFeatures(
+              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .readValue(json);
+    } catch (JacksonException exception) {
+      throw new MalformedDataException("invalid AdminRequest: " + exception.getOriginalMessage());
+    }
+  }
+
+  /** Returns the {@link AdminChange#subject} of a request. */
+  public static String formatSubject(AdminRequest request) {
+    ObjectNode object = MAPPER.valueToTree(request);
+    if (object.has("topic")) {
+      return "topic/%s/%s"
+          .formatted(
+              object.get("topic").asString(), object.has("log") ? object.get("log") + "/" : "");
+    }
+    return object.has("node")
+        ? "node/%s/".formatted(object.get("node").asString())
+        : object.get("type").asString() + "/";
   }
 }

@@ -19,6 +19,15 @@ public sealed interface AdminRequest {
   /** Answered by {@link AdminResponse.Topics}. */
   record ListTopics() implements AdminRequest {}
 
+  /** Answered by {@link AdminResponse.Revision}. */
+  record GetRevision() implements AdminRequest {}
+
+  /** Answered by {@link AdminResponse.History}. */
+  record GetHistory() implements AdminRequest {}
+
+  /** Deletes a topic and all its entries. Its log ids are never used again. */
+  record DeleteTopic(String topic, boolean preview) implements AdminRequest {}
+
   /** Succeeds without a change if the topic exists with the same settings. */
   record CreateTopic(
       String topic,

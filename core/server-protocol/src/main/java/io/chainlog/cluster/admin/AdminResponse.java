@@ -11,6 +11,12 @@ public sealed interface AdminResponse {
 
   record Topics(List<TopicDescriptor> topics) implements AdminResponse {}
 
+  /** The current values from which a caller derives an {@link AdminCondition}. */
+  record Revision(long revision, long timeMs) implements AdminResponse {}
+
+  /** The most recent changes by operators, oldest first. */
+  record History(List<AdminChange> changes) implements AdminResponse {}
+
   /**
    * The answer to a request for a change.
    *

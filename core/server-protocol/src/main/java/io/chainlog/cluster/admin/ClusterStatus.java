@@ -8,6 +8,8 @@ import java.util.List;
  * @param whole whether every log is {@link LogStatus.State#WHOLE}
  * @param halt why the leader has stopped deciding, or empty
  * @param changes the most recent reconfigurations, oldest first
+ * @param warnings a sentence for each condition, other than the state of a log or node, that needs
+ *     an operator
  */
 public record ClusterStatus(
     long clusterId,
@@ -19,7 +21,8 @@ public record ClusterStatus(
     List<ControllerStatus> controllers,
     List<LogStatus> logs,
     List<Reconfiguration> changes,
-    Counters counters) {
+    Counters counters,
+    List<String> warnings) {
 
   /**
    * Totals.

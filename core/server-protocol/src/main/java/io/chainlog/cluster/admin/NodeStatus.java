@@ -8,6 +8,7 @@ import io.chainlog.cluster.NodeDelay;
  * @param address the address for clients
  * @param lastPollAgeMs -1 if this leader has had no poll from it
  * @param replicaCount the chains that list it as a member
+ * @param clockSkewMs its wall clock minus the cluster time
  */
 public record NodeStatus(
     String id,
@@ -22,7 +23,8 @@ public record NodeStatus(
     long storedBytes,
     long freeDiskBytes,
     boolean diskFull,
-    NodeDelay delay) {
+    NodeDelay delay,
+    long clockSkewMs) {
 
   /** The first state in this order that applies. */
   public enum State {

@@ -29,7 +29,12 @@ public sealed interface ControlMessage {
 
   /** An operator's request, answered by {@link AdminResponse} or {@link AdminRedirect}. */
   @Tag(3)
-  record AdminRequest(long correlationId, String json) implements ControlMessage {}
+  record AdminRequest(long correlationId, String json, String credentialId)
+      implements ControlMessage {
+    public AdminRequest(long correlationId, String json) {
+      this(correlationId, json, "");
+    }
+  }
 
   @Tag(4)
   record AdminResponse(long correlationId, String json) implements ControlMessage {}

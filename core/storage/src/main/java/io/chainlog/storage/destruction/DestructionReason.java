@@ -10,6 +10,8 @@ public enum DestructionReason {
   TRIM,
   /** The source of a copy has trimmed the entries in the current history. */
   SOURCE_TRIM,
+  /** An operator has deleted the log's topic. */
+  TOPIC_DELETION,
   /** The current configuration orders this directory to delete its replica. */
   DELETION_ORDER;
 

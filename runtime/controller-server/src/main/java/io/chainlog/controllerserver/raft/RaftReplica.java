@@ -222,6 +222,11 @@ public final class RaftReplica implements Closeable {
     return leaderId == null ? "" : leaderId.toString();
   }
 
+  /** Returns the followers that have not answered this leader within a request timeout. */
+  public List<String> findSilentFollowerIds() {
+    return division.getInfo().isLeader() ? filter.findSilentFollowerIds() : List.of();
+  }
+
   public Status getStatus() {
     return new Status(
         division.getInfo().getCurrentTerm(),

@@ -9,6 +9,7 @@ import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,16 @@ final class RpcFilter {
   long getMatchIndex(RaftPeerId peerId) {
     FilteredLogAppender appender = appenders.get(peerId);
     return appender == null ? -1 : appender.getFollower().getMatchIndex();
+  }
+
+  List<String> findSilentFollowerIds() {
+    return appenders.values().stream()
+        .filter(
+            appender ->
+                appender.getFollower().getLastRpcResponseTime().elapsedTimeMs()
+                    > RaftSettings.REQUEST_TIMEOUT_MS)
+        .map(appender -> appender.getFollowerId().toString())
+        .toList();
   }
 
   /** Completes the header of an outgoing request. */

@@ -12,6 +12,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,9 @@ public final class SyntheticNode {
         NodeDelay.UNKNOWN,
         listSuspicions(),
         reports,
-        List.of());
+        System.currentTimeMillis(),
+        TableStamp.NONE,
+        null);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

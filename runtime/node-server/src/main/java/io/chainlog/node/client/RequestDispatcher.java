@@ -70,8 +70,9 @@ final class RequestDispatcher {
     } else if (request instanceof Request.Admin admin) {
       adminRelay.relayRequest(
           admin,
-          getPermissions(client),
+          client.getSession().credential(),
           core.listControllerAddresses(),
+          core.getClock().findConfirmedTimeMs(),
           response -> runtime.coreLoop().execute(() -> client.sendResponse(response)));
     } else if (isGenerationOutdated(client)) {
       client.sendResponse(
@@ -138,6 +139,9 @@ final class RequestDispatcher {
 
   private boolean authorizeLog(Refuser refuser, int logId, Predicate<String> isAllowed) {
     TopicDescriptor topic = core.getTable().findTopicOfLog(logId);
+    if (topic == null) {
+      topic = core.getTable().findDeletedTopic(logId);
+    }
     if (topic != null) {
       return authorizeTopic(refuser, topic.name(), isAllowed);
     }

@@ -1,5 +1,6 @@
 package io.chainlog.node.control;
 
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -10,18 +11,22 @@ import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.transport.EventLoopScheduler;
+import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Relays operators' requests to the controller leader, on the background loop. A request is sent
- * again after a redirect, a lost connection or a timeout; every request is safe to repeat.
+ * again after a redirect, a lost connection or a timeout; its {@link AdminCondition} makes that
+ * safe.
  */
 public final class AdminRelay {
   private static final int MAX_PENDING_REQUESTS = 64;
@@ -34,6 +39,7 @@ public final class AdminRelay {
 
   private record Relay(
       Request.Admin request,
+      String credentialId,
       List<String> addresses,
       long attemptTimeoutNanos,
       long deadlineNanos,
@@ -57,30 +63,39 @@ public final class AdminRelay {
    * Any thread may call this. {@code responder} runs once, on the background loop.
    *
    * @param addresses the controllers, with the presumed leader first
+   * @param clusterTimeMs the present cluster time, from which the request's deadline counts
    */
   public void relayRequest(
       Request.Admin request,
-      Permissions permissions,
+      Credential credential,
       List<String> addresses,
+      OptionalLong clusterTimeMs,
       Consumer<Response> responder) {
-    scheduler.execute(() -> admitRequest(request, permissions, addresses, responder));
+    long deadlineMs =
+        clusterTimeMs.isPresent()
+            ? clusterTimeMs.getAsLong() + TimeUnit.NANOSECONDS.toMillis(REQUEST_TIMEOUT_NANOS)
+            : 0;
+    scheduler.execute(() -> admitRequest(request, credential, addresses, deadlineMs, responder));
   }
 
   private void admitRequest(
       Request.Admin request,
-      Permissions permissions,
+      Credential credential,
       List<String> addresses,
+      long deadlineMs,
       Consumer<Response> responder) {
     int id = request.correlationId();
     AdminRequest decoded;
+    AdminCondition condition;
     try {
       decoded = AdminJson.decodeRequest(request.json());
+      condition = AdminJson.decodeCondition(request.json()).limitDeadline(deadlineMs);
     } catch (MalformedDataException exception) {
       String message = String.valueOf(exception.getMessage());
       responder.accept(new Response.Refused(id, ErrorCode.INVALID_ARGUMENT, message, null));
       return;
     }
-    if (!isAllowed(decoded, permissions)) {
+    if (!isAllowed(decoded, credential.permissions())) {
       String message = "credential does not allow " + decoded.getClass().getSimpleName();
       responder.accept(new Response.Refused(id, ErrorCode.PERMISSION_DENIED, message, null));
     } else if (pendingCount == MAX_PENDING_REQUESTS) {
@@ -93,8 +108,20 @@ public final class AdminRelay {
               ? REPLACE_CONTROLLER_TIMEOUT_NANOS
               : ATTEMPT_TIMEOUT_NANOS;
       long deadlineNanos = System.nanoTime() + REQUEST_TIMEOUT_NANOS;
+      if (condition.requestId() == 0) {
+        condition =
+            new AdminCondition(
+                ThreadLocalRandom.current().nextLong(1, 1L << 53),
+                condition.baseRevision(),
+                condition.deadlineMs());
+      }
+      boolean isQuery =
+          decoded instanceof AdminRequest.GetStatus || decoded instanceof AdminRequest.ListTopics;
+      var conditional =
+          isQuery ? request : new Request.Admin(id, AdminJson.encodeRequest(decoded, condition));
       startAttempt(
-          new Relay(request, addresses, timeoutNanos, deadlineNanos, responder),
+          new Relay(
+              conditional, credential.id(), addresses, timeoutNanos, deadlineNanos, responder),
           addresses.getFirst());
     }
   }
@@ -108,6 +135,9 @@ public final class AdminRelay {
           permissions.allowsActionOnAllTopics(Action.READ);
       case AdminRequest.CreateTopic create ->
           permissions.allowsAction(Action.ADMIN, create.topic());
+      case AdminRequest.GetRevision _ -> permissions.actions().contains(Action.ADMIN);
+      case AdminRequest.DeleteTopic delete ->
+          permissions.allowsAction(Action.ADMIN, delete.topic());
       case AdminRequest.SetRetention set -> permissions.allowsAction(Action.ADMIN, set.topic());
       case AdminRequest.TrimLog trim -> permissions.allowsAction(Action.ADMIN, trim.topic());
       default -> false;
@@ -119,7 +149,9 @@ public final class AdminRelay {
     attempts.put(attemptId, new Attempt(relay, address));
     links
         .computeIfAbsent(address, this::createLink)
-        .sendMessage(new ControlMessage.AdminRequest(attemptId, relay.request().json()));
+        .sendMessage(
+            new ControlMessage.AdminRequest(
+                attemptId, relay.request().json(), relay.credentialId()));
     scheduler.schedule(relay.attemptTimeoutNanos(), () -> retryAttempt(attemptId, ""));
   }
 

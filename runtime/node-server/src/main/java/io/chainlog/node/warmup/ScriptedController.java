@@ -2,6 +2,7 @@ package io.chainlog.node.warmup;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -96,7 +97,8 @@ public class ScriptedController implements AutoCloseable {
                         List.of()))
             .toList();
     List<NodeDescriptor> nodes = polls.values().stream().map(Poll::node).toList();
-    table = new TableUpdate(0, version, nodes, topics, chains, List.of(getAddress()), 0, 0);
+    table =
+        new TableUpdate(0, version, nodes, topics, chains, List.of(getAddress()), 0, 0, 0, null);
     pushReplies();
   }
 
@@ -153,7 +155,12 @@ public class ScriptedController implements AutoCloseable {
     String reason = nodeRejections.getOrDefault(poll.node().identity().nodeId(), rejection);
     PollReply reply =
         reason.isEmpty()
-            ? new PollReply.Accepted(CLUSTER_ID, incarnation, poll.sequence(), table)
+            ? new PollReply.Accepted(
+                CLUSTER_ID,
+                incarnation,
+                poll.sequence(),
+                table,
+                new ClusterTime(System.currentTimeMillis(), 1))
             : new PollReply.Rejected(incarnation, reason);
     sendMessage(channel, new ControlMessage.PollResponse(reply));
   }

@@ -142,7 +142,7 @@ final class CoreWarmUp {
 
     @Override
     public List<ControllerStatus> getControllers() {
-      return List.of(new ControllerStatus("synthetic", "synthetic:1", true));
+      return List.of(new ControllerStatus("synthetic", "synthetic:1", true, true));
     }
 
     @Override

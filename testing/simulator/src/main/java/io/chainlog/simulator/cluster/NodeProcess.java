@@ -59,7 +59,14 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     identity = new NodeIdentity(name, store.getStorageId(), random.nextLong(1, Long.MAX_VALUE));
     String address = SimulatedCluster.formatAddress(name);
     var descriptor = new NodeDescriptor(identity, address, address, "", name, "");
-    core = new NodeCore(descriptor, cluster.getControllerAddresses(), store, runtime, this);
+    core =
+        new NodeCore(
+            descriptor,
+            cluster.getControllerAddresses(),
+            store,
+            new SimulatedCatalogFile(node.getDirectory()),
+            runtime,
+            this);
     stepObserver = cluster.getChecker().createStepObserver(this);
     runtime.setStepListener(stepObserver);
     runtime.setFlushHandler(this::flushOutput);

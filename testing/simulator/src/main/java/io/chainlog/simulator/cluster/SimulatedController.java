@@ -83,7 +83,8 @@ public final class SimulatedController implements ControllerEnvironment {
                 new ControllerStatus(
                     member.name,
                     SimulatedCluster.formatAddress(member.name),
-                    member.equals(knownLeader)))
+                    member.equals(knownLeader),
+                    member.isResponsive()))
         .toList();
   }
 

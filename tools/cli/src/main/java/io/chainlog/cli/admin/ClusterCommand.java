@@ -8,7 +8,9 @@ import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.LocalDirectories;
 import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -141,6 +143,18 @@ public final class ClusterCommand {
   void printChanges(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
     List<Reconfiguration> changes = connection.fetchStatus().changes();
     output.printResults(changes, () -> StatusText.formatChanges(changes));
+  }
+
+  @Command(
+      name = "history",
+      description = "List recent changes by operators, with their credentials.")
+  void printHistory(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
+    List<AdminChange> changes =
+        connection
+            .connectAdmin()
+            .sendRequest(new AdminRequest.GetHistory(), AdminResponse.History.class)
+            .changes();
+    output.printResults(changes, () -> StatusText.formatHistory(changes));
   }
 
   @Command(

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.chainlog.cli.support.TextTable;
 import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
@@ -25,6 +26,7 @@ final class StatusText {
     lines.addAll(formatNodes(status.nodes()));
     lines.add("");
     lines.addAll(formatLogs(status.logs()));
+    status.warnings().forEach(warning -> lines.addAll(List.of("", "Warning: " + warning)));
     for (LogStatus log : status.logs()) {
       if (log.state() != LogStatus.State.WHOLE) {
         lines.add("");
@@ -61,11 +63,25 @@ final class StatusText {
     return table.formatLines();
   }
 
+  static List<String> formatHistory(List<AdminChange> changes) {
+    var table = new TextTable("REVISION", "TIME", "CREDENTIAL", "REQUEST");
+    for (AdminChange change : changes) {
+      table.addRow(
+          change.revision(),
+          Instant.ofEpochMilli(change.timeMs()),
+          change.credentialId().isEmpty() ? "none" : change.credentialId(),
+          change.request());
+    }
+    return table.formatLines();
+  }
+
   private static List<String> formatControllers(List<ControllerStatus> controllers) {
     var table = new TextTable("CONTROLLER", "ADDRESS", "ROLE");
     for (ControllerStatus controller : controllers) {
       table.addRow(
-          controller.id(), controller.address(), controller.leader() ? "leader" : "follower");
+          controller.id(),
+          controller.address(),
+          controller.leader() ? "leader" : controller.up() ? "follower" : "down");
     }
     return table.formatLines();
   }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code chainlog topic}. */
-@Command(description = "Create and list topics, and set their retention.")
+@Command(description = "Create, list and delete topics, and set their retention.")
 public final class TopicCommand {
   record Topic(
       String name,
@@ -29,7 +29,9 @@ public final class TopicCommand {
       int chainLength,
       int minChainLength,
       long retentionBytes,
-      long retentionMs) {
+      long retentionMs,
+      boolean ageLimitSuspended,
+      long topicId) {
     Topic(TopicDescriptor topic) {
       this(
           topic.name(),
@@ -37,7 +39,9 @@ public final class TopicCommand {
           topic.chainLength(),
           topic.minChainLength(),
           topic.retentionBytes(),
-          topic.retentionMs());
+          topic.retentionMs(),
+          topic.ageLimitSuspended(),
+          topic.topicId());
     }
   }
 
@@ -116,7 +120,9 @@ public final class TopicCommand {
           topic.chainLength(),
           topic.minChainLength(),
           topic.retentionBytes() == 0 ? "none" : TextTable.formatBytes(topic.retentionBytes()),
-          topic.retentionMs() == 0 ? "none" : formatAge(topic.retentionMs()));
+          topic.retentionMs() == 0
+              ? "none"
+              : formatAge(topic.retentionMs()) + (topic.ageLimitSuspended() ? " (suspended)" : ""));
     }
     output.printResults(topics, table::formatLines);
   }
@@ -150,6 +156,15 @@ public final class TopicCommand {
             retention.getBytes(topic.retentionBytes()),
             retention.getAgeMs(topic.retentionMs())),
         output);
+  }
+
+  @Command(name = "delete", description = "Delete a topic and all its entries.")
+  void deleteTopic(
+      @Parameters(paramLabel = "TOPIC") String name,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.DeleteTopic(name, change.isPreview()), output);
   }
 
   private static List<Topic> fetchTopics(ConnectionOptions connection) {

@@ -2,6 +2,7 @@ package io.chainlog.cli.support;
 
 import io.chainlog.cluster.admin.AdminResponse;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Makes a destructive command a preview unless {@code --yes} is given. */
@@ -9,15 +10,25 @@ public final class ChangeOptions {
   @Option(names = "--yes", description = "Apply the change. Without it, only show its effects.")
   boolean confirmed;
 
+  @Option(
+      names = "--revision",
+      paramLabel = "REVISION",
+      description = "From a preview. Fails if an operator has changed the subject since.")
+  @Nullable Long revision;
+
   public boolean isPreview() {
     return !confirmed;
   }
 
   public static void printEffects(AdminResponse.Result result, OutputOptions output) {
+    printEffects(result, "--yes", output);
+  }
+
+  static void printEffects(AdminResponse.Result result, String applyOptions, OutputOptions output) {
     record Effects(boolean applied, List<String> effects) {}
     output.printResult(new Effects(result.applied(), result.effects()), result::effects);
     if (!result.applied()) {
-      System.err.println("Preview only: nothing was changed. Add --yes to apply.");
+      System.err.println("Preview only: nothing was changed. Add " + applyOptions + " to apply.");
     }
   }
 }

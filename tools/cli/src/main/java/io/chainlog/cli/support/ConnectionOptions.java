@@ -11,13 +11,20 @@ import io.chainlog.launcher.LocalProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of every command that talks to a cluster. Clients last until the process exits. */
 public final class ConnectionOptions {
+  @Spec(Spec.Target.MIXEE)
+  @Nullable CommandSpec command;
+
   @Option(
       names = "--bootstrap",
       paramLabel = "HOST:PORT[,...]",
@@ -81,10 +88,19 @@ public final class ConnectionOptions {
 
   /** Also prints {@code furtherEffects}, which the controller cannot know. */
   public void sendChange(AdminRequest request, List<String> furtherEffects, OutputOptions output) {
-    AdminResponse.Result result = connectAdmin().sendRequest(request, AdminResponse.Result.class);
+    AdminClient admin = connectAdmin();
+    AdminResponse.Revision base = admin.fetchRevision();
+    OptionSpec revisionOption = Objects.requireNonNull(command).findOption("--revision");
+    if (revisionOption != null && revisionOption.getValue() instanceof Long revision) {
+      base = new AdminResponse.Revision(revision, base.timeMs());
+    }
+    AdminResponse.Result result = admin.sendChange(request, base);
     List<String> effects =
         Stream.concat(result.effects().stream(), furtherEffects.stream()).toList();
-    ChangeOptions.printEffects(new AdminResponse.Result(result.applied(), effects), output);
+    ChangeOptions.printEffects(
+        new AdminResponse.Result(result.applied(), effects),
+        "--yes --revision " + base.revision(),
+        output);
   }
 
   private ClientOptions.Builder createLocalClientOptions() {

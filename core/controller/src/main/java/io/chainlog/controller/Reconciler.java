@@ -1,12 +1,14 @@
 package io.chainlog.controller;
 
-import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.admin.Adoption;
 import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.LogPlanner;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.StandbyPlanner;
 import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.session.NodeRegistry;
 import io.chainlog.controller.session.PublishedState;
@@ -16,10 +18,11 @@ import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.LogEditor;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * tick while it is unsettled, and once in each sweep. A sweep is spread over many ticks, so that no
  * poll waits for it.
  */
-final class DecisionMaker {
+final class Reconciler {
   private static final int TICKS_PER_SWEEP = 20;
   private static final int MAX_BALANCE_STEPS_PER_SWEEP = 2;
 
@@ -41,8 +44,8 @@ final class DecisionMaker {
   /** The number of chain configurations a second that retention may push to nodes, in total. */
   private static final long MAX_TRIM_PUSHES_PER_SECOND = 20_000;
 
-  /** The content of a command. */
-  record Decision(List<Change> changes, List<Command.CommitOffset> commitOffsets) {}
+  /** Bounds the time for which one decision occupies the core thread and the consensus log. */
+  private static final int MAX_LOGS_PER_DECISION = 256;
 
   private final ClusterState state;
   private final NodeRegistry registry;
@@ -51,6 +54,12 @@ final class DecisionMaker {
   private final NavigableSet<Integer> unsettledLogs = new TreeSet<>();
   private final NavigableSet<Integer> sweptLogs = new TreeSet<>();
   private final NavigableSet<Integer> trimmableLogs = new TreeSet<>();
+
+  /** Logs with a change in flight. */
+  private final Set<Integer> pendingLogs = new HashSet<>();
+
+  /** Changed logs that wait until no decision is in flight. */
+  private final NavigableSet<Integer> deferredLogs = new TreeSet<>();
 
   /** By log id. They go out with the next change, or at the end of the sweep. */
   private final Map<Integer, Command.CommitOffset> commitOffsets = new TreeMap<>();
@@ -63,7 +72,7 @@ final class DecisionMaker {
   /** The counts that a failure leaves are temporary, and its clients are already reconnecting. */
   private long nextBalanceTimeMs;
 
-  DecisionMaker(ClusterState state, PublishedState published, long nowMs) {
+  Reconciler(ClusterState state, PublishedState published, long nowMs) {
     this.state = state;
     registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
     observer = new ClusterObserver(state, registry, nowMs);
@@ -82,8 +91,10 @@ final class DecisionMaker {
   void handleTick(long nowMs) {
     registry.expireUnregisteredSessions(nowMs);
     observer.handleTick(nowMs, changedLogs::add);
-    for (int logId = sweepTick; logId < state.getLogCount(); logId += TICKS_PER_SWEEP) {
-      sweptLogs.add(logId);
+    for (int logId : state.getLogIds()) {
+      if (logId % TICKS_PER_SWEEP == sweepTick) {
+        sweptLogs.add(logId);
+      }
     }
     changedLogs.addAll(unsettledLogs);
     changedLogs.addAll(sweptLogs);
@@ -94,6 +105,12 @@ final class DecisionMaker {
   void handleChange(Change change, long nowMs) {
     if (change instanceof Change.PutNode put) {
       registry.handleNodeChange(put.node());
+    } else if (change instanceof Change.DeleteTopic(var topic)) {
+      for (int logId : topic.logIds()) {
+        observer.handleLogDeletion(logId);
+        unsettledLogs.remove(logId);
+        trimmableLogs.remove(logId);
+      }
     } else if (change instanceof Change.PutLog put) {
       observer.handleLogChange(put, nowMs);
       changedLogs.add(put.log().chain().logId());
@@ -103,18 +120,59 @@ final class DecisionMaker {
     }
   }
 
-  Decision makeDecision(long nowMs) {
+  /** Submits the changes that are due, and returns whether there were any. */
+  boolean submitDecision(CommandSubmitter submitter, long nowMs) {
+    if (submitter.hasPendingDecision()) {
+      return submitter.canPipeline()
+          && submitChanges(submitter, planFailovers(nowMs), false, nowMs);
+    }
+    pendingLogs.clear();
+    changedLogs.addAll(deferredLogs);
+    deferredLogs.clear();
     var changes = new ArrayList<>(registry.takeRegistrations());
     boolean recordsOffsets = hasSweepEnded || commitOffsets.size() >= OFFSET_BATCH_SIZE;
     if (hasSweepEnded || !changedLogs.isEmpty()) {
       changes.addAll(planLogs(nowMs));
     }
+    return submitChanges(submitter, changes, recordsOffsets, nowMs);
+  }
+
+  private boolean submitChanges(
+      CommandSubmitter submitter, List<Change> changes, boolean recordsOffsets, long nowMs) {
     if (changes.isEmpty() && !recordsOffsets) {
-      return new Decision(changes, List.of());
+      return false;
     }
-    var decision = new Decision(changes, List.copyOf(commitOffsets.values()));
+    for (Change change : changes) {
+      if (change instanceof Change.PutLog put) {
+        pendingLogs.add(put.log().chain().logId());
+      }
+    }
+    submitter.submitChanges(changes, List.copyOf(commitOffsets.values()), nowMs, _ -> {});
     commitOffsets.clear();
-    return decision;
+    return !changes.isEmpty();
+  }
+
+  /** Plans the removals of failed members. Other changes may depend on the placements in flight. */
+  private List<Change> planFailovers(long nowMs) {
+    if (changedLogs.isEmpty() || changedLogs.size() > MAX_LOGS_PER_DECISION) {
+      return List.of();
+    }
+    Placement placement = observer.createPlacement(nowMs);
+    var changes = new ArrayList<Change>();
+    for (int logId : changedLogs) {
+      if (state.hasLog(logId) && !pendingLogs.contains(logId)) {
+        Change.PutLog change =
+            LogPlanner.planLog(observer.viewChain(logId, nowMs), placement).change();
+        if (change != null
+            && change.cause() != null
+            && change.cause().kind() == Reconfiguration.Kind.FAILURE) {
+          changes.add(change);
+        }
+      }
+    }
+    deferredLogs.addAll(changedLogs);
+    changedLogs.clear();
+    return changes;
   }
 
   /** Returns at most one change for each log, because each is made from the log's present state. */
@@ -123,9 +181,13 @@ final class DecisionMaker {
     var changes = new TreeMap<Integer, Change.PutLog>();
     Consumer<Change.PutLog> addChange = put -> changes.putIfAbsent(put.log().chain().logId(), put);
     for (ChainView view : viewShortestFirst(nowMs)) {
+      if (changes.size() == MAX_LOGS_PER_DECISION) {
+        deferredLogs.add(view.getChain().logId());
+        continue;
+      }
       Change.PutLog change = planLog(view, placement, nowMs);
       if (change != null) {
-        addChange.accept(change);
+        addChange.accept(Adoption.recordResumePosition(view, change));
         placement.recordEpoch(view.log(), change.log());
       }
     }
@@ -149,6 +211,7 @@ final class DecisionMaker {
   /** The shortest chains get the first choice of spares. */
   private List<ChainView> viewShortestFirst(long nowMs) {
     return changedLogs.stream()
+        .filter(state::hasLog)
         .map(logId -> observer.viewChain(logId, nowMs))
         .collect(
             Collectors.groupingBy(ChainView::countLiveMembers, TreeMap::new, Collectors.toList()))
@@ -214,15 +277,7 @@ final class DecisionMaker {
     return trims;
   }
 
-  /** Returns where the head proposes to trim, if it knows the topic's present limits, or 0. */
   private long findRetentionOffset(ChainView view) {
-    long topicVersion = state.getTopicOfLog(view.log()).version();
-    return view.getRegisteredMembers().stream()
-        .filter(member -> view.isHead(member) && member.node().hasTable(topicVersion))
-        .filter(head -> head.hasStatus(view.getEpoch(), ReplicaReport.Status.ACTIVE))
-        .map(head -> Objects.requireNonNull(head.report()))
-        .mapToLong(report -> Math.min(report.retentionOffset(), report.commitOffset()))
-        .findFirst()
-        .orElse(0);
+    return RetentionRules.findTrimOffset(view, state.getTopicOfLog(view.log()).version());
   }
 }

@@ -1,0 +1,94 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.admin.AdminCall;
+import io.chainlog.cluster.admin.AdminChange;
+import io.chainlog.cluster.admin.AdminCondition;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the {@link AdminCondition} of a request against the applied ones, and records it. */
+public final class AdminHistory {
+  private static final int MAX_RECORDED_EFFECTS = 8;
+
+  private final ClusterState state;
+
+  public AdminHistory(ClusterState state) {
+    this.state = state;
+  }
+
+  /** Answers a repeated or outdated call, and passes any other to {@code planner}. */
+  public AdminOutcome planCall(
+      AdminCall call, long timeMs, Function<AdminRequest, AdminOutcome> planner) {
+    AdminCondition condition = call.condition();
+    String json = AdminJson.encodeJson(call.request());
+    List<AdminChange> history = state.getAdminChanges();
+    for (AdminChange change : history) {
+      if (condition.requestId() != 0
+          && change.requestId() == condition.requestId()
+          && change.request().equals(json)) {
+        return AdminOutcome.createAnswer(new AdminResponse.Result(true, change.effects()));
+      }
+    }
+    AdminOutcome outcome = planner.apply(call.request());
+    if (outcome.changes().isEmpty()) {
+      return outcome;
+    }
+    if (condition.deadlineMs() != 0 && timeMs > condition.deadlineMs()) {
+      return AdminOutcome.createAnswer(
+          new AdminResponse.Failure(
+              AdminResponse.Code.UNAVAILABLE,
+              "the request was not applied, because its deadline passed %d ms ago"
+                  .formatted(timeMs - condition.deadlineMs())));
+    }
+    String subject = AdminJson.formatSubject(call.request());
+    String conflict = findConflict(history, condition.baseRevision(), subject, json);
+    if (conflict != null) {
+      return AdminOutcome.createAnswer(
+          AdminException.rejectState(
+                  "the request is based on revision %d, but %s; check the state and repeat it"
+                      .formatted(condition.baseRevision(), conflict))
+              .toResponse());
+    }
+    List<String> effects =
+        outcome.response() instanceof AdminResponse.Result result
+            ? result.effects().stream().limit(MAX_RECORDED_EFFECTS).toList()
+            : List.of();
+    var changes = new ArrayList<>(outcome.changes());
+    changes.add(
+        new Change.RecordAdminChange(
+            new AdminChange(
+                state.getAdminRevision() + 1,
+                timeMs,
+                condition.requestId(),
+                call.credentialId(),
+                subject,
+                json,
+                effects)));
+    return new AdminOutcome(changes, outcome.response());
+  }
+
+  private @Nullable String findConflict(
+      List<AdminChange> history, long baseRevision, String subject, String json) {
+    if (baseRevision == 0) {
+      return null;
+    }
+    long laterCount = state.getAdminRevision() - baseRevision;
+    if (baseRevision < 0 || laterCount < 0 || laterCount > history.size()) {
+      return "the cluster is at revision " + state.getAdminRevision();
+    }
+    return history.stream()
+        .filter(change -> change.revision() > baseRevision && !change.request().equals(json))
+        .filter(
+            change -> change.subject().startsWith(subject) || subject.startsWith(change.subject()))
+        .map(change -> "revision %d has applied %s".formatted(change.revision(), change.request()))
+        .findFirst()
+        .orElse(null);
+  }
+}

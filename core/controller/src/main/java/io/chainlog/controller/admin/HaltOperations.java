@@ -1,0 +1,74 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.ClusterState;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** The admin requests that a halted leader accepts. */
+public final class HaltOperations {
+  private final ClusterState state;
+  private final StaleStateGuard guard;
+  private final long nowMs;
+
+  public HaltOperations(ClusterState state, StaleStateGuard guard, long nowMs) {
+    this.state = state;
+    this.guard = guard;
+    this.nowMs = nowMs;
+  }
+
+  public AdminOutcome planRequest(AdminRequest request, long clusterTimeMs, LongSupplier random) {
+    boolean isCatalogMissing =
+        guard.listObservations().stream()
+            .anyMatch(
+                observation ->
+                    observation.needsCatalog()
+                        && nowMs - observation.timeMs() < Timeouts.UNREACHABLE_MS);
+    if (!guard.hasObservedNodes(nowMs) || isCatalogMissing) {
+      return AdminOutcome.createAnswer(
+          new AdminResponse.Failure(
+              AdminResponse.Code.UNAVAILABLE, "not all nodes have polled yet"));
+    }
+    try {
+      return switch (request) {
+        case AdminRequest.AdoptNodeState adopt -> {
+          checkNoNodeMissing();
+          yield new Adoption(state, guard, nowMs)
+              .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
+        }
+        case AdminRequest.DeclareNodeLost lost -> planLoss(lost);
+        default ->
+            throw AdminException.rejectState(
+                "the controller leader has stopped deciding: %s; %s"
+                    .formatted(guard.getReason(), guard.formatAdvice(nowMs)));
+      };
+    } catch (AdminException exception) {
+      return AdminOutcome.createAnswer(exception.toResponse());
+    }
+  }
+
+  private void checkNoNodeMissing() {
+    List<NodeView> missingNodes = guard.findMissingNodes(nowMs);
+    if (!missingNodes.isEmpty()) {
+      throw AdminException.rejectState(
+          "a node that does not poll may hold the only copy of acknowledged entries; "
+              + Diagnosis.formatRestartAdvice(missingNodes));
+    }
+  }
+
+  private AdminOutcome planLoss(AdminRequest.DeclareNodeLost request) {
+    NodeView node =
+        guard.viewNodes(nowMs).stream()
+            .filter(view -> view.getId().equals(request.node()))
+            .findFirst()
+            .orElseThrow(() -> AdminException.rejectNode(request.node()));
+    return AdminOutcome.createResult(
+        request.preview(),
+        NodeOperations.planLoss(node),
+        "No adoption waits for node %s. Entries that only lost nodes hold are given up."
+            .formatted(node.getId()));
+  }
+}

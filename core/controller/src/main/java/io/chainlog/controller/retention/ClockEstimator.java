@@ -1,0 +1,169 @@
+package io.chainlog.controller.retention;
+
+import io.chainlog.cluster.ClusterTime;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.admin.DurationFormat;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Derives the {@link ClusterTime} from the wall clocks in polls. Each host has one vote, because
+ * its processes share a clock. The leader votes only while fewer than three hosts do.
+ */
+public final class ClockEstimator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClockEstimator.class);
+  private static final long SAMPLE_EXPIRY_MS = 60_000;
+
+  /** A delayed poll looks like a slow clock, so a lower reading counts only after this time. */
+  private static final long DECREASE_DELAY_MS = 1000;
+
+  private static final long UPDATE_INTERVAL_MS = 250;
+
+  /** Two votes that differ by more leave the time unknown. */
+  private static final long MAX_DISAGREEMENT_MS = 5 * ClusterTime.MAX_SKEW_MS;
+
+  /** {@code offsetMs} is the cluster time minus the leader's monotonic time. */
+  public record Estimate(long offsetMs, int hostCount) {
+    public static final Estimate UNKNOWN = new Estimate(0, 0);
+
+    public ClusterTime getTime(long nowMs) {
+      return hostCount == 0 ? ClusterTime.UNKNOWN : new ClusterTime(nowMs + offsetMs, hostCount);
+    }
+  }
+
+  /** One node's wall clock minus the leader's monotonic time. */
+  private static final class Sample {
+    String host = "";
+    long pollTimeMs;
+
+    /** The highest reading of the current window and the one before it. */
+    long offsetMs = Long.MIN_VALUE;
+
+    long windowOffsetMs = Long.MIN_VALUE;
+    long windowStartMs;
+  }
+
+  private final Map<String, Sample> samples = new TreeMap<>();
+  private final LongSupplier wallClock;
+  private Estimate estimate = Estimate.UNKNOWN;
+  private long updateTimeMs;
+  private Set<String> skewedProcesses = Set.of();
+
+  public ClockEstimator(LongSupplier wallClock) {
+    this.wallClock = wallClock;
+  }
+
+  public void recordPoll(Poll poll, long nowMs) {
+    String nodeId = poll.node().identity().nodeId();
+    boolean isNew = !samples.containsKey(nodeId);
+    Sample sample = samples.computeIfAbsent(nodeId, _ -> new Sample());
+    if (isNew || nowMs - sample.windowStartMs >= DECREASE_DELAY_MS) {
+      sample.offsetMs = sample.windowOffsetMs;
+      sample.windowOffsetMs = Long.MIN_VALUE;
+      sample.windowStartMs = nowMs;
+    }
+    sample.windowOffsetMs = Math.max(sample.windowOffsetMs, poll.wallClockMs() - nowMs);
+    sample.offsetMs = Math.max(sample.offsetMs, sample.windowOffsetMs);
+    sample.host = poll.node().host().isEmpty() ? nodeId : poll.node().host();
+    sample.pollTimeMs = nowMs;
+    if (isNew && estimate.hostCount() < ClusterTime.QUORUM) {
+      updateEstimate(nowMs);
+    }
+  }
+
+  public void handleTick(long nowMs) {
+    if (!samples.isEmpty() && nowMs - updateTimeMs >= UPDATE_INTERVAL_MS) {
+      samples.values().removeIf(sample -> nowMs - sample.pollTimeMs > SAMPLE_EXPIRY_MS);
+      updateEstimate(nowMs);
+      Map<String, String> warnings = findWarnings(nowMs);
+      warnings.forEach(
+          (process, warning) -> {
+            if (!skewedProcesses.contains(process)) {
+              LOGGER.warn("Clock skew: {}", warning);
+            }
+          });
+      skewedProcesses = warnings.keySet();
+    }
+  }
+
+  public Estimate getEstimate() {
+    return estimate;
+  }
+
+  /** Returns the cluster time, or the leader's wall clock if that is unknown. */
+  public long getTimeMs(long nowMs) {
+    return estimate.hostCount() == 0 ? wallClock.getAsLong() : nowMs + estimate.offsetMs();
+  }
+
+  /** Returns by how much each node's wall clock is ahead of {@link #getTimeMs}, by node id. */
+  public Map<String, Long> measureSkewsMs(long nowMs) {
+    long offsetMs = getTimeMs(nowMs) - nowMs;
+    var skewsMs = new LinkedHashMap<String, Long>();
+    samples.forEach((nodeId, sample) -> skewsMs.put(nodeId, sample.offsetMs - offsetMs));
+    return skewsMs;
+  }
+
+  /** Returns a sentence for each process with a skewed clock. */
+  public Map<String, String> findWarnings(long nowMs) {
+    var warnings = new LinkedHashMap<String, String>();
+    addWarning(warnings, "the controller ", "leader", wallClock.getAsLong() - getTimeMs(nowMs));
+    measureSkewsMs(nowMs)
+        .forEach((nodeId, skewMs) -> addWarning(warnings, "node ", nodeId, skewMs));
+    return warnings;
+  }
+
+  private void addWarning(Map<String, String> warnings, String kind, String name, long skewMs) {
+    if (Math.abs(skewMs) > ClusterTime.MAX_SKEW_MS) {
+      warnings.put(
+          kind + name,
+          "the wall clock of %s is %s %s %s"
+              .formatted(
+                  kind + name,
+                  DurationFormat.formatMillis(Math.abs(skewMs)),
+                  skewMs > 0 ? "ahead of" : "behind",
+                  estimate.hostCount() == 0
+                      ? "that of the controller leader, so retention by age waits"
+                      : "the cluster time"));
+    }
+  }
+
+  private void updateEstimate(long nowMs) {
+    updateTimeMs = nowMs;
+    var offsetsByHost = new HashMap<String, List<Long>>();
+    samples
+        .values()
+        .forEach(
+            sample ->
+                offsetsByHost
+                    .computeIfAbsent(sample.host, _ -> new ArrayList<>())
+                    .add(sample.offsetMs));
+    var votes = new ArrayList<Long>();
+    if (offsetsByHost.size() >= ClusterTime.QUORUM) {
+      offsetsByHost.values().forEach(offsets -> votes.add(findMedian(offsets)));
+    } else {
+      offsetsByHost.values().forEach(votes::addAll);
+      votes.add(wallClock.getAsLong() - nowMs);
+    }
+    long medianMs = findMedian(votes);
+    boolean isTied = votes.get(votes.size() / 2) - medianMs > MAX_DISAGREEMENT_MS;
+    estimate =
+        isTied
+            ? Estimate.UNKNOWN
+            : new Estimate(medianMs, Math.min(offsetsByHost.size(), ClusterTime.QUORUM));
+  }
+
+  /** Sorts {@code values}, and returns the lower median. */
+  private static long findMedian(List<Long> values) {
+    Collections.sort(values);
+    return values.get((values.size() - 1) / 2);
+  }
+}

@@ -1,0 +1,82 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminChange;
+import io.chainlog.cluster.admin.AdminCondition;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import org.junit.jupiter.api.Test;
+
+/** Delayed, repeated and concurrent admin requests, and their record. */
+class AdminConditionTest {
+  private static final AdminRequest LIMIT =
+      new AdminRequest.SetRetention(ModelCluster.TOPIC, 500, 0, false);
+  private static final AdminRequest NO_LIMIT =
+      new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 0, false);
+
+  private final ModelCluster cluster = ModelCluster.startCluster(3, 1, 0);
+  private final AdminResponse.Revision base =
+      (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+  private final AdminCondition condition =
+      new AdminCondition(7, base.revision(), base.timeMs() + 5000);
+
+  private long getRetentionBytes() {
+    return cluster.listTopics().getFirst().retentionBytes();
+  }
+
+  @Test
+  void refusesRequestThatLaterChangeHasOvertaken() {
+    cluster.sendAdmin(NO_LIMIT);
+
+    cluster.assertRefusal(cluster.sendAdmin(LIMIT, condition), "revision 3 has applied");
+    assertThat(getRetentionBytes()).isZero();
+  }
+
+  @Test
+  void refusesRequestAfterItsDeadline() {
+    cluster.runFor(6000);
+
+    cluster.assertRefusal(cluster.sendAdmin(LIMIT, condition), "deadline");
+    assertThat(getRetentionBytes()).isZero();
+  }
+
+  @Test
+  void appliesRepeatedRequestOnceAcrossLeaders() {
+    AdminResponse first = cluster.sendAdmin(LIMIT, condition);
+    cluster.sendAdmin(NO_LIMIT);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(200);
+
+    assertThat(cluster.sendAdmin(LIMIT, condition)).isEqualTo(first);
+    assertThat(getRetentionBytes()).isZero();
+  }
+
+  @Test
+  void ignoresChangesOfOtherSubjectsAndRecordsCredentials() {
+    cluster.sendAdmin(new AdminRequest.SetCopyLimit(1000));
+
+    cluster.sendAdmin(LIMIT, condition);
+
+    assertThat(getRetentionBytes()).isEqualTo(500);
+    var history = (AdminResponse.History) cluster.sendAdmin(new AdminRequest.GetHistory());
+    assertThat(history.changes())
+        .allMatch(change -> change.credentialId().equals("operator"))
+        .extracting(AdminChange::subject)
+        .containsExactly("topic/events/", "SetCopyLimit/", "topic/events/");
+  }
+
+  @Test
+  void neverTrimsNewTopicOfDeletedName() {
+    TopicDescriptor deleted = cluster.listTopics().getFirst();
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
+    cluster.createTopic(1);
+
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.TrimLog(ModelCluster.TOPIC, 0, 10, false), condition),
+        "DeleteTopic");
+    assertThat(cluster.listTopics().getFirst().logIds()).containsExactly(1);
+    assertThat(cluster.listTopics().getFirst().topicId()).isNotEqualTo(deleted.topicId());
+  }
+}

@@ -1,0 +1,65 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ClusterTime;
+import io.chainlog.cluster.admin.AdminRequest;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Wrong wall clocks, and gaps in the cluster time. */
+class ClusterTimeTest {
+  private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
+
+  @ParameterizedTest
+  @CsvSource({"2, 30", "2, -30", "3, 30", "4, -30"})
+  void outvotesAndReportsOneWrongClock(int nodeCount, long skewDays) {
+    var cluster = new ModelCluster(nodeCount);
+    ModelNode node = cluster.nodes.getFirst();
+
+    node.clockSkewMs = skewDays * DAY_MS;
+    cluster.runFor(3000);
+
+    assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
+        .isBetween(0L, 200L);
+    assertThat(cluster.getStatus().nodes().getFirst().clockSkewMs()).isEqualTo(node.clockSkewMs);
+    assertThat(cluster.getStatus().warnings())
+        .singleElement()
+        .asString()
+        .contains("node n0 is 30 days");
+  }
+
+  @Test
+  void leavesTimeUnknownIfTheOnlyTwoClocksDisagree() {
+    var cluster = new ModelCluster(1);
+
+    cluster.nodes.getFirst().clockSkewMs = DAY_MS;
+    cluster.runFor(3000);
+
+    assertThat(cluster.nodes.getFirst().clusterTime).isEqualTo(ClusterTime.UNKNOWN);
+  }
+
+  @Test
+  void suspendsAgeLimitAfterRestoreOfOldBackupUntilItIsSetAgain() {
+    var cluster = ModelCluster.startCluster(3, 1, 0);
+    var limit = new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 10 * DAY_MS, false);
+    cluster.sendAdmin(limit);
+    byte[] backup = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.scheduler.skipTime(11 * DAY_MS);
+    cluster.nodes.forEach(node -> node.replicas.get(0).retentionOffset = 1000);
+
+    cluster.replaceLeader(backup);
+    cluster.runFor(5000);
+
+    assertThat(cluster.getMember(0).chains.get(0).trimOffset()).isZero();
+    assertThat(cluster.getStatus().warnings())
+        .singleElement()
+        .asString()
+        .contains("topic set-retention events");
+    cluster.sendAdmin(limit);
+    cluster.waitUntil(5000, () -> cluster.getMember(0).chains.get(0).trimOffset() == 1000);
+  }
+}

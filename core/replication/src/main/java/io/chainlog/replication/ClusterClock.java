@@ -1,0 +1,68 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.ClusterTime;
+import io.chainlog.protocol.Scheduler;
+import java.util.OptionalLong;
+
+/**
+ * A node's reading of the {@link ClusterTime}, extrapolated from poll replies with its monotonic
+ * clock. The node's own wall clock counts only while it agrees with that.
+ */
+public final class ClusterClock {
+  /**
+   * Fewer than three hosts may share one wrong clock, so their step counts only after this time.
+   */
+  private static final long STEP_DELAY_MS = 10_000;
+
+  private final Scheduler scheduler;
+
+  /** A lower bound of the cluster time minus the monotonic time: replies only arrive late. */
+  private long offsetMs;
+
+  /** The most hosts that have confirmed {@code offsetMs}, or 0 before the first reply. */
+  private int hostCount;
+
+  private long confirmationTimeMs;
+  private boolean isConfirmed;
+
+  ClusterClock(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Records the time in a reply that the leader made at most {@code maxAgeMs} ago. */
+  void recordTime(ClusterTime time, long maxAgeMs) {
+    long nowMs = readMonotonicMs();
+    long stepMs = time.timeMs() - nowMs - offsetMs;
+    boolean isStep =
+        stepMs > ClusterTime.MAX_SKEW_MS || stepMs + maxAgeMs < -ClusterTime.MAX_SKEW_MS;
+    isConfirmed =
+        time.isKnown()
+            && (!isStep
+                || time.hostCount() > hostCount
+                || time.hostCount() == ClusterTime.QUORUM
+                || nowMs - confirmationTimeMs >= STEP_DELAY_MS);
+    if (isConfirmed) {
+      offsetMs += isStep ? stepMs : Math.clamp(0, stepMs, stepMs + maxAgeMs);
+      hostCount = isStep ? time.hostCount() : Math.max(hostCount, time.hostCount());
+      confirmationTimeMs = nowMs;
+    }
+  }
+
+  /** Returns the time for a new batch, in milliseconds since 1970. */
+  public long readTimestampMs() {
+    long wallClockMs = scheduler.getWallClockMillis();
+    long clusterTimeMs = readMonotonicMs() + offsetMs;
+    return hostCount == 0 || Math.abs(wallClockMs - clusterTimeMs) <= ClusterTime.MAX_SKEW_MS
+        ? wallClockMs
+        : clusterTimeMs;
+  }
+
+  /** Returns the cluster time, unless the last reply did not confirm it. */
+  public OptionalLong findConfirmedTimeMs() {
+    return isConfirmed ? OptionalLong.of(readMonotonicMs() + offsetMs) : OptionalLong.empty();
+  }
+
+  private long readMonotonicMs() {
+    return Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000);
+  }
+}

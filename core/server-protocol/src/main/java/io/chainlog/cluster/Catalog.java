@@ -1,0 +1,25 @@
+package io.chainlog.cluster;
+
+import java.util.List;
+
+/**
+ * The part of the chain table that the replicas do not imply. Every node stores it, so that the
+ * controllers can rebuild the table from the nodes.
+ *
+ * @param nextLogId no log has ever had this id or a higher one
+ * @param deletedTopics tombstones: an operator has deleted these topics and their logs
+ */
+public record Catalog(
+    long topicGeneration,
+    int nextLogId,
+    List<TopicDescriptor> topics,
+    List<TopicDescriptor> deletedTopics,
+    List<Node> nodes,
+    List<AcceptedLoss> losses) {
+  /** A registered data directory. {@code removed} tells that an operator has removed it. */
+  public record Node(
+      String nodeId, long storageId, String clientAddress, String peerAddress, boolean removed) {}
+
+  /** The log resumed at {@code resumePosition} in {@code epoch}, without later entries. */
+  public record AcceptedLoss(int logId, long epoch, LogPosition resumePosition) {}
+}

@@ -1,0 +1,21 @@
+package io.chainlog.cluster;
+
+/**
+ * The median of the wall clocks of the cluster's hosts, which no single wrong clock can move.
+ *
+ * @param timeMs milliseconds since 1970
+ * @param hostCount the number of hosts behind it, up to {@link #QUORUM}, or 0 if it is unknown
+ */
+public record ClusterTime(long timeMs, int hostCount) {
+  public static final ClusterTime UNKNOWN = new ClusterTime(0, 0);
+
+  /** The number of hosts that outvotes one wrong clock. */
+  public static final int QUORUM = 3;
+
+  /** A wall clock that differs from the cluster time by more is skewed. */
+  public static final long MAX_SKEW_MS = 1000;
+
+  public boolean isKnown() {
+    return hostCount > 0;
+  }
+}
