@@ -107,6 +107,7 @@ public final class AppendPipeline {
       }
       clientQueues.dispatchAppend(held);
     }
+    sequencer.getBulkWindow().scheduleBurstEnd(node.getScheduler(), replica::requestFlush);
     if (sequencer.hasOpenBatch() && role.hasAppendedMarker() && isSealDue()) {
       sequencer.sealBatch();
       sealNanos = node.getNowNanos();

@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.protocol.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,6 +23,14 @@ final class BulkWindow {
 
   private long uncommittedBytes;
 
+  /** Whether the last measured commit took more than half the target. */
+  private boolean saturated;
+
+  /** The bytes that a saturated chain has admitted in the present quarter of the target. */
+  private long burstBytes;
+
+  private boolean burstEndScheduled;
+
   /** Committed bytes, with an exponential decay whose time constant is the target latency. */
   private double recentBytes;
 
@@ -35,15 +44,39 @@ final class BulkWindow {
   }
 
   boolean hasCapacity() {
-    return uncommittedBytes < Math.max(MIN_LIMIT_BYTES, (long) recentBytes);
+    long limitBytes = Math.max(MIN_LIMIT_BYTES, (long) recentBytes);
+    // After a burst of the whole window, the durable offset would queue behind all of it on the
+    // link. It would then commit at once, and the link would be idle until the next burst.
+    return uncommittedBytes < limitBytes && burstBytes < limitBytes / 2;
   }
 
   void addBytes(int byteCount) {
     uncommittedBytes += byteCount;
+    burstBytes += saturated ? byteCount : 0;
+  }
+
+  /** Ends the present burst, if any, after its time, and then runs {@code capacityHandler}. */
+  void scheduleBurstEnd(Scheduler scheduler, Runnable capacityHandler) {
+    if (burstBytes > 0 && !burstEndScheduled) {
+      burstEndScheduled = true;
+      scheduler.schedule(
+          getTargetNanos() / 4,
+          () -> {
+            endBurst();
+            capacityHandler.run();
+          });
+    }
+  }
+
+  void endBurst() {
+    burstBytes = 0;
+    burstEndScheduled = false;
   }
 
   /** Another configuration may include a more distant member. */
   void resetBaseLatency() {
+    saturated = false;
+    burstBytes = 0;
     baseLatencyNanos = MAX_BASE_LATENCY_NANOS;
   }
 
@@ -58,12 +91,17 @@ final class BulkWindow {
     if (commitOffset >= probeEndOffset) {
       probeEndOffset = NO_PROBE;
       baseLatencyNanos = Math.min(baseLatencyNanos, nowNanos - probeStartNanos);
+      saturated = nowNanos - probeStartNanos > getTargetNanos() / 2;
     }
-    long targetNanos = QUEUE_DELAY_NANOS + BASE_LATENCY_FACTOR * baseLatencyNanos;
+
     recentBytes =
-        recentBytes * StrictMath.exp((double) (lastCommitNanos - nowNanos) / targetNanos)
+        recentBytes * StrictMath.exp((double) (lastCommitNanos - nowNanos) / getTargetNanos())
             + bulkBytes;
     lastCommitNanos = nowNanos;
     uncommittedBytes -= bulkBytes;
+  }
+
+  private long getTargetNanos() {
+    return QUEUE_DELAY_NANOS + BASE_LATENCY_FACTOR * baseLatencyNanos;
   }
 }

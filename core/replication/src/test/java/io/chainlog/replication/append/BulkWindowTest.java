@@ -19,6 +19,9 @@ final class BulkWindowTest {
     var sealTimesMs = new ArrayDeque<Integer>();
     long commitOffset = 0;
     for (int nowMs = 0; nowMs < 3000; nowMs++) {
+      if (nowMs % 7 == 0) {
+        window.endBurst();
+      }
       int committedCount = 0;
       while (committedCount < entriesPerMs
           && !sealTimesMs.isEmpty()

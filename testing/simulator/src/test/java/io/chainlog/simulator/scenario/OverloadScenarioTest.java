@@ -29,12 +29,12 @@ class OverloadScenarioTest extends Scenario {
     nodeA.setInputCostNanos(20_000);
     var heavyClient = new WireClient(cluster, "heavy");
 
-    long maxWaitMs = measureMaxWaitMs(1000, () -> sendLargeAppends(heavyClient, 3));
+    // Goodput counts from a full pipeline, because nothing commits during the first round trip.
+    assertThat(measureMaxWaitMs(300, () -> sendLargeAppends(heavyClient, 3))).isLessThan(100);
+    long earlierCount = countBulkAcknowledgements();
+    assertThat(measureMaxWaitMs(1000, () -> sendLargeAppends(heavyClient, 3))).isLessThan(100);
 
-    assertThat(maxWaitMs).isLessThan(100);
-    assertThat(
-            bulkResponses.stream().filter(Scenario::hasAcknowledgement).count()
-                * LARGE_PAYLOAD_BYTES)
+    assertThat((countBulkAcknowledgements() - earlierCount) * LARGE_PAYLOAD_BYTES)
         .isGreaterThan(LINK_BYTES_PER_SECOND / 100 * 95);
   }
 
@@ -74,6 +74,10 @@ class OverloadScenarioTest extends Scenario {
       }
     }
     return maxWaitMs;
+  }
+
+  private long countBulkAcknowledgements() {
+    return bulkResponses.stream().filter(Scenario::hasAcknowledgement).count();
   }
 
   private void sendLargeAppends(WireClient sender, int appendCount) {
