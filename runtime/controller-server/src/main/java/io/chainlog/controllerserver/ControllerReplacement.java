@@ -4,6 +4,7 @@ import io.chainlog.cluster.admin.AdminRequest.ReplaceController;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.AdminResponse.Code;
 import io.chainlog.cluster.admin.AdminResponse.Failure;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.raft.RaftReplica;
 import java.util.ArrayList;
 import java.util.List;

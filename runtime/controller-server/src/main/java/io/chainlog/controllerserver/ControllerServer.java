@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.raft.RaftReplica;
 import io.chainlog.http.monitoring.MonitoringEndpoints;
 import io.chainlog.http.server.HttpListener;

@@ -9,6 +9,8 @@ import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.Sockets;

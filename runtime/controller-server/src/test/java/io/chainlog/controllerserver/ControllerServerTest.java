@@ -16,6 +16,8 @@ import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.controllerserver.config.ControllerPeer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,8 +1,8 @@
 package io.chainlog.server;
 
-import io.chainlog.controllerserver.ControllerConfig;
-import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.controllerserver.ControllerServer;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static io.chainlog.server.CommonSettings.ID;
 import static io.chainlog.server.CommonSettings.INSECURE;
 import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 
-import io.chainlog.controllerserver.ControllerConfig;
-import io.chainlog.controllerserver.ControllerPeer;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.transport.HostPort;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.controllerserver.ControllerPeer;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;

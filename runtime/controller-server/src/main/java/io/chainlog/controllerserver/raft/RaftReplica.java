@@ -1,8 +1,8 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.controllerserver.ControllerConfig;
-import io.chainlog.controllerserver.ControllerInstrumentation;
-import io.chainlog.controllerserver.ControllerPeer;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.Closeable;
 import java.io.IOException;

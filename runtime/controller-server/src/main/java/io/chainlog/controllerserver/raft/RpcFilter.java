@@ -1,6 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;

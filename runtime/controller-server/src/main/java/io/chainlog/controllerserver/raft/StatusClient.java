@@ -1,6 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.controllerserver.ControllerPeer;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -22,6 +23,9 @@ import org.apache.ratis.server.RaftServer;
 
 /** Sends a status query to several controllers at once. */
 final class StatusClient implements AutoCloseable {
+  private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final RaftServer server;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-query").daemon().factory());
@@ -58,7 +62,7 @@ final class StatusClient implements AutoCloseable {
         .toList();
   }
 
-  /** Queries a controller that is no member yet. */
+  /** Queries a controller that is no member yet, and may still be starting. */
   CompletableFuture<PeerStatus> queryAddress(StatusQuery query, ControllerPeer peer) {
     // Ratis keeps the first address of an id, so an unverified address gets an id of its own.
     var channelId = RaftPeerId.valueOf("probe@" + peer.raftAddress());
@@ -66,14 +70,20 @@ final class StatusClient implements AutoCloseable {
         .getServerRpc()
         .addRaftPeers(
             RaftPeer.newBuilder().setId(channelId).setAddress(peer.raftAddress()).build());
+    long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT_NANOS;
     return CompletableFuture.supplyAsync(
         () -> {
-          try {
-            return queryPeer(query, channelId, peer.id());
-          } catch (IOException exception) {
-            // Resets the backoff of the channel for the next attempt.
-            server.getServerRpc().handleException(channelId, exception, true);
-            throw new UncheckedIOException(exception);
+          while (true) {
+            try {
+              return queryPeer(query, channelId, peer.id());
+            } catch (IOException exception) {
+              // Resets the backoff of the channel for the next attempt.
+              server.getServerRpc().handleException(channelId, exception, true);
+              if (System.nanoTime() - deadlineNanos > 0 || executor.isShutdown()) {
+                throw new UncheckedIOException(exception);
+              }
+              LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+            }
           }
         },
         executor);

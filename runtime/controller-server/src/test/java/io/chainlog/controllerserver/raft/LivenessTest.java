@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.controllerserver.ControllerPeer;
 import io.chainlog.controllerserver.FreePorts;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,8 +3,8 @@ package io.chainlog.controllerserver.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.controllerserver.ControllerPeer;
 import io.chainlog.controllerserver.FreePorts;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;

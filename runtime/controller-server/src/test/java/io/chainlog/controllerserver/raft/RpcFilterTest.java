@@ -3,9 +3,9 @@ package io.chainlog.controllerserver.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.controllerserver.ControllerConfig;
-import io.chainlog.controllerserver.ControllerInstrumentation;
 import io.chainlog.controllerserver.FreePorts;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.transport.security.SecurityConfig;

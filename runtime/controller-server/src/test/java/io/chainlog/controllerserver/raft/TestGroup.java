@@ -3,9 +3,9 @@ package io.chainlog.controllerserver.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.controllerserver.ControllerConfig;
-import io.chainlog.controllerserver.ControllerPeer;
 import io.chainlog.controllerserver.FreePorts;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Files;

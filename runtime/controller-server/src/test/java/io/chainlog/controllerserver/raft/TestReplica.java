@@ -2,8 +2,8 @@ package io.chainlog.controllerserver.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.chainlog.controllerserver.ControllerConfig;
-import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.chainlog.bench.agent;
 
 import io.chainlog.bench.workload.Fault;
-import io.chainlog.controllerserver.ControllerInstrumentation;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.server.ControllerMain;
 import io.chainlog.server.ControllerSettings;
 import io.netty.channel.Channel;

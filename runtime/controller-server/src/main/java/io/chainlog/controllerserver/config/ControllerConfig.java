@@ -1,4 +1,4 @@
-package io.chainlog.controllerserver;
+package io.chainlog.controllerserver.config;
 
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;

@@ -1,4 +1,4 @@
-package io.chainlog.controllerserver;
+package io.chainlog.controllerserver.config;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
