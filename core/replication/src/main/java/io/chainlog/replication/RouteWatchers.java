@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
@@ -17,25 +18,33 @@ import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
- * The clients' long polls for routes. A change of the head answers all polls of its log at once. A
- * change of the successor is not urgent, and comes just as the chain works off a backlog, so those
- * answers are paced. Other changes concern only readers.
+ * The clients' long polls for routes. A route changes just as its chain works off a backlog, and few of a log's producers have an append in that backlog. So only readers, and producers that report a late append, are answered at once. The other answers are paced: fast for a new head, slowly for a new successor. Any other change concerns only readers.
  */
 public final class RouteWatchers {
   /** About 25 MB. A client without a poll repeats its request while an operation is late. */
   private static final int MAX_WATCHER_COUNT = 100_000;
 
-  private static final long PACING_INTERVAL_NANOS = 10_000_000;
+  /** A client repeats its report within this time while the append is late. */
+  private static final long REPORT_VALIDITY_NANOS = 1_000_000_000;
+
+  private static final long HEAD_CHANGE_INTERVAL_NANOS = 1_000_000;
+  private static final long SUCCESSOR_CHANGE_INTERVAL_NANOS = 10_000_000;
   private static final int ANSWERS_PER_INTERVAL = 25;
 
-  private static final class LogWatchers {
+  private final class LogWatchers {
     final Map<ClientConnection, Request.WatchRoute> polls = new LinkedHashMap<>();
 
     /** The connections whose answer is due and not urgent. */
     final Set<ClientConnection> pacedConnections = new LinkedHashSet<>();
 
+    /** The time of each polling connection's last report of a late append. */
+    final Map<ClientConnection, Long> reportTimes = new HashMap<>();
+
+    final ReplaceableTimer pacingTimer = new ReplaceableTimer(scheduler, () -> sendPacedAnswers(this));
     LogRoute route;
-    boolean isPacing;
+
+    /** Whether the paced answers announce a new head. */
+    boolean isPacingHeadChange;
 
     LogWatchers(LogRoute route) {
       this.route = route;
@@ -81,6 +90,19 @@ public final class RouteWatchers {
     }
   }
 
+  /** Gives the connection's poll priority at the present or the next change of the head. */
+  void handleLateAppend(ClientConnection connection, int logId) {
+    LogWatchers watchers = watchersByLogId.get(logId);
+    if (watchers == null || !watchers.polls.containsKey(connection)) {
+      return;
+    }
+    if (watchers.isPacingHeadChange && watchers.pacedConnections.contains(connection)) {
+      answerPoll(watchers, connection);
+    } else {
+      watchers.reportTimes.put(connection, scheduler.getMonotonicNanos());
+    }
+  }
+
   void handleChainChange(int logId) {
     LogWatchers watchers = watchersByLogId.get(logId);
     if (watchers == null) {
@@ -93,21 +115,25 @@ public final class RouteWatchers {
     }
     boolean hasNewHead = !getPrefix(previous, 1).equals(getPrefix(watchers.route, 1));
     boolean hasNewSuccessor = !getPrefix(previous, 2).equals(getPrefix(watchers.route, 2));
+    long nowNanos = scheduler.getMonotonicNanos();
     var urgentConnections = new ArrayList<ClientConnection>();
     watchers.polls.forEach(
         (connection, poll) -> {
           if (!isOutdated(poll, watchers.route)) {
             return;
           }
+          Long reportNanos = watchers.reportTimes.get(connection);
+          boolean isLate = reportNanos != null && nowNanos - reportNanos < REPORT_VALIDITY_NANOS;
           // This node never saw a route that the client got from a node with a newer table.
-          if (hasNewHead || poll.watchesAllMembers() || poll.epoch() > previous.epoch()) {
+          if ((hasNewHead && isLate) || poll.watchesAllMembers() || poll.epoch() > previous.epoch()) {
             urgentConnections.add(connection);
           } else if (hasNewSuccessor) {
             watchers.pacedConnections.add(connection);
           }
         });
     urgentConnections.forEach(connection -> answerPoll(watchers, connection));
-    schedulePacedAnswers(watchers);
+    watchers.isPacingHeadChange |= hasNewHead;
+    sendPacedAnswers(watchers);
   }
 
   void handleClientClose(ClientConnection connection) {
@@ -117,21 +143,15 @@ public final class RouteWatchers {
     }
   }
 
-  private void schedulePacedAnswers(LogWatchers watchers) {
-    if (watchers.isPacing || watchers.pacedConnections.isEmpty()) {
-      return;
+  private void sendPacedAnswers(LogWatchers watchers) {
+    for (int count = 0; count < ANSWERS_PER_INTERVAL && !watchers.pacedConnections.isEmpty(); count++) {
+      answerPoll(watchers, watchers.pacedConnections.iterator().next());
     }
-    watchers.isPacing = true;
-    scheduler.schedule(
-        PACING_INTERVAL_NANOS,
-        () -> {
-          watchers.isPacing = false;
-          watchers.pacedConnections.stream()
-              .limit(ANSWERS_PER_INTERVAL)
-              .toList()
-              .forEach(connection -> answerPoll(watchers, connection));
-          schedulePacedAnswers(watchers);
-        });
+    if (watchers.pacedConnections.isEmpty()) {
+      watchers.isPacingHeadChange = false;
+    } else {
+      watchers.pacingTimer.setDelay(watchers.isPacingHeadChange ? HEAD_CHANGE_INTERVAL_NANOS : SUCCESSOR_CHANGE_INTERVAL_NANOS);
+    }
   }
 
   private void answerPoll(LogWatchers watchers, ClientConnection connection) {
@@ -143,6 +163,7 @@ public final class RouteWatchers {
   private void removePoll(LogWatchers watchers, ClientConnection connection) {
     if (watchers.polls.remove(connection) != null) {
       watchers.pacedConnections.remove(connection);
+      watchers.reportTimes.remove(connection);
       watcherCount--;
     }
   }

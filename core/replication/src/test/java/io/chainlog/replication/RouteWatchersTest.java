@@ -14,34 +14,50 @@ import org.junit.jupiter.api.Test;
 final class RouteWatchersTest implements Scheduler {
   private final List<Response> responses = new ArrayList<>();
   private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+  private long lastDelayNanos;
   private LogRoute route = new LogRoute(0, 1, List.of("a", "b", "c"));
   private final RouteWatchers watchers = new RouteWatchers(this, _ -> route);
 
   @Test
-  void ignoresATailChangeForProducersAndAnswersAHeadChangeAtOnce() {
-    addWatchers(100, 1, false);
+  void ignoresATailChangeForProducersAndAnswersAHeadChange() {
+    addWatchers(20, 1, false);
     addWatchers(1, 1, true);
 
     changeRoute(2, "a", "b");
     assertThat(responses).hasSize(1);
     assertThat(timers).isEmpty();
     changeRoute(3, "b", "d");
-    assertThat(responses).hasSize(101).endsWith(new Response.Route(1, route));
+    assertThat(responses).hasSize(21).endsWith(new Response.Route(1, route));
     assertThat(watchers.countWatchers(0)).isZero();
   }
 
   @Test
-  void pacesASuccessorChangeUntilTheHeadChanges() {
+  void pacesASuccessorChangeSlowlyAndAHeadChangeFast() {
     addWatchers(100, 1, false);
 
     changeRoute(2, "a", "c");
     timers.remove().run();
-    timers.remove().run();
     assertThat(responses).hasSize(50);
+    assertThat(lastDelayNanos).isEqualTo(10_000_000);
     changeRoute(3, "c", "b");
-    timers.remove().run();
+    assertThat(lastDelayNanos).isEqualTo(1_000_000);
+    timers.removeLast().run();
     assertThat(responses).hasSize(100);
-    assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void answersProducersWithALateAppendBeforeTheOthers() {
+    addWatchers(1000, 1, false);
+    var lateBefore = new RecordingConnection();
+    var lateAfter = new RecordingConnection();
+    watchers.addWatcher(lateBefore, new Request.WatchRoute(2, 0, 1, 3, false));
+    watchers.addWatcher(lateAfter, new Request.WatchRoute(3, 0, 1, 3, false));
+
+    watchers.handleLateAppend(lateBefore, 0);
+    changeRoute(2, "b", "c");
+    watchers.handleLateAppend(lateAfter, 0);
+
+    assertThat(responses).hasSize(27).startsWith(new Response.Route(2, route)).endsWith(new Response.Route(3, route));
   }
 
   @Test
@@ -91,6 +107,7 @@ final class RouteWatchersTest implements Scheduler {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
+    lastDelayNanos = delayNanos;
     timers.add(task);
   }
 

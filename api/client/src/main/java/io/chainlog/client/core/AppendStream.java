@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class AppendStream extends Activity {
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
+  private static final long MIN_REPORT_DELAY_NANOS = 15_000_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 500_000_000;
 
   /** Builds a request about this stream's client id and log. */
@@ -65,6 +66,9 @@ final class AppendStream extends Activity {
 
   /** The wait at the last report of lateness since {@code progressNanos}, or 0. */
   private long reportedNanos;
+
+  /** Only then is the first report early, or a slow head would cause one for every append. */
+  private boolean wasLastAppendPrompt = true;
 
   AppendStream(Producer producer, LogState log) {
     this.context = producer.getPool().getContext();
@@ -144,9 +148,11 @@ final class AppendStream extends Activity {
         && acknowledged.requestId() == append.getRequestId()) {
       recordProgress(nowNanos);
       log.recordAcknowledgement(nowNanos);
+      routeWatch.recordProgress();
       retryCount = 0;
       lastFailure = null;
       long delayNanos = nowNanos - append.sendNanos;
+      wasLastAppendPrompt = delayNanos < MIN_REPORT_DELAY_NANOS + source.getRoundTrips().getMinNanos();
       source.recordRoundTrip(delayNanos, nowNanos);
       window.recordAcknowledgement(
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
@@ -246,8 +252,7 @@ final class AppendStream extends Activity {
   }
 
   /**
-   * Tells a follower that {@code head} is late, at each doubling of the wait. A head that only its
-   * clients cannot reach looks healthy to its chain.
+   * Tells a follower that {@code head} is late, and again at each doubling of the wait. The follower announces a new head to such clients first, and learns of a head that only its clients cannot reach.
    *
    * @return the nanoseconds until the next report
    */
@@ -255,6 +260,10 @@ final class AppendStream extends Activity {
     long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
     long dueNanos =
         reportedNanos + Math.max(lateNanos, Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS));
+    if (reportedNanos == 0 && wasLastAppendPrompt) {
+      RoundTripEstimator roundTrips = head.getRoundTrips();
+      dueNanos = Math.max(MIN_REPORT_DELAY_NANOS, Math.min(roundTrips.getTimeoutNanos(), 2 * roundTrips.getMinNanos()) + roundTrips.getMinNanos() / 2);
+    }
     if (waitedNanos < dueNanos) {
       return dueNanos - waitedNanos;
     }

@@ -125,7 +125,7 @@ final class Query<T extends Response> extends Activity {
   private void startAttempt(long nowNanos) {
     long roundTripNanos = context.roundTrips.getTimeoutNanos();
     long hedgeNanos =
-        context.computeBackoffNanos(2 * HEDGE_BASE_NANOS, attempts.size(), HEDGE_MAX_NANOS)
+        context.computeBackoffNanos(2 * HEDGE_BASE_NANOS, attempts.size() + connectingSessions.size(), HEDGE_MAX_NANOS)
             + 2 * context.roundTrips.getMinNanos();
     nextAttemptNanos = nowNanos + hedgeNanos;
     // A second copy of a large answer would only halve the rate of the first.
@@ -215,6 +215,15 @@ final class Query<T extends Response> extends Activity {
     attempts.clear();
   }
 
+  private void cancelHandshakes() {
+    for (NodeSession session : connectingSessions) {
+      session.removeWaiter(this);
+      if (session.isConnecting()) {
+        session.closeIfUnused();
+      }
+    }
+  }
+
   private final class Attempt implements ResponseHandler {
     final NodeSession session;
     final int correlationId;
@@ -229,6 +238,7 @@ final class Query<T extends Response> extends Activity {
       attempts.remove(this);
       if (answerType.isInstance(response)) {
         cancelAttempts();
+        cancelHandshakes();
         answer.complete(answerType.cast(response));
         return;
       }

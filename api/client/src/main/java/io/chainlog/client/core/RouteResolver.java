@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * routes that any thread learns, to every thread's {@link RouteCache}.
  */
 final class RouteResolver {
-  private static final long IDLE_TIMEOUT_NANOS = 10_000_000_000L;
+  private static final long IDLE_TIMEOUT_NANOS = 2_000_000_000;
 
   private final CoreContext context;
   private final SessionPool pool;

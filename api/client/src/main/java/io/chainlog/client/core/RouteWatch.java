@@ -107,6 +107,14 @@ final class RouteWatch {
     return Math.max(MIN_LATE_NANOS / 2, Math.min(waitedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
   }
 
+  /** Ends the search for a route, whose handshakes would compete with the backlog. */
+  void recordProgress() {
+    if (isWidened) {
+      isWidened = false;
+      cancelPollsExcept(listStandbyAddresses());
+    }
+  }
+
   /** Returns the session of the first follower that holds a poll, or null. */
   @Nullable NodeSession findWatchingFollower() {
     for (String address : log.getAddresses()) {
@@ -226,6 +234,7 @@ final class RouteWatch {
     List<String> members = log.getLastMembers();
     boolean includesAll = overdueNanos >= ALL_MEMBERS_FACTOR * lateNanos;
     boolean hasUsableMember = false;
+    boolean isConnecting = false;
     // Appends start at the successor, and reads at the tail. The head is last for both.
     for (int step = 1;
         step <= members.size() && (includesAll || !hasUsableMember || (isForReads && step == 2));
@@ -238,9 +247,12 @@ final class RouteWatch {
         poll.getSession().ensureResponsive(Math.max(PROBE_INTERVAL_NANOS, lateNanos), nowNanos);
       }
       hasUsableMember |= !poll.hasFailed();
+      isConnecting |= poll.getSession().isConnecting();
     }
+    // If a further member does not answer either, the client's own link is the likelier cause.
+    long outsideNanos = OUTSIDE_FACTOR * lateNanos * (isConnecting ? 3 : 1);
     if ((!hasUsableMember && (overdueNanos >= lateNanos || members.isEmpty()))
-        || overdueNanos >= OUTSIDE_FACTOR * lateNanos) {
+        || overdueNanos >= outsideNanos) {
       pollOutsideNode(overdueNanos, lateNanos, nowNanos);
     }
   }

@@ -118,16 +118,16 @@ class FailoverTest {
   @Test
   void reportsNoLatenessWhileTheHeadAcknowledgesOtherClients() {
     network.scheduler.advanceMillis(6000);
+    ClientCore otherClient = group.createClient("van", "");
     var lateResult = appendToStalledChain();
     cluster.script =
         request ->
             request instanceof Request.Append
                 ? new Response.Acknowledged(request.correlationId(), 0, 2)
                 : null;
-    ClientCore otherClient = group.createClient("van", "");
-    for (int appendIndex = 0; appendIndex < 10; appendIndex++) {
+    for (int appendIndex = 0; appendIndex < 20; appendIndex++) {
       network.awaitResult(appendText(otherClient, 0, "third"));
-      network.scheduler.advanceMillis(20);
+      network.scheduler.advanceMillis(10);
     }
 
     assertThat(lateResult).isNotDone();
@@ -163,9 +163,9 @@ class FailoverTest {
     assertThat(network.awaitAll(results)).isLessThanOrEqualTo(2);
     assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount);
     assertThat(cluster.countRequests(Request.ReportLateAppend.class))
-        .isEqualTo(isSilent ? 1000 : 0);
+        .isEqualTo(isSilent ? 1500 : 500);
     assertThat(cluster.received)
-        .hasSize(isSilent ? 1500 : 500)
+        .hasSize(isSilent ? 2000 : 1000)
         .allMatch(item -> item.address().equals(MIDDLE));
   }
 

@@ -75,6 +75,23 @@ public final class Device {
     }
   }
 
+  /**
+   * Pipelines a reused request id, a duplicate and a new append. The head refuses the first, so the
+   * last must not commit, although its predecessor is in the log.
+   */
+  void submitBehindRefusal() {
+    RequestKey key = retryableKeys.isEmpty() ? null : retryableKeys.getLast();
+    if (key == null || log.findEntry(key) == null) {
+      return;
+    }
+    var uncommittableKey = new RequestKey(clientId, -1 - submittedCount);
+    cluster.getChecker().recordSubmission(log.getLogId(), uncommittableKey);
+    client.append(logName, key.requestId(), Payloads.createPayload(key, 1),
+        _ -> cluster.getChecker().recordAbandonment(log.getLogId(), uncommittableKey));
+    sendAppend(key, _ -> {});
+    submitAppend();
+  }
+
   void checkRefusedAppends() {
     for (RequestKey key : refusedKeys) {
       if (log.findEntry(key) != null) {

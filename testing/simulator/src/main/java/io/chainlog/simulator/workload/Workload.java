@@ -110,6 +110,8 @@ public final class Workload {
     int choice = loop.getRandom().nextInt(100);
     if (choice < 55) {
       randomRequests.sendRandomRequest();
+    } else if (choice < 57) {
+      device.submitBehindRefusal();
     } else if (choice < 90) {
       device.submitAppend();
     } else if (choice < 94) {
