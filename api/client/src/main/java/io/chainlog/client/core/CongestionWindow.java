@@ -15,7 +15,7 @@ final class CongestionWindow {
   private static final int MAX_APPEND_COUNT = 16_384;
   private static final long MIN_TARGET_DELAY_NANOS = 50_000_000;
 
-  /** The most that counts as commit time, so that a standing queue is not taken for the base. */
+  /** The most that counts as commit time on a slow link, so that a standing queue is not taken for the base. */
   private static final long MAX_COMMIT_NANOS = 150_000_000;
 
   private final RoundTripEstimator link;
@@ -61,10 +61,8 @@ final class CongestionWindow {
    * @param minRoundTripNanos the least round trip to the head, with or without a commit
    */
   void recordAcknowledgement(int byteCount, long delayNanos, long minRoundTripNanos) {
-    baseDelayNanos =
-        Math.max(
-            minRoundTripNanos,
-            Math.min(baseDelayNanos, Math.min(delayNanos, minRoundTripNanos + MAX_COMMIT_NANOS)));
+    long maxBaseNanos = link.isSlowLink() ? minRoundTripNanos + MAX_COMMIT_NANOS : delayNanos;
+    baseDelayNanos = Math.max(minRoundTripNanos, Math.min(baseDelayNanos, Math.min(delayNanos, maxBaseNanos)));
     long queueingNanos = delayNanos - baseDelayNanos;
     long targetNanos = Math.max(MIN_TARGET_DELAY_NANOS, baseDelayNanos / 2);
     long limitBytes = Math.max(getLimitBytes(), byteCount);

@@ -60,6 +60,7 @@ final class NodeSession extends Activity implements Handshake.Listener {
   private @Nullable Handshake handshake;
 
   private @Nullable ChainlogException lastFailure;
+  private boolean hasHandshakeFailed;
   private String nodeId = "";
   private long clusterId;
   private int lastCorrelationId;
@@ -108,6 +109,11 @@ final class NodeSession extends Activity implements Handshake.Listener {
 
   boolean isConnecting() {
     return connection == null && handshake != null;
+  }
+
+  /** Returns whether the last connection ended before it was ready. */
+  boolean hasHandshakeFailed() {
+    return hasHandshakeFailed;
   }
 
   /** Returns why the last connection ended, or null once another one is ready. */
@@ -244,6 +250,7 @@ final class NodeSession extends Activity implements Handshake.Listener {
     if (failureCount > 0 || connection == null || !cause.getErrorCode().isRetryable()) {
       reconnectNanos += computeBackoffNanos();
     }
+    hasHandshakeFailed = connection == null;
     closeSockets();
     lastFailure = cause;
     failureCount++;
@@ -330,6 +337,7 @@ final class NodeSession extends Activity implements Handshake.Listener {
       closeConnection(createFailure(ErrorCode.UNAVAILABLE, "no response for " + silenceMs + " ms"));
     }
     connection = opened;
+    hasHandshakeFailed = false;
     lastFailure = null;
     context.hasReachedCluster = true;
     scheduleIdleCheck(opened);

@@ -34,9 +34,9 @@ final class RoutePoll extends Activity implements ResponseHandler {
     return correlationId != 0;
   }
 
-  /** Returns whether the node has refused this poll or its last connection has failed. */
+  /** Returns whether the node has refused this poll or its last handshake has failed. */
   boolean hasFailed() {
-    return !isHeld() && (refusalCount > 0 || session.getLastFailure() != null);
+    return !isHeld() && (refusalCount > 0 || session.hasHandshakeFailed());
   }
 
   /** Sends the poll unless the node holds it or has refused it recently. Connects if necessary. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RouteWatch {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
   private static final long MIN_LATE_NANOS = 50_000_000;
+  private static final long BACKLOG_NANOS = 300_000_000;
   private static final long MAX_APPEND_RENEWAL_NANOS = 5_000_000_000L;
   private static final long MAX_READ_RENEWAL_NANOS = 1_000_000_000;
   private static final long MAX_CHECK_INTERVAL_NANOS = 250_000_000;
@@ -68,7 +69,8 @@ final class RouteWatch {
 
   /** Returns the wait after which a response over a link with {@code roundTrips} is late. */
   static long computeLateNanos(RoundTripEstimator roundTrips) {
-    return Math.max(MIN_LATE_NANOS, roundTrips.getTimeoutNanos() + roundTrips.getMinNanos());
+    long maxNanos = 2 * MIN_LATE_NANOS + 6 * roundTrips.getMinNanos();
+    return Math.max(MIN_LATE_NANOS, Math.min(roundTrips.getTimeoutNanos() + roundTrips.getMinNanos(), maxNanos));
   }
 
   LogState getLog() {
@@ -95,7 +97,12 @@ final class RouteWatch {
     if (hasHeadChanged) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.
       overdueNanos =
-          Math.min(waitedNanos, nowNanos - headChangeNanos - ALL_MEMBERS_FACTOR * lateNanos);
+          Math.min(waitedNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
+    }
+    if (overdueNanos >= lateNanos) {
+      // Several slow handshakes indicate a reconnection storm, which further ones would prolong.
+      long handshakeCount = pool.countHandshakes();
+      overdueNanos -= (long) ((handshakeCount > 1 ? BACKLOG_NANOS : handshakeCount * MIN_LATE_NANOS) * jitterFactor);
     }
     if (!log.isResolved()) {
       log.requestResolution(nowNanos);

@@ -45,6 +45,10 @@ final class SessionPool {
     return session != null && session.isReady();
   }
 
+  long countHandshakes() {
+    return sessions.values().stream().filter(NodeSession::isConnecting).count();
+  }
+
   RouteWatch getAppendWatch(LogState log) {
     return appendWatches.computeIfAbsent(log, key -> new RouteWatch(this, log, false));
   }

@@ -101,4 +101,31 @@ class CongestionTest {
     assertThat(group.getResendCount()).isBetween(1L, 32L);
     assertThat(network.getLog().getRequestIds()).hasSize(5000).isSorted();
   }
+
+  @Test
+  void opensTheWindowForAChainWhoseCommitsAreSlow() {
+    cluster.stallChain();
+    var results = appendEvents(5000);
+    for (int commitCount = 0; commitCount < 10; commitCount++) {
+      network.scheduler.advanceMillis(300);
+      cluster.startEpoch(cluster.getMembers(), true);
+      cluster.stallChain();
+    }
+
+    assertThat(results).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void connectsOnlyToTheHeadAndItsSuccessorWhenLateAfterAReconnection() {
+    network.awaitAll(appendEvents(1));
+    network.scheduler.advanceMillis(6000);
+    int connectionCount = network.getOpenedConnectionCount();
+    client.dropConnections();
+    cluster.stallChain();
+    var result = appendText(client, 1, PAYLOAD);
+    network.scheduler.advanceMillis(350);
+
+    assertThat(result).isNotDone();
+    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount + 2);
+  }
 }

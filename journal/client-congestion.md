@@ -1,0 +1,40 @@
+# The client's congestion control
+
+## Problem
+
+1.0.0 had a window of 16,384 appends, which only `OVERLOADED` reduced, and fixed timeouts.
+
+- With full disks, a device that produced 8 kB/s uploaded 2.2 MB/s: each refusal made it resend its backlog.
+- At 64 kbit/s and a round trip of 600 ms, with TLS, 29 of 200 events were stored after 127 s, with 1,961 SYN packets. A handshake had 3 s,
+  and a query moved to the next address every 100 to 200 ms and forgot the previous one.
+
+## Choice
+
+| Question | Choice | Rejected, by reasoning and not by measurement |
+| --- | --- | --- |
+| Who owns the window? | Each stream: a client id and a log | The connection. An unavailable log would hold the window of another log with the same head. |
+| What reduces it? | Queueing delay, and refusals | Loss. TCP hides it, and a backlog in a socket buffer is what gets resent. |
+| Where does it restart after a failover? | At 32 KiB, or one append on a slow link | Always one append. Every device would pay a second commit while the new head is at its slowest. |
+| What happens to a silent connection? | It stays until its replacement is ready | Closing it first. A short outage would end with a handshake and a resend for every connection. |
+| How is the buffer shared? | A log takes at most half of the free part of twice `bufferBytes` | A fixed share per log is unbounded over 64 logs. Half of `bufferBytes` refuses bursts that 1.0.0 accepted. |
+
+On Linux 6.15 and later, a connection with a short round trip also caps TCP's retransmission backoff at 1 s. Its gain was not measured.
+
+## Measurements
+
+A disk queue uploads 1 KB events by key to 8 logs on 8 nodes, with TLS, through a TUN device that passes 64 kbit/s and queues 1 s. One run
+each, on a shared machine. The client's time includes its JVM's start and nine handshakes; HTTP is one batch on one connection.
+
+| Round trip | Events | 1.0.0 | Now | SYN packets | Uploaded | HTTP |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600 ms | 200 | 29 events in 127 s | 42 s | 10 | 246 kB | 34 s |
+| 1,000 ms | 800 | No handshake completes | 154 s | 18 | 913 kB | 127 s |
+
+That is 73 and 74% of the link over the whole run. The changes were not measured separately.
+
+## Wrong guesses
+
+- TLS resumption needed no work. A second handshake with a node already omits the certificate: 714 bytes from the node instead of 1,309 with the
+  JDK's client, and 1,802 instead of 2,361 with BoringSSL's.
+- The first version capped the base delay at the network's round trip plus 150 ms on every link. A chain that commits in 300 ms would then never have
+  left the least window. The cap now applies only to slow links, where eight streams can keep a standing queue.
