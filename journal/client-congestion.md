@@ -14,7 +14,7 @@
 | --- | --- | --- |
 | Who owns the window? | Each stream: a client id and a log | The connection. An unavailable log would hold the window of another log with the same head. |
 | What reduces it? | Queueing delay, and refusals | Loss. TCP hides it, and a backlog in a socket buffer is what gets resent. |
-| Where does it restart after a failover? | At 32 KiB, or one append on a slow link | Always one append. Every device would pay a second commit while the new head is at its slowest. |
+| Where does it restart after a failover? | At 128 KiB (32 above a round trip of 50 ms), or one append on a slow link | Always one append. Every device would pay a second commit while the new head is at its slowest. |
 | What happens to a silent connection? | It stays until its replacement is ready | Closing it first. A short outage would end with a handshake and a resend for every connection. |
 | How is the buffer shared? | A log takes at most half of the free part of twice `bufferBytes` | A fixed share per log is unbounded over 64 logs. Half of `bufferBytes` refuses bursts that 1.0.0 accepted. |
 
@@ -38,3 +38,5 @@ That is 73 and 74% of the link over the whole run. The changes were not measured
   JDK's client, and 1,802 instead of 2,361 with BoringSSL's.
 - The first version capped the base delay at the network's round trip plus 150 ms on every link. A chain that commits in 300 ms would then never have
   left the least window. The cap now applies only to slow links, where eight streams can keep a standing queue.
+- 32 KiB was too small a least window near the cluster. The busiest client of `hot-log.json` sends about 210 kB/s. After a handover on real machines commits took
+  250 ms for a second, which allows it 128 kB/s, and the worst wait was 1,032 ms. That is a calculation, not a trace.

@@ -65,6 +65,7 @@ final class RequestRouter {
       case Request.WatchRoute poll ->
           refuseAbsentReplica(connection, correlationId, poll.logId(), ErrorCode.NOT_SERVING);
       case Request.ReportLateAppend report -> {
+        routeWatchers.handleLateAppend(connection, report.logId());
         Replica replica = replicaFinder.apply(report.logId());
         if (replica != null) {
           replica.recordActivity();

@@ -1,8 +1,8 @@
 package io.chainlog.replication;
 
-import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.Scheduler;
@@ -18,7 +18,10 @@ import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
- * The clients' long polls for routes. A route changes just as its chain works off a backlog, and few of a log's producers have an append in that backlog. So only readers, and producers that report a late append, are answered at once. The other answers are paced: fast for a new head, slowly for a new successor. Any other change concerns only readers.
+ * The clients' long polls for routes. A route changes just as its chain works off a backlog, and
+ * few of a log's producers have an append in that backlog. So only readers, and producers that
+ * report a late append, are answered at once. The other answers are paced: fast for a new head,
+ * slowly for a new successor. Any other change concerns only readers.
  */
 public final class RouteWatchers {
   /** About 25 MB. A client without a poll repeats its request while an operation is late. */
@@ -30,6 +33,7 @@ public final class RouteWatchers {
   private static final long HEAD_CHANGE_INTERVAL_NANOS = 1_000_000;
   private static final long SUCCESSOR_CHANGE_INTERVAL_NANOS = 10_000_000;
   private static final int ANSWERS_PER_INTERVAL = 25;
+  private static final int MAX_INTERVAL_COUNT = 4;
 
   private final class LogWatchers {
     final Map<ClientConnection, Request.WatchRoute> polls = new LinkedHashMap<>();
@@ -40,8 +44,10 @@ public final class RouteWatchers {
     /** The time of each polling connection's last report of a late append. */
     final Map<ClientConnection, Long> reportTimes = new HashMap<>();
 
-    final ReplaceableTimer pacingTimer = new ReplaceableTimer(scheduler, () -> sendPacedAnswers(this));
+    final ReplaceableTimer pacingTimer =
+        new ReplaceableTimer(scheduler, () -> sendPacedAnswers(this));
     LogRoute route;
+    long lastPacingNanos;
 
     /** Whether the paced answers announce a new head. */
     boolean isPacingHeadChange;
@@ -125,7 +131,9 @@ public final class RouteWatchers {
           Long reportNanos = watchers.reportTimes.get(connection);
           boolean isLate = reportNanos != null && nowNanos - reportNanos < REPORT_VALIDITY_NANOS;
           // This node never saw a route that the client got from a node with a newer table.
-          if ((hasNewHead && isLate) || poll.watchesAllMembers() || poll.epoch() > previous.epoch()) {
+          if ((hasNewHead && isLate)
+              || poll.watchesAllMembers()
+              || poll.epoch() > previous.epoch()) {
             urgentConnections.add(connection);
           } else if (hasNewSuccessor) {
             watchers.pacedConnections.add(connection);
@@ -133,6 +141,7 @@ public final class RouteWatchers {
         });
     urgentConnections.forEach(connection -> answerPoll(watchers, connection));
     watchers.isPacingHeadChange |= hasNewHead;
+    watchers.lastPacingNanos = nowNanos;
     sendPacedAnswers(watchers);
   }
 
@@ -144,13 +153,22 @@ public final class RouteWatchers {
   }
 
   private void sendPacedAnswers(LogWatchers watchers) {
-    for (int count = 0; count < ANSWERS_PER_INTERVAL && !watchers.pacedConnections.isEmpty(); count++) {
+    long intervalNanos =
+        watchers.isPacingHeadChange ? HEAD_CHANGE_INTERVAL_NANOS : SUCCESSOR_CHANGE_INTERVAL_NANOS;
+    long nowNanos = scheduler.getMonotonicNanos();
+    // The timers of a busy node run late.
+    int intervalCount =
+        Math.clamp((nowNanos - watchers.lastPacingNanos) / intervalNanos, 1, MAX_INTERVAL_COUNT);
+    watchers.lastPacingNanos = nowNanos;
+    for (int count = 0;
+        count < intervalCount * ANSWERS_PER_INTERVAL && !watchers.pacedConnections.isEmpty();
+        count++) {
       answerPoll(watchers, watchers.pacedConnections.iterator().next());
     }
     if (watchers.pacedConnections.isEmpty()) {
       watchers.isPacingHeadChange = false;
     } else {
-      watchers.pacingTimer.setDelay(watchers.isPacingHeadChange ? HEAD_CHANGE_INTERVAL_NANOS : SUCCESSOR_CHANGE_INTERVAL_NANOS);
+      watchers.pacingTimer.setDelay(intervalNanos);
     }
   }
 

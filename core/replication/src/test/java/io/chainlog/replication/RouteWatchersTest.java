@@ -57,7 +57,10 @@ final class RouteWatchersTest implements Scheduler {
     changeRoute(2, "b", "c");
     watchers.handleLateAppend(lateAfter, 0);
 
-    assertThat(responses).hasSize(27).startsWith(new Response.Route(2, route)).endsWith(new Response.Route(3, route));
+    assertThat(responses)
+        .hasSize(27)
+        .startsWith(new Response.Route(2, route))
+        .endsWith(new Response.Route(3, route));
   }
 
   @Test

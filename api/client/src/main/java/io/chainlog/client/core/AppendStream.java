@@ -67,9 +67,6 @@ final class AppendStream extends Activity {
   /** The wait at the last report of lateness since {@code progressNanos}, or 0. */
   private long reportedNanos;
 
-  /** Only then is the first report early, or a slow head would cause one for every append. */
-  private boolean wasLastAppendPrompt = true;
-
   AppendStream(Producer producer, LogState log) {
     this.context = producer.getPool().getContext();
     this.producer = producer;
@@ -152,7 +149,6 @@ final class AppendStream extends Activity {
       retryCount = 0;
       lastFailure = null;
       long delayNanos = nowNanos - append.sendNanos;
-      wasLastAppendPrompt = delayNanos < MIN_REPORT_DELAY_NANOS + source.getRoundTrips().getMinNanos();
       source.recordRoundTrip(delayNanos, nowNanos);
       window.recordAcknowledgement(
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
@@ -252,7 +248,9 @@ final class AppendStream extends Activity {
   }
 
   /**
-   * Tells a follower that {@code head} is late, and again at each doubling of the wait. The follower announces a new head to such clients first, and learns of a head that only its clients cannot reach.
+   * Tells a follower that {@code head} is late, and again at each doubling of the wait. The
+   * follower announces a new head to such clients first, and learns of a head that only its clients
+   * cannot reach.
    *
    * @return the nanoseconds until the next report
    */
@@ -260,9 +258,10 @@ final class AppendStream extends Activity {
     long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
     long dueNanos =
         reportedNanos + Math.max(lateNanos, Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS));
-    if (reportedNanos == 0 && wasLastAppendPrompt) {
-      RoundTripEstimator roundTrips = head.getRoundTrips();
-      dueNanos = Math.max(MIN_REPORT_DELAY_NANOS, Math.min(roundTrips.getTimeoutNanos(), 2 * roundTrips.getMinNanos()) + roundTrips.getMinNanos() / 2);
+    if (reportedNanos == 0) {
+      // Twice the mean, or a slow head would cause a report for every append.
+      long expectedNanos = head.isReady() ? 2 * head.getRoundTrips().getSmoothedNanos() : 0;
+      dueNanos = Math.min(lateNanos, Math.max(MIN_REPORT_DELAY_NANOS, expectedNanos));
     }
     if (waitedNanos < dueNanos) {
       return dueNanos - waitedNanos;

@@ -8,14 +8,22 @@ package io.chainlog.client.core;
  * and is never resent. After a refusal the stream probes with one append.
  */
 final class CongestionWindow {
-  /** Holds what a device submits during a failover, so that it needs no second round trip. */
-  private static final int INITIAL_BYTES = 32 << 10;
+  /** Holds what a busy device submits during a failover, so that it needs no second round trip. */
+  private static final int INITIAL_BYTES = 128 << 10;
+
+  /**
+   * A link with a longer round trip may have little bandwidth, and starts with a quarter of that.
+   */
+  private static final long NEARBY_LINK_NANOS = 50_000_000;
 
   private static final int MAX_BYTES = 16 << 20;
   private static final int MAX_APPEND_COUNT = 16_384;
   private static final long MIN_TARGET_DELAY_NANOS = 50_000_000;
 
-  /** The most that counts as commit time on a slow link, so that a standing queue is not taken for the base. */
+  /**
+   * The most that counts as commit time on a slow link, so that a standing queue is not taken for
+   * the base.
+   */
   private static final long MAX_COMMIT_NANOS = 150_000_000;
 
   private final RoundTripEstimator link;
@@ -62,7 +70,8 @@ final class CongestionWindow {
    */
   void recordAcknowledgement(int byteCount, long delayNanos, long minRoundTripNanos) {
     long maxBaseNanos = link.isSlowLink() ? minRoundTripNanos + MAX_COMMIT_NANOS : delayNanos;
-    baseDelayNanos = Math.max(minRoundTripNanos, Math.min(baseDelayNanos, Math.min(delayNanos, maxBaseNanos)));
+    baseDelayNanos =
+        Math.max(minRoundTripNanos, Math.min(baseDelayNanos, Math.min(delayNanos, maxBaseNanos)));
     long queueingNanos = delayNanos - baseDelayNanos;
     long targetNanos = Math.max(MIN_TARGET_DELAY_NANOS, baseDelayNanos / 2);
     long limitBytes = Math.max(getLimitBytes(), byteCount);
@@ -78,14 +87,14 @@ final class CongestionWindow {
               ? byteCount
               : byteCount / 8;
       windowBytes = Math.min(limitBytes + increaseBytes, MAX_BYTES);
-      isProbing &= windowBytes < INITIAL_BYTES;
+      isProbing &= windowBytes < getInitialBytes();
     }
   }
 
   /** Records the first refusal of a round trip, whose attempt was just removed. */
   void recordRefusal() {
     if (!isProbing) {
-      slowStartThresholdBytes = Math.max(getLimitBytes() / 2, INITIAL_BYTES);
+      slowStartThresholdBytes = Math.max(getLimitBytes() / 2, getInitialBytes());
     }
     windowBytes = 0;
     isProbing = true;
@@ -100,6 +109,10 @@ final class CongestionWindow {
   }
 
   private long getLimitBytes() {
-    return isProbing || link.isSlowLink() ? windowBytes : Math.max(windowBytes, INITIAL_BYTES);
+    return isProbing || link.isSlowLink() ? windowBytes : Math.max(windowBytes, getInitialBytes());
+  }
+
+  private int getInitialBytes() {
+    return link.getMinNanos() <= NEARBY_LINK_NANOS ? INITIAL_BYTES : INITIAL_BYTES / 4;
   }
 }

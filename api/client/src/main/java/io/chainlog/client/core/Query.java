@@ -125,7 +125,8 @@ final class Query<T extends Response> extends Activity {
   private void startAttempt(long nowNanos) {
     long roundTripNanos = context.roundTrips.getTimeoutNanos();
     long hedgeNanos =
-        context.computeBackoffNanos(2 * HEDGE_BASE_NANOS, attempts.size() + connectingSessions.size(), HEDGE_MAX_NANOS)
+        context.computeBackoffNanos(
+                2 * HEDGE_BASE_NANOS, attempts.size() + connectingSessions.size(), HEDGE_MAX_NANOS)
             + 2 * context.roundTrips.getMinNanos();
     nextAttemptNanos = nowNanos + hedgeNanos;
     // A second copy of a large answer would only halve the rate of the first.

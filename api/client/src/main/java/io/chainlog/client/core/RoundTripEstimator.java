@@ -39,6 +39,10 @@ final class RoundTripEstimator {
     return Math.min(periodMinNanos, previousMinNanos);
   }
 
+  long getSmoothedNanos() {
+    return smoothedNanos;
+  }
+
   /** Returns the time within which a response normally arrives, or 0 before the first sample. */
   long getTimeoutNanos() {
     return Math.min(smoothedNanos + 4 * variationNanos, getLimitNanos());

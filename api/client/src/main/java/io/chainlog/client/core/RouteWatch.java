@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one client's route of one log current, with long polls instead of repeated queries.
  *
- * <p>While the log is in use, two members hold a poll: the head and its successor for appends, and
- * the last two members for reads. Whichever fails, the other announces the change, and the client
- * is already connected to the member that it needs next. These standby connections are opened after
- * a random delay, so that their handshakes never coincide with a failover or with each other.
+ * <p>While the log is in use, several members hold a poll: the first three for appends, and the
+ * last two for reads. Whichever fails, another announces the change, and the client is already
+ * connected to the member that it needs next. The third covers a head that fails soon after another
+ * member. These standby connections are opened one at a time after random delays, so that their
+ * handshakes coincide neither with a failover nor with each other.
  *
  * <p>A late operation widens the watch: to the successor if it has no poll yet, then to all
  * members, and then to one node outside the route at a time, because the whole route may be
@@ -70,7 +71,9 @@ final class RouteWatch {
   /** Returns the wait after which a response over a link with {@code roundTrips} is late. */
   static long computeLateNanos(RoundTripEstimator roundTrips) {
     long maxNanos = 2 * MIN_LATE_NANOS + 6 * roundTrips.getMinNanos();
-    return Math.max(MIN_LATE_NANOS, Math.min(roundTrips.getTimeoutNanos() + roundTrips.getMinNanos(), maxNanos));
+    return Math.max(
+        MIN_LATE_NANOS,
+        Math.min(roundTrips.getTimeoutNanos() + roundTrips.getMinNanos(), maxNanos));
   }
 
   LogState getLog() {
@@ -93,6 +96,9 @@ final class RouteWatch {
     }
     followHead(nowNanos);
     long lateNanos = (long) (computeLateNanos(context.roundTrips) * jitterFactor);
+    if (waitedNanos >= lateNanos) {
+      sendStandbyPolls(false, nowNanos);
+    }
     long overdueNanos = waitedNanos;
     if (hasHeadChanged) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.
@@ -102,14 +108,17 @@ final class RouteWatch {
     if (overdueNanos >= lateNanos) {
       // Several slow handshakes indicate a reconnection storm, which further ones would prolong.
       long handshakeCount = pool.countHandshakes();
-      overdueNanos -= (long) ((handshakeCount > 1 ? BACKLOG_NANOS : handshakeCount * MIN_LATE_NANOS) * jitterFactor);
+      overdueNanos -=
+          (long)
+              ((handshakeCount > 1 ? BACKLOG_NANOS : handshakeCount * MIN_LATE_NANOS)
+                  * jitterFactor);
     }
     if (!log.isResolved()) {
       log.requestResolution(nowNanos);
     } else if (overdueNanos >= lateNanos || hasFailed || headAddress == null) {
       widenWatch(overdueNanos, lateNanos, nowNanos);
     } else {
-      return lateNanos - overdueNanos;
+      return lateNanos - (waitedNanos < lateNanos ? waitedNanos : overdueNanos);
     }
     return Math.max(MIN_LATE_NANOS / 2, Math.min(waitedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
   }
@@ -141,7 +150,8 @@ final class RouteWatch {
   void handleRoute(LogRoute route) {
     log.shareRoute(route);
     long nowNanos = context.getNowNanos();
-    boolean isNewHead = followHead(nowNanos);
+    followHead(nowNanos);
+    boolean isNewHead = hasHeadChanged && nowNanos - headChangeNanos < BACKLOG_NANOS;
     if (isForReads || !isNewHead) {
       sendStandbyPolls(isHeadStopping, nowNanos);
       // A former member still announces changes until its replacement is connected.
@@ -179,10 +189,9 @@ final class RouteWatch {
     }
   }
 
-  /** Returns whether the head has changed since the last call. */
-  private boolean followHead(long nowNanos) {
+  private void followHead(long nowNanos) {
     if (Objects.equals(headAddress, log.getHeadAddress())) {
-      return false;
+      return;
     }
     headAddress = log.getHeadAddress();
     hasHeadChanged = true;
@@ -190,7 +199,6 @@ final class RouteWatch {
     headChangeNanos = nowNanos;
     renewalCount = 0;
     scheduleRenewal();
-    return true;
   }
 
   private void renewPolls() {
@@ -199,6 +207,7 @@ final class RouteWatch {
       return;
     }
     long nowNanos = context.getNowNanos();
+    log.getAddresses().forEach(context.connector::prepareAddress);
     isWidened &= nowNanos - lastWideningNanos < PROBE_INTERVAL_NANOS;
     if (!isWidened) {
       cancelPollsExcept(listStandbyAddresses());
@@ -213,13 +222,14 @@ final class RouteWatch {
 
   /** Returns whether all standby polls are held. */
   private boolean sendStandbyPolls(boolean mayConnect, long nowNanos) {
-    log.getAddresses().forEach(context.connector::prepareAddress);
     boolean areAllHeld = true;
+    // On a slow link an additional handshake costs more than it saves in a failover.
+    boolean mayConnectNext = mayConnect && !context.roundTrips.isSlowLink();
     for (String address : listStandbyAddresses()) {
       RoutePoll poll = getPoll(address);
-      // On a slow link an additional handshake costs more than it saves in a failover.
-      if (poll.getSession().isReady() || (mayConnect && !context.roundTrips.isSlowLink())) {
+      if (poll.getSession().isReady() || mayConnectNext) {
         poll.ensureSent(nowNanos);
+        mayConnectNext &= poll.hasFailed() || !poll.getSession().isConnecting();
       }
       areAllHeld &= poll.isHeld();
     }
@@ -228,7 +238,7 @@ final class RouteWatch {
 
   private List<String> listStandbyAddresses() {
     List<String> members = log.getLastMembers();
-    int count = Math.min(2, members.size());
+    int count = Math.min(isForReads ? 2 : 3, members.size());
     return isForReads
         ? members.subList(members.size() - count, members.size())
         : members.subList(0, count);

@@ -82,7 +82,9 @@ class CongestionTest {
     var results = appendEvents(500);
     network.scheduler.advanceMillis(60_000);
 
-    assertThat(cluster.countRequests(Request.Append.class)).isLessThan(400);
+    assertThat(cluster.countRequests(Request.Append.class))
+        .as("one window, then probes")
+        .isLessThan(128 + 368);
     assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
     cluster.script = request -> null;
     assertThat(network.awaitAll(results)).isLessThan(300);
@@ -98,7 +100,7 @@ class CongestionTest {
     cluster.startEpoch(List.of(MIDDLE, TAIL), false);
     network.awaitAll(results);
 
-    assertThat(group.getResendCount()).isBetween(1L, 32L);
+    assertThat(group.getResendCount()).isBetween(1L, 128L);
     assertThat(network.getLog().getRequestIds()).hasSize(5000).isSorted();
   }
 

@@ -146,7 +146,7 @@ class FailoverTest {
                     network.createGroup(createOptions(), index).createClient("truck-" + index, ""))
             .toList();
     network.awaitAll(devices.stream().map(device -> appendText(device, 0, "p")).toList());
-    network.scheduler.advanceMillis(6000);
+    network.scheduler.advanceMillis(11_000);
     int connectionCount = network.getOpenedConnectionCount();
     cluster.stallChain();
     var results = devices.stream().map(device -> appendText(device, 1, "p")).toList();
@@ -167,6 +167,20 @@ class FailoverTest {
     assertThat(cluster.received)
         .hasSize(isSilent ? 2000 : 1000)
         .allMatch(item -> item.address().equals(MIDDLE));
+  }
+
+  @Test
+  void needsNoHandshakeWhenTheNewHeadFailsAtOnce() {
+    network.scheduler.advanceMillis(11_000);
+    int connectionCount = network.getOpenedConnectionCount();
+    cluster.startEpoch(List.of(MIDDLE, TAIL), true);
+    network.scheduler.advanceMillis(5);
+    network.silentAddresses.addAll(List.of(HEAD, MIDDLE));
+    cluster.startEpoch(List.of(TAIL, "x:1"), true);
+    var result = appendText(client, 1, "second");
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(130);
+    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount);
   }
 
   @Test
@@ -203,7 +217,7 @@ class FailoverTest {
     network.scheduler.advanceMillis(25_000);
 
     assertThat(network.awaitResult(appendText(client, 1, "second")).offset()).isEqualTo(1);
-    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount + 1);
+    assertThat(network.getOpenedConnectionCount()).isEqualTo(connectionCount + 2);
   }
 
   @Test

@@ -48,9 +48,9 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
     Workload workload = plan.getWorkload();
     Shard shard = plan.getShard();
     int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-    // A head and its successor for each log, and a node for route queries.
+    // A head and two followers for each log, and a node for route queries.
     long connectionsPerClient =
-        Math.min(2 * workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
+        Math.min(3 * workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
     long connectionCount = Math.max(1, plan.listShardClients().length) * connectionsPerClient;
     int processCount = (int) Math.ceilDiv(connectionCount, findDescriptorLimit() * 4 / 5);
 

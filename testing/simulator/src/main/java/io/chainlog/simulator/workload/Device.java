@@ -86,7 +86,10 @@ public final class Device {
     }
     var uncommittableKey = new RequestKey(clientId, -1 - submittedCount);
     cluster.getChecker().recordSubmission(log.getLogId(), uncommittableKey);
-    client.append(logName, key.requestId(), Payloads.createPayload(key, 1),
+    client.append(
+        logName,
+        key.requestId(),
+        Payloads.createPayload(key, 1),
         _ -> cluster.getChecker().recordAbandonment(log.getLogId(), uncommittableKey));
     sendAppend(key, _ -> {});
     submitAppend();
