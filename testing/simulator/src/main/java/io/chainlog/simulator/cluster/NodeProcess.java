@@ -51,7 +51,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     var disk = new SimulatedDisk(cluster.getLoop(), runtime, node);
     store =
         SharedFileStore.openStore(
-            disk, disk, runtime, StorageOptions.createTinyOptions(random), random);
+            node.getName(), disk, disk, runtime, StorageOptions.createTinyOptions(random), random);
     if (store.getLogs().stream().anyMatch(LogStore::hasDamagedSuffix)) {
       cluster.countState(RareState.DAMAGED_SUFFIX);
     }
