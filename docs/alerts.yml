@@ -24,6 +24,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses appends until it has disk space."
+      - alert: ChainlogDiskReadErrors
+        expr: increase(chainlog_node_read_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read a file. Its log names the file."
       - alert: ChainlogReplicaDiverged
         expr: chainlog_replica_diverged == 1
         labels: {severity: critical}
