@@ -285,6 +285,6 @@ class FailoverTest {
     assertThat(middle.replicas).isEmpty();
     assertThat(head.chains.get(0).holders())
         .containsExactlyInAnyOrderElementsOf(cluster.getMemberIds());
-    assertThat(head.chains.get(0).deletions()).isEmpty();
+    assertThat(head.chains.get(0).repairs().deletions()).isEmpty();
   }
 }

@@ -69,6 +69,7 @@ final class ModelNode implements PollConnection {
   boolean cutOffFromController;
   CopyProgress.Blocker copyBlocker = CopyProgress.Blocker.NONE;
   long copyBytesPerSecond = 1L << 30;
+  long capacityBytes = 1L << 50;
   int extraDelayMs;
   boolean busy = true;
 
@@ -118,6 +119,12 @@ final class ModelNode implements PollConnection {
     }
   }
 
+  long getFreeBytes() {
+    return Math.max(
+        0,
+        capacityBytes - replicas.values().stream().mapToLong(replica -> replica.storedBytes).sum());
+  }
+
   void killProcess() {
     running = false;
     cluster.core.handleConnectionClose(this);
@@ -163,7 +170,7 @@ final class ModelNode implements PollConnection {
   }
 
   private void applyChain(ChainConfiguration chain) {
-    if (chain.deletions().contains(identity.storageId())) {
+    if (chain.repairs().findDeletion(identity) != null) {
       replicas.remove(chain.logId());
     } else if (chain.findMemberIndex(identity) >= 0 || chain.learners().contains(identity)) {
       replicas.computeIfAbsent(chain.logId(), _ -> new Replica());
@@ -249,7 +256,9 @@ final class ModelNode implements PollConnection {
             .max()
             .orElse(0);
     long copiedBytes =
-        Math.min(availableBytes - replica.storedBytes, copyBytesPerSecond * STEP_MS / 1000);
+        Math.min(
+            availableBytes - replica.storedBytes,
+            chain.repairs().getCopyStartOffset(id) > 0 ? 0 : copyBytesPerSecond * STEP_MS / 1000);
     replica.storedBytes += copiedBytes;
     cluster.copiedBytes += copiedBytes;
     replica.complete = replica.storedBytes >= cluster.logBytes;
@@ -349,7 +358,7 @@ final class ModelNode implements PollConnection {
         stopping,
         diskFull,
         majorityContact,
-        1L << 50,
+        getFreeBytes(),
         extraDelayMs,
         NodeDelay.UNKNOWN,
         suspicions,

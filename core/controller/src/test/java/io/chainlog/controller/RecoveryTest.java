@@ -206,9 +206,8 @@ class RecoveryTest {
 
     assertThat(String.join("\n", preview.effects()))
         .contains(
-            "The log becomes empty",
-            "At least 2000 committed entries",
-            "Node " + spare.id + " holds offsets 0 to 1999 except 0 to 0",
+            "gives up 1 entries that have no intact copy: offsets 0 to 0",
+            "a retry of one can be appended again",
             "Node " + head.id + " is not up");
   }
 

@@ -124,6 +124,9 @@ public final class NodeCore {
       context.getHealth().handleProbeReply(sender, reply);
     } else if (replica != null) {
       replica.handlePeerMessage(sender, message);
+      if (message instanceof PeerMessage.RangeReport && replica.executeDeletionOrder()) {
+        replicas.remove(message.logId());
+      }
     } else if (message instanceof PeerMessage.Fetch fetch) {
       context.sendMessage(
           sender,
@@ -339,18 +342,13 @@ public final class NodeCore {
     }
   }
 
-  /** Absence from a configuration deletes nothing: only an order to this storage id does. */
+  /** Absence from a configuration deletes nothing: only an order to this process does. */
   private void applyConfiguration(ChainConfiguration chain) {
     NodeIdentity identity = descriptor.identity();
     boolean listed = chain.findMemberIndex(identity) >= 0 || chain.learners().contains(identity);
     Replica replica = replicas.get(chain.logId());
-    if (!listed && chain.deletions().contains(identity.storageId())) {
-      if (replica != null
-          && context
-              .getDestroyer()
-              .executeDeletionOrder(store.openLog(chain.logId()), replica::stopReplica)) {
-        replicas.remove(chain.logId());
-      }
+    if (replica != null && replica.executeDeletionOrder()) {
+      replicas.remove(chain.logId());
       return;
     }
     boolean mustReport =

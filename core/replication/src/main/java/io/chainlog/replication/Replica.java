@@ -8,6 +8,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.replication.DroppedAppends.Stage;
@@ -19,6 +20,7 @@ import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.replication.chain.ReferenceRole;
 import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
+import io.chainlog.replication.destruction.CopyConfirmations;
 import io.chainlog.replication.health.ChainMonitor;
 import io.chainlog.replication.read.ReadService;
 import io.chainlog.storage.LogStore;
@@ -37,7 +39,6 @@ import org.slf4j.LoggerFactory;
 final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final int MAX_EARLY_MESSAGE_COUNT = 16;
-  private static final int MAX_REPORTED_RANGE_COUNT = 16;
 
   /** A message from a peer that has learned of an epoch before this replica. */
   private record EarlyMessage(NodeIdentity sender, PeerMessage message) {}
@@ -50,6 +51,7 @@ final class Replica {
   private final ReadService reads;
   private final RangeCopier copier;
   private final CopySource copySource;
+  private final CopyConfirmations confirmations;
   private final RetentionTracker retention;
   private final ArrayDeque<EarlyMessage> earlyMessages = new ArrayDeque<>();
   private @Nullable ChainConfiguration configuration;
@@ -68,6 +70,7 @@ final class Replica {
     this.reads = new ReadService(context);
     this.copier = new RangeCopier(context);
     this.copySource = new CopySource(context);
+    this.confirmations = new CopyConfirmations(log, node::getNowNanos, node::sendMessage);
     this.retention = new RetentionTracker(context);
   }
 
@@ -134,6 +137,9 @@ final class Replica {
             ? member
             : null);
     copier.setConfiguration(role == null ? null : next);
+    if (appends != null) {
+      appends.setOutOfSpace(next.repairs().outOfSpace());
+    }
     if (newEpoch) {
       replayEarlyMessages();
       if (next.mode() == ChainConfiguration.Mode.FENCED) {
@@ -141,6 +147,14 @@ final class Replica {
       }
     }
     context.requestFlush();
+  }
+
+  /** Returns whether a deletion order has removed this replica from the store. */
+  boolean executeDeletionOrder() {
+    TopicDescriptor topic = node.getTable().findTopicOfLog(log.getLogId());
+    return topic != null
+        && node.getDestroyer()
+            .executeDeletionOrder(log, confirmations, topic.chainLength(), this::stopReplica);
   }
 
   /** Ends all activity, before the replica is deleted or after it has diverged. */
@@ -188,7 +202,7 @@ final class Replica {
     switch (message) {
       case PeerMessage.RangeQuery query ->
           copySource.handleRangeQuery(sender, query, getEpoch(), role);
-      case PeerMessage.RangeReport report -> copier.handleRangeReport(sender, report);
+      case PeerMessage.RangeReport report -> handleRangeReport(sender, report);
       case PeerMessage.Fetch fetch -> copySource.handleFetch(sender, fetch);
       case PeerMessage.FetchReply reply -> copier.handleFetchReply(sender, reply);
       case PeerMessage.RequestIdMessage idMessage ->
@@ -200,6 +214,9 @@ final class Replica {
   }
 
   void handleTick(long nowNanos) {
+    if (configuration != null && hasDeletionOrder(configuration)) {
+      confirmations.requestConfirmations(configuration);
+    }
     if (role == null || configuration == null || !monitor.isTickDue(nowNanos)) {
       return;
     }
@@ -265,7 +282,8 @@ final class Replica {
         log.getStartOffset(),
         log.getCommitOffset(),
         List.copyOf(
-            missingRanges.subList(0, Math.min(missingRanges.size(), MAX_REPORTED_RANGE_COUNT))),
+            missingRanges.subList(
+                0, Math.min(missingRanges.size(), ReplicaReport.MAX_RANGE_COUNT))),
         log.isComplete(),
         log.hasHighestRequestIds(),
         log.hasDamagedSuffix(),
@@ -330,6 +348,25 @@ final class Replica {
       formerHead.releaseLease();
       appends.closePipeline();
       appends = null;
+    }
+  }
+
+  private boolean hasDeletionOrder(ChainConfiguration chain) {
+    return chain.repairs().findDeletion(node.getIdentity()) != null;
+  }
+
+  private void handleRangeReport(NodeIdentity sender, PeerMessage.RangeReport report) {
+    copier.handleRangeReport(sender, report);
+    if (configuration != null && hasDeletionOrder(configuration)) {
+      confirmations.recordReport(sender, report);
+      if (!diverged && confirmations.provesDivergence(configuration)) {
+        LOGGER.error(
+            "logId={}: the history of node={} differs below commitOffset={}; the replica is kept",
+            log.getLogId(),
+            sender.nodeId(),
+            log.getCommitOffset());
+        diverged = true;
+      }
     }
   }
 

@@ -20,6 +20,10 @@ public record Catalog(
   public record Node(
       String nodeId, long storageId, String clientAddress, String peerAddress, boolean removed) {}
 
-  /** The log resumed at {@code resumePosition} in {@code epoch}, without later entries. */
-  public record AcceptedLoss(int logId, long epoch, LogPosition resumePosition) {}
+  /**
+   * The log resumed at {@code resumePosition} in {@code epoch}, without later entries and {@code
+   * ranges}.
+   */
+  public record AcceptedLoss(
+      int logId, long epoch, LogPosition resumePosition, List<OffsetRange> ranges) {}
 }

@@ -13,7 +13,6 @@ import java.util.List;
  * @param requiresLeaseWait whether the head was chosen from recovery reports, so that its own
  *     grants do not cover all earlier heads and it must wait for the longest lease
  * @param trimOffset members may delete the committed entries below this offset
- * @param deletions storage ids that are ordered to delete their replica of this log
  */
 public record ChainConfiguration(
     int logId,
@@ -24,7 +23,7 @@ public record ChainConfiguration(
     List<String> holders,
     boolean requiresLeaseWait,
     long trimOffset,
-    List<Long> deletions) {
+    RepairOrders repairs) {
 
   /** Whether the epoch can commit. */
   public enum Mode {

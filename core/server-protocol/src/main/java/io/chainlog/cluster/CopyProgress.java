@@ -22,7 +22,8 @@ public record CopyProgress(
     COPY_LIMIT("the copy limit"),
     /** The copy waits for a stream of its node, and so is not stalled. */
     QUEUED("other copies on this node"),
-    PACED("paced to keep append latency");
+    PACED("paced to keep append latency"),
+    RESTRICTED("waiting for disk space, or for another holder to return");
 
     private final String description;
 

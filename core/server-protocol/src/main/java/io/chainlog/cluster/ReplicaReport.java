@@ -34,6 +34,17 @@ public record ReplicaReport(
     CopyProgress copy,
     ChainActivity activity) {
 
+  /** The longest {@code missingRanges}. */
+  public static final int MAX_RANGE_COUNT = 128;
+
+  /** Returns the committed offsets that the report proves to be held. */
+  public List<OffsetRange> listCommittedRanges() {
+    long endOffset =
+        missingRanges.size() < MAX_RANGE_COUNT ? commitOffset : missingRanges.getLast().toOffset();
+    return OffsetRanges.subtractRanges(
+        OffsetRanges.createRanges(startOffset, endOffset), missingRanges);
+  }
+
   /** What the replica does in {@code epoch}. */
   public enum Status {
     /** Neither a member of a running chain nor a learner. */

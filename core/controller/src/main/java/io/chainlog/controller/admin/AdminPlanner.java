@@ -69,7 +69,8 @@ public final class AdminPlanner {
       case AdminRequest.TrimLog trim ->
           LogOperations.trimLog(trim, viewLog(trim.topic(), trim.log()));
       case AdminRequest.AcceptDataLoss accept ->
-          LogOperations.acceptDataLoss(accept, viewLog(accept.topic(), accept.log()), placement);
+          DataLossAcceptance.acceptDataLoss(
+              accept, viewLog(accept.topic(), accept.log()), placement);
       case AdminRequest.DeleteReplica delete ->
           LogOperations.deleteReplica(delete, viewLog(delete.topic(), delete.log()));
       case AdminRequest.DrainNode drain ->

@@ -189,8 +189,9 @@ public final class Adoption {
     var losses =
         new LinkedHashSet<>(
             state.hasLog(logId) ? state.getLog(logId).dataLosses() : List.<DataLoss>of());
-    knownLosses.forEach(loss -> losses.add(new DataLoss(loss.epoch(), loss.resumePosition())));
-    losses.add(new DataLoss(lastEpoch + 1, UNDECIDED_POSITION));
+    knownLosses.forEach(
+        loss -> losses.add(new DataLoss(loss.epoch(), loss.resumePosition(), loss.ranges())));
+    losses.add(new DataLoss(lastEpoch + 1, UNDECIDED_POSITION, List.of()));
     witnesses.values().stream()
         .max(Comparator.comparing(ReplicaReport::durablePosition))
         .ifPresent(longest -> editor.raiseTrimOffset(longest.startOffset()));
@@ -217,7 +218,9 @@ public final class Adoption {
     LogPosition position = report == null ? LogPosition.ZERO : report.durablePosition();
     List<DataLoss> losses =
         log.dataLosses().stream()
-            .map(loss -> isUndecided(loss) ? new DataLoss(loss.epoch(), position) : loss)
+            .map(
+                loss ->
+                    isUndecided(loss) ? new DataLoss(loss.epoch(), position, loss.ranges()) : loss)
             .toList();
     return new Change.PutLog(log.editLog().setDataLosses(losses).buildLog(), change.cause());
   }

@@ -2,6 +2,7 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.ReplicaView;
@@ -9,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Tells an operator what a log loses if it resumes from one replica. */
+/** Tells an operator what a log loses if it resumes from one replica, or gives up ranges. */
 final class DataLossEffects {
   private DataLossEffects() {}
 
@@ -28,12 +29,6 @@ final class DataLossEffects {
         holderEffects.add(
             "Node %s is not up. If its disk holds later entries, they are given up too."
                 .formatted(holder.getId()));
-      } else if (report != null && holder.getId().equals(survivorId)) {
-        if (!report.missingRanges().isEmpty()) {
-          holderEffects.add(
-              "Node %s lacks offsets %s, which must still be copied from another replica."
-                  .formatted(survivorId, formatRanges(report.missingRanges())));
-        }
       } else if (report != null && position.isBefore(report.durablePosition())) {
         holderEffects.add(describeDiscardedReplica(holder.getId(), report));
       }
@@ -51,6 +46,38 @@ final class DataLossEffects {
       effects.add("The log becomes empty.");
     }
     effects.addAll(holderEffects);
+    return effects;
+  }
+
+  /** Returns the effects of giving up {@code lost} on {@code reference}. */
+  static List<String> listRangeEffects(ChainView view, ReplicaView reference, LostRanges lost) {
+    var effects = new ArrayList<String>();
+    if (lost.isEmpty()) {
+      return effects;
+    }
+    String name = view.log().formatName();
+    if (lost.ranges().isEmpty()) {
+      effects.add(
+          "Log %s gives up 0 entries, and the request ids of trimmed entries that node %s lacks."
+              .formatted(name, reference.getId()));
+    } else {
+      effects.add(
+          "Log %s gives up %d entries that have no intact copy: offsets %s. These offsets are never assigned again, and a read of one fails with OFFSET_LOST."
+              .formatted(
+                  name,
+                  OffsetRanges.countEntries(lost.ranges()),
+                  OffsetRanges.formatRanges(lost.ranges())));
+    }
+    effects.add(
+        reference.canBeHead()
+            ? "A retry of such an entry is refused with REQUEST_EXPIRED."
+            : "The request ids of these entries are unknown, so a retry of one can be appended again.");
+    view.replicas().values().stream()
+        .filter(holder -> !holder.node().isLive())
+        .map(
+            holder ->
+                "Node %s is not up. Its disk may hold what is given up.".formatted(holder.getId()))
+        .forEach(effects::add);
     return effects;
   }
 

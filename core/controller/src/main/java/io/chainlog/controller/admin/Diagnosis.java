@@ -6,9 +6,12 @@ import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.CoverageRule;
 import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.planning.SpaceLedger;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -22,7 +25,41 @@ import java.util.stream.Collectors;
 record Diagnosis(State state, String reason, String resolution) {
   private static final String ADD_NODE = "start or add a node";
 
-  static Diagnosis diagnoseLog(ChainHealth health) {
+  static Diagnosis diagnoseLog(ChainHealth health, Placement placement) {
+    Diagnosis diagnosis = diagnoseChain(health);
+    ChainView view = health.getView();
+    if (health.countMissingMembers() == 0
+        || !view.getChain().learners().isEmpty()
+        || !(diagnosis.resolution.isEmpty() || diagnosis.resolution.equals(ADD_NODE))) {
+      return diagnosis;
+    }
+    SpaceLedger space = placement.getSpace();
+    List<String> stayingIds = selectIds(health.getStayingMembers(), _ -> true);
+    ReplicaView best =
+        placement
+            .listCandidates(view)
+            .filter(
+                candidate ->
+                    !stayingIds.contains(candidate.getId())
+                        && !candidate.isDiverged()
+                        && !view.isServing(candidate)
+                        && !candidate.node().node().draining())
+            .min(Comparator.comparingLong(candidate -> space.computeMissingBytes(view, candidate)))
+            .orElse(null);
+    if (best == null || space.computeMissingBytes(view, best) == 0) {
+      return diagnosis;
+    }
+    String shortage =
+        "the log fits on no other node: %s lacks %d bytes"
+            .formatted(best.getId(), space.computeMissingBytes(view, best));
+    return new Diagnosis(
+        diagnosis.state,
+        diagnosis.reason.isEmpty() ? shortage : diagnosis.reason + "; " + shortage,
+        "free disk space, or add a node with %d free bytes"
+            .formatted(best.getStoredBytes() + SpaceLedger.estimateRequiredBytes(view, best)));
+  }
+
+  private static Diagnosis diagnoseChain(ChainHealth health) {
     ChainView view = health.getView();
     if (view.log().isFenced()) {
       return diagnoseRecovery(view);
@@ -56,6 +93,12 @@ record Diagnosis(State state, String reason, String resolution) {
           "the disk is full on " + String.join(", ", fullIds),
           "free disk space, or " + ADD_NODE);
     }
+    if (view.getChain().repairs().outOfSpace()) {
+      return new Diagnosis(
+          State.WAITING,
+          "a member has used all the disk space that its node can spare",
+          findRepairAdvice(view));
+    }
     NodeView head = members.getFirst().node();
     if (head.isLive() && head.poll() != null && !head.poll().majorityContact()) {
       return new Diagnosis(
@@ -68,6 +111,13 @@ record Diagnosis(State state, String reason, String resolution) {
       return new Diagnosis(State.WHOLE, "", "");
     }
     int liveCount = members.size() - silentIds.size();
+    LostRanges lost = LostRanges.findLostRanges(view);
+    if (!lost.isEmpty()) {
+      return new Diagnosis(
+          liveCount < view.topic().chainLength() ? State.SHORT : State.COPYING,
+          lost.formatReason(),
+          formatLossAdvice(view));
+    }
     if (liveCount < view.topic().chainLength()) {
       return new Diagnosis(
           State.SHORT,
@@ -91,14 +141,12 @@ record Diagnosis(State state, String reason, String resolution) {
             "fewer than %d members are ready".formatted(view.topic().minChainLength()),
             findRepairAdvice(view));
       }
-      List<String> downIds = selectIds(view.replicas().values(), holder -> !holder.node().isLive());
-      return new Diagnosis(
-          State.WAITING,
-          referenceId + " has the end of the log, and no replica has copied all of it yet",
-          "if the copy is blocked, %srun: %s"
-              .formatted(
-                  downIds.isEmpty() ? "" : "start " + String.join(" or ", downIds) + ", or ",
-                  acceptLoss));
+      LostRanges lost = LostRanges.findLostRanges(view);
+      String reason = referenceId + " has the end of the log, and ";
+      return lost.isEmpty()
+          ? new Diagnosis(
+              State.WAITING, reason + "is recovering the request ids of older entries", "")
+          : new Diagnosis(State.WAITING, reason + lost.formatReason(), formatLossAdvice(view));
     }
     return switch (recovery.evaluateAllReports()) {
       case CoverageRule.Covered _ ->
@@ -126,6 +174,14 @@ record Diagnosis(State state, String reason, String resolution) {
                   ? acceptLoss
                   : "start %s, or run: %s".formatted(String.join(", ", missingNodes), acceptLoss));
     };
+  }
+
+  private static String formatLossAdvice(ChainView view) {
+    List<String> downIds = selectIds(view.replicas().values(), holder -> !holder.node().isLive());
+    return "if the copy is blocked, %srun: chainlog log accept-data-loss %s"
+        .formatted(
+            downIds.isEmpty() ? "" : "start " + String.join(" or ", downIds) + ", or ",
+            formatLogFlags(view));
   }
 
   private static String findRepairAdvice(ChainView view) {

@@ -15,6 +15,7 @@ import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RetentionRules;
@@ -78,9 +79,10 @@ public final class StatusBuilder {
 
   public ClusterStatus buildStatus(List<ControllerStatus> controllers) {
     var loads = new NodeLoads(views.stream().map(ChainView::log).toList());
+    var placement = new Placement(() -> nodes, () -> loads);
     List<LogStatus> logs =
         views.stream()
-            .map(view -> halt == null ? buildLog(view) : buildHaltedLog(view, halt))
+            .map(view -> halt == null ? buildLog(view, placement) : buildHaltedLog(view, halt))
             .toList();
     Map<String, Long> replicaCounts =
         logs.stream()
@@ -161,7 +163,7 @@ public final class StatusBuilder {
     return createLogStatus(view, halt, false, null, List.of(), List.of());
   }
 
-  private static LogStatus buildLog(ChainView view) {
+  private static LogStatus buildLog(ChainView view, Placement placement) {
     var health = new ChainHealth(view);
     var members = new ArrayList<LogStatus.Replica>();
     for (ChainMember member : view.getChain().members()) {
@@ -194,7 +196,12 @@ public final class StatusBuilder {
             .map(ReplicaView::report)
             .orElse(null);
     return createLogStatus(
-        view, Diagnosis.diagnoseLog(health), view.log().isActive(), head, members, others);
+        view,
+        Diagnosis.diagnoseLog(health, placement),
+        view.log().isActive(),
+        head,
+        members,
+        others);
   }
 
   private static LogStatus createLogStatus(

@@ -9,16 +9,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out heads and replicas. Each step moves one from a node to another that has at least two
- * fewer, which lowers the sum of the squared counts, so the steps end and never oscillate.
+ * Restores distinct hosts and racks, and evens out heads and replicas. Each step lowers the number
+ * of shared domains, or keeps it and moves a replica or head to a node that has at least two fewer,
+ * which lowers the sum of the squared counts. So the steps end and never oscillate.
  */
 public final class Balancer {
   private Balancer() {}
 
-  /** Returns a move back to a node that still holds most of the log, a head handover, or null. */
+  /**
+   * Returns a move out of a shared host or rack, a move back to a node that still holds most of the
+   * log, a head handover, or null.
+   */
   public static Change.@Nullable PutLog planStep(ChainView view, Placement placement) {
-    if (view.epochAgeMs() < Timeouts.BALANCE_MS || !isMovable(view)) {
+    if (!isMovable(view)) {
       return null;
+    }
+    Change.PutLog spread = planDomainMove(view, placement);
+    if (spread != null || view.epochAgeMs() < Timeouts.BALANCE_MS) {
+      return spread;
     }
     Stream<ReplicaView> returnedHolders =
         view.replicas().values().stream()
@@ -73,45 +81,111 @@ public final class Balancer {
     return ChainPlanner.planHandover(new ChainHealth(view), target, reason);
   }
 
-  private static Change.@Nullable PutLog planMove(
-      ChainView view, Stream<ReplicaView> candidates, Placement placement) {
-    NodeLoads loads = placement.getLoads();
-    long logBytes = view.getLogBytes();
-    List<ReplicaView> targets =
-        candidates
-            .filter(target -> target.node().acceptsPlannedRole() && !view.isMember(target))
-            .filter(target -> !target.isDiverged() && !target.avoided())
-            .filter(target -> target.node().getFreeDiskBytes() > logBytes - target.getStoredBytes())
-            .filter(t -> !view.getChain().deletions().contains(t.getIdentity().storageId()))
-            .toList();
-    if (targets.isEmpty()) {
-      return null;
-    }
-    List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
-    Comparator<String> byLoad = Comparator.comparingInt(loads::countReplicas);
-    // On a tie the tail moves, because moving a head makes clients send again.
-    for (NodeView source :
-        members.stream()
-            .sorted(Comparator.comparing(NodeView::getId, byLoad))
-            .toList()
-            .reversed()) {
-      List<NodeView> peers = members.stream().filter(peer -> !peer.equals(source)).toList();
-      int maxCost = Placement.countSharedDomains(source, peers);
-      String targetId =
-          targets.stream()
-              .filter(target -> Placement.countSharedDomains(target.node(), peers) <= maxCost)
-              .map(ReplicaView::getId)
-              .min(byLoad)
-              .orElse(null);
-      if (targetId != null
-          && loads.countReplicas(targetId) <= loads.countReplicas(source.getId()) - 2) {
-        loads.addReplicas(source.getId(), -1);
-        loads.addReplicas(targetId, 1);
-        var move = new ReplicaMove(source.getId(), targetId);
-        return new Change.PutLog(
-            view.log().editLog().setMove(move).setLearners(List.of()).buildLog(), null);
+  private static Change.@Nullable PutLog planDomainMove(ChainView view, Placement placement) {
+    List<NodeView> members = listMemberNodes(view);
+    for (NodeView source : members.reversed()) {
+      List<NodeView> peers = listPeers(members, source);
+      int cost = Placement.countSharedDomains(source, peers);
+      ReplicaView target =
+          cost == 0
+              ? null
+              : placement.chooseReplica(
+                  view,
+                  peers,
+                  placement
+                      .listCandidates(view)
+                      .filter(
+                          candidate -> Placement.countSharedDomains(candidate.node(), peers) < cost)
+                      .filter(
+                          candidate ->
+                              candidate.node().isSteady()
+                                  && placement.hasCopyCapacity(candidate.getId()))
+                      .filter(candidate -> isTarget(view, candidate, placement)));
+      if (target != null) {
+        return createMove(view, source, target, placement);
       }
     }
     return null;
+  }
+
+  private static Change.@Nullable PutLog planMove(
+      ChainView view, Stream<ReplicaView> candidates, Placement placement) {
+    List<ReplicaView> targets = candidates.toList();
+    if (targets.isEmpty()) {
+      return null;
+    }
+    NodeLoads loads = placement.getLoads();
+    List<NodeView> members = listMemberNodes(view);
+    Comparator<NodeView> byLoad =
+        Comparator.<NodeView>comparingInt(node -> loads.countReplicas(node.getId()))
+            .thenComparingInt(placement::getAppendMebibytesPerSecond);
+    // On a tie the tail moves, because moving a head makes clients send again.
+    for (NodeView source : members.stream().sorted(byLoad).toList().reversed()) {
+      List<NodeView> peers = listPeers(members, source);
+      int maxCost = Placement.countSharedDomains(source, peers);
+      ReplicaView target =
+          targets.stream()
+              .filter(
+                  candidate ->
+                      loads.countReplicas(candidate.getId())
+                          <= loads.countReplicas(source.getId()) - 2)
+              .filter(candidate -> Placement.countSharedDomains(candidate.node(), peers) <= maxCost)
+              .filter(candidate -> isTarget(view, candidate, placement))
+              .filter(candidate -> leavesHeadroom(view, candidate, source, placement))
+              .min(Comparator.comparing(ReplicaView::node, byLoad))
+              .orElse(null);
+      if (target != null) {
+        return createMove(view, source, target, placement);
+      }
+    }
+    return null;
+  }
+
+  private static boolean isTarget(ChainView view, ReplicaView candidate, Placement placement) {
+    return candidate.node().acceptsPlannedRole()
+        && !view.isMember(candidate)
+        && !candidate.isDiverged()
+        && !candidate.avoided()
+        && view.getChain().repairs().findDeletion(candidate.getIdentity()) == null
+        && placement.getSpace().fitsCopy(view, candidate);
+  }
+
+  /**
+   * Even counts do not justify a disk that is over half full and has less space than the source's.
+   */
+  private static boolean leavesHeadroom(
+      ChainView view, ReplicaView target, NodeView source, Placement placement) {
+    long requiredBytes = SpaceLedger.estimateRequiredBytes(view, target);
+    long remainingBytes = placement.getSpace().getAvailableBytes(view, target) - requiredBytes;
+    return remainingBytes >= source.getFreeDiskBytes()
+        || remainingBytes >= placement.getSpace().getUsedBytes(target.node()) + requiredBytes;
+  }
+
+  private static Change.PutLog createMove(
+      ChainView view, NodeView source, ReplicaView target, Placement placement) {
+    placement.getLoads().addReplicas(source.getId(), -1);
+    placement.recordReplica(view, target.node());
+    placement
+        .getSpace()
+        .recordReservation(
+            view,
+            target,
+            target.getStoredBytes() + SpaceLedger.estimateRequiredBytes(view, target));
+    return new Change.PutLog(
+        view.log()
+            .editLog()
+            .setMove(new ReplicaMove(source.getId(), target.getId()))
+            .setLearners(
+                view.getChain().learners().stream().filter(target.getIdentity()::equals).toList())
+            .buildLog(),
+        null);
+  }
+
+  private static List<NodeView> listMemberNodes(ChainView view) {
+    return view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
+  }
+
+  private static List<NodeView> listPeers(List<NodeView> members, NodeView source) {
+    return members.stream().filter(peer -> !peer.getId().equals(source.getId())).toList();
   }
 }

@@ -2,15 +2,13 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Slowness;
+import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.List;
 import java.util.SortedMap;
 
 /** The members of a running chain that have not failed, and which of them are due to leave. */
 public final class ChainHealth {
-  /** A replica replaces a copying member only if it saves at least this much, and half the copy. */
-  private static final long MIN_SAVED_BYTES = 16L << 20;
-
   /** How soon a member should leave, in ascending order. */
   public enum Departure {
     NONE,
@@ -72,6 +70,14 @@ public final class ChainHealth {
     if (node.isDiskFull()) {
       return new Intent(Departure.IMMEDIATE, "has a full disk");
     }
+    CopyTarget target = view.log().findCopyTarget(replica.getIdentity());
+    if (target != null && !target.hasSpace()) {
+      return new Intent(
+          CopyPlanner.isExhausted(target, replica)
+              ? Departure.IMMEDIATE
+              : Departure.AFTER_REPLACEMENT,
+          "has no space for the log");
+    }
     if (node.node().draining()) {
       return new Intent(Departure.AFTER_REPLACEMENT, "is draining");
     }
@@ -115,11 +121,10 @@ public final class ChainHealth {
 
   /** Returns whether {@code candidate} would have much less to copy than a present member. */
   public boolean savesCopying(ReplicaView candidate) {
-    long candidateBytes = view.estimateBytesToCopy(candidate);
+
     return getStayingMembers().stream()
         .filter(member -> !view.isServing(member))
-        .anyMatch(
-            member -> view.estimateBytesToCopy(member) > 2 * candidateBytes + MIN_SAVED_BYTES);
+        .anyMatch(member -> view.hasLessToCopy(candidate, member));
   }
 
   /** Returns whether two other replicas of a busy log report at least {@code slowness}. */

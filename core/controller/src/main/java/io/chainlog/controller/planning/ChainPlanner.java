@@ -97,14 +97,12 @@ final class ChainPlanner {
         .equals(view.log().getMemberIdentities())) {
       return null;
     }
-    return coversAlone(head) ? createEpoch(next) : planFence();
+    return view.hasAllCommits(head) ? createEpoch(next) : planFence();
   }
 
   /** Returns whether {@code member} can take over without a fence. */
   static boolean canBecomeHead(ChainView view, ReplicaView member) {
-    return member.node().isLive()
-        && member.canBeHead()
-        && CoverageRule.coversAlone(view.log().epochs(), member.getIdentity());
+    return member.node().isLive() && member.canBeHead() && view.hasAllCommits(member);
   }
 
   /**
@@ -252,10 +250,6 @@ final class ChainPlanner {
   private void moveToFront(ReplicaView head) {
     members.remove(head);
     members.addFirst(head);
-  }
-
-  private boolean coversAlone(ReplicaView member) {
-    return CoverageRule.coversAlone(view.log().epochs(), member.getIdentity());
   }
 
   private List<ChainMember> listMembers() {

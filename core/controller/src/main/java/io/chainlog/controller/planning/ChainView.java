@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.SortedMap;
  * @param epochAgeMs the time for which this leader has known the present epoch
  * @param massSilence whether many nodes fell silent together, so that silence proves nothing
  * @param headAgeMs the time since this leader saw the head change, or {@link Long#MAX_VALUE}
+ * @param shortMs for how long the chain has had fewer than {@code chainLength} members, or 0
  * @param replicas every holder, by node id
  */
 public record ChainView(
@@ -30,11 +32,23 @@ public record ChainView(
     long epochAgeMs,
     boolean massSilence,
     long headAgeMs,
+    long shortMs,
     SortedMap<String, ReplicaView> replicas) {
+
+  /** A smaller difference between two replicas does not pay for an epoch. */
+  private static final long MIN_SAVED_BYTES = 16L << 20;
 
   public ChainView withLog(LogRecord next) {
     return new ChainView(
-        next, topic, version, recordedCommitOffset, epochAgeMs, massSilence, headAgeMs, replicas);
+        next,
+        topic,
+        version,
+        recordedCommitOffset,
+        epochAgeMs,
+        massSilence,
+        headAgeMs,
+        shortMs,
+        replicas);
   }
 
   public ChainConfiguration getChain() {
@@ -92,6 +106,14 @@ public record ChainView(
     return index >= 0 && getChain().members().get(index).state() == ChainMember.State.SERVING;
   }
 
+  /** Returns whether the member's log is certain to reach every committed offset. */
+  public boolean hasAllCommits(ReplicaView member) {
+    return CoverageRule.hasAllCommits(
+        log.epochs(),
+        member.getIdentity(),
+        member.report() == null ? 0 : member.report().durablePosition().epoch());
+  }
+
   public boolean isReadyToJoin(ReplicaView learner) {
     return learner.node().isUsable()
         && learner.hasStatus(getEpoch(), ReplicaReport.Status.READY_TO_JOIN);
@@ -114,8 +136,55 @@ public record ChainView(
             >= topic.chainLength();
   }
 
+  /** Returns whether the head or the reference, which learners follow, is up. */
+  public boolean hasLiveFirstMember() {
+    return getRegisteredMembers().stream()
+        .anyMatch(member -> isHead(member) && member.node().isLive());
+  }
+
+  /** Counts the live members that hold the whole log. */
+  public long countLiveCopies() {
+    return getRegisteredMembers().stream()
+        .filter(member -> member.node().isLive() && member.holdsWholeLog())
+        .count();
+  }
+
+  /**
+   * Returns the size of the largest member, or of the largest holder while no member is complete.
+   */
   public long getLogBytes() {
-    return getRegisteredMembers().stream().mapToLong(ReplicaView::getStoredBytes).max().orElse(0);
+    long memberBytes = 0;
+    long holderBytes = 0;
+    boolean hasCompleteMember = false;
+    for (ReplicaView holder : replicas.values()) {
+      if (isMember(holder)) {
+        memberBytes = Math.max(memberBytes, holder.getStoredBytes());
+        hasCompleteMember |= holder.holdsWholeLog();
+      } else if (!holder.isDiverged()) {
+        holderBytes = Math.max(holderBytes, holder.getStoredBytes());
+      }
+    }
+    return hasCompleteMember ? memberBytes : Math.max(memberBytes, holderBytes);
+  }
+
+  public boolean lacksSpace(ReplicaView replica) {
+    CopyTarget target = log.findCopyTarget(replica.getIdentity());
+    return target != null && !target.hasSpace();
+  }
+
+  public long getAppendBytesPerSecond() {
+    return getRegisteredMembers().stream()
+        .map(ReplicaView::report)
+        .filter(Objects::nonNull)
+        .mapToLong(ReplicaReport::appendBytesPerSecond)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether {@code candidate} saves a significant part of {@code other}'s copy. */
+  public boolean hasLessToCopy(ReplicaView candidate, ReplicaView other) {
+    long otherBytes = estimateBytesToCopy(other);
+    return otherBytes - estimateBytesToCopy(candidate) > Math.max(MIN_SAVED_BYTES, otherBytes / 32);
   }
 
   public long estimateBytesToCopy(ReplicaView replica) {

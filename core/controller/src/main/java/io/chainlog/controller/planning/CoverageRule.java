@@ -36,8 +36,24 @@ public final class CoverageRule {
       implements Result {}
 
   /** Returns whether {@code identity} has been a member of all {@code epochs} without a restart. */
-  public static boolean coversAlone(List<EpochRecord> epochs, NodeIdentity identity) {
+  public static boolean isMemberOfAllEpochs(List<EpochRecord> epochs, NodeIdentity identity) {
     return epochs.stream().allMatch(epoch -> epoch.members().contains(identity));
+  }
+
+  /**
+   * Returns whether {@code identity} has been a member, without a restart, of all {@code epochs}
+   * from that of its last synced marker on. Its log then has every committed entry, because the
+   * marker follows all that earlier epochs committed.
+   */
+  public static boolean hasAllCommits(
+      List<EpochRecord> epochs, NodeIdentity identity, long markerEpoch) {
+    int firstIndex = 0;
+    for (int index = 0; index < epochs.size(); index++) {
+      if (epochs.get(index).epoch() <= markerEpoch) {
+        firstIndex = index;
+      }
+    }
+    return isMemberOfAllEpochs(epochs.subList(firstIndex, epochs.size()), identity);
   }
 
   /**

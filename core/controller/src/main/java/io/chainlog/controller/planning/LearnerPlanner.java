@@ -1,11 +1,9 @@
 package io.chainlog.controller.planning;
 
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the learners of a log: former members first, then spares. */
@@ -27,16 +25,20 @@ final class LearnerPlanner {
     isUrgent = view.log().isFenced() || health.isBelowMinimum();
   }
 
-  static List<NodeIdentity> planLearners(ChainHealth health, Placement placement) {
+  static List<ReplicaView> planLearners(ChainHealth health, Placement placement) {
     return new LearnerPlanner(health, placement).chooseLearners();
   }
 
-  private List<NodeIdentity> chooseLearners() {
+  private List<ReplicaView> chooseLearners() {
     if (view.getChain().members().isEmpty()) {
       return List.of();
     }
     List<ReplicaView> learners =
         view.getRegisteredLearners().stream().filter(this::canRemainLearner).toList();
+    if (!view.hasLiveFirstMember()) {
+      // No learner can become ready, so another choice would only cost a command.
+      return learners;
+    }
     if (view.log().isFenced()) {
       return recruitLearners(learners, view.topic().chainLength() - 1);
     }
@@ -45,60 +47,101 @@ final class LearnerPlanner {
     }
     // Until the epoch is active, the members may still report a failed one again.
     if (!view.log().isActive()) {
-      return learners.stream().map(ReplicaView::getIdentity).toList();
+      return learners;
     }
-    List<NodeIdentity> cheaperReplica = chooseCheaperReplica();
+    List<ReplicaView> cheaperReplica = chooseCheaperReplica();
     return cheaperReplica.isEmpty()
         ? StandbyPlanner.retainStandby(view, learners, placement)
         : cheaperReplica;
   }
 
-  private List<NodeIdentity> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {
+  private List<ReplicaView> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {
     long stalledCount = learners.stream().filter(view::isStalledLearner).count();
     long missingCount = missingMemberCount - (learners.size() - stalledCount);
-    var chosen = new ArrayList<NodeView>();
+    var chosen = new ArrayList<ReplicaView>();
     for (ReplicaView learner : learners) {
       if (view.isStalledLearner(learner) && stalledCount > MAX_STALLED_LEARNERS) {
         stalledCount--;
       } else {
-        chosen.add(learner.node());
+        chosen.add(learner);
       }
     }
     for (; missingCount > 0 && !placement.isExhausted(); missingCount--) {
-      NodeView candidate = findCandidate(chosen);
+      ReplicaView candidate = findCandidate(chosen);
       if (candidate == null) {
         break;
       }
       chosen.add(candidate);
+      placement.recordReplica(view, candidate.node());
     }
-    return chosen.stream().map(NodeView::getIdentity).toList();
+    return chosen;
   }
 
-  private @Nullable NodeView findCandidate(List<NodeView> learners) {
-    var peers = new ArrayList<>(learners);
+  private @Nullable ReplicaView findCandidate(List<ReplicaView> learners) {
+    var peers = new ArrayList<NodeView>();
+    learners.forEach(learner -> peers.add(learner.node()));
     health.getStayingMembers().forEach(member -> peers.add(member.node()));
-    // A fenced log needs a complete head first, and a spare would have to copy everything.
-    boolean allowsSpare =
-        view.log().isFenced()
-            ? learners.size() + 1 < view.topic().minChainLength()
-                || view.getRegisteredLearners().stream().allMatch(view::isStalledLearner)
-            : isUrgent || view.epochAgeMs() >= Timeouts.SPARE_DELAY_MS;
+    long joiningCount =
+        learners.stream().filter(learner -> !view.isStalledLearner(learner)).count();
+    boolean isRequiredToCommit =
+        health.countLastingMembers() + joiningCount < view.topic().minChainLength();
+    boolean allowsSpare = isRequiredToCommit || isSpareDue();
     boolean isPlanned = !isUrgent && health.countLastingMembers() >= view.topic().chainLength();
-    Stream<ReplicaView> candidates =
-        allowsSpare ? placement.listCandidates(view) : view.replicas().values().stream();
-    return placement.assignReplica(
+    List<ReplicaView> candidates =
+        (allowsSpare ? placement.listCandidates(view) : view.replicas().values().stream())
+            .filter(candidate -> isCandidate(candidate, peers))
+            // A stalled learner that this decision drops must not be its own replacement.
+            .filter(candidate -> !view.getChain().learners().contains(candidate.getIdentity()))
+            .filter(candidate -> allowsSpare || isFormerMember(candidate))
+            .filter(candidate -> !isPlanned || acceptsPlannedCopy(candidate.node()))
+            .toList();
+    ReplicaView best =
+        placement.chooseReplica(view, peers, candidates.stream().filter(this::fitsCopy));
+    if (best == null) {
+      return isRequiredToCommit ? findEmergencyMember(candidates) : null;
+    }
+    if (!isPlanned) {
+      return best;
+    }
+    // A planned copy waits for its turn on a node before it takes a worse rack or host.
+    int maxCost = Placement.countSharedDomains(best.node(), peers);
+    return placement.chooseReplica(
         view,
         peers,
-        candidates
-            .filter(candidate -> isCandidate(candidate, learners))
-            .filter(candidate -> allowsSpare || isFormerMember(candidate))
-            .filter(candidate -> !isPlanned || acceptsPlannedCopy(candidate.node())));
+        candidates.stream()
+            .filter(
+                candidate -> placement.hasCopyCapacity(candidate.getId()) && fitsCopy(candidate))
+            .filter(candidate -> Placement.countSharedDomains(candidate.node(), peers) <= maxCost));
+  }
+
+  /** The delay also leaves the first choice of spares to the logs that cannot commit. */
+  private boolean isSpareDue() {
+    if (view.log().isFenced()) {
+      // A fenced log needs a head first, and a spare would have to copy everything.
+      return view.getRegisteredLearners().stream().allMatch(view::isStalledLearner);
+    }
+    return view.shortMs() >= Timeouts.SPARE_DELAY_MS
+        || (!isUrgent && view.getChain().members().size() >= view.topic().chainLength());
+  }
+
+  /** Returns a node that lets the log commit, although it has no space for the older entries. */
+  private @Nullable ReplicaView findEmergencyMember(List<ReplicaView> candidates) {
+    return candidates.stream()
+        .filter(new CopyPlanner(view, placement)::hasEmergencySpace)
+        .min(
+            Comparator.comparing(ReplicaView::avoided)
+                .thenComparingLong(
+                    candidate -> placement.getSpace().computeMissingBytes(view, candidate)))
+        .orElse(null);
+  }
+
+  private boolean fitsCopy(ReplicaView replica) {
+    return placement.getSpace().fitsCopy(view, replica);
   }
 
   private boolean acceptsPlannedCopy(NodeView node) {
     ReplicaMove move = view.log().move();
     return node.acceptsPlannedRole()
-        && placement.hasCopyCapacity(node.getId())
         && (move == null
             || move.targetNode().equals(node.getId())
             // The target has joined, so the missing member is one that failed during the move.
@@ -106,7 +149,7 @@ final class LearnerPlanner {
   }
 
   /** Returns a replica that should replace a member which has much more to copy, if one exists. */
-  private List<NodeIdentity> chooseCheaperReplica() {
+  private List<ReplicaView> chooseCheaperReplica() {
     if (view.log().move() != null) {
       // Displacing the target would cancel the move, and the balancer would plan it again.
       return List.of();
@@ -115,8 +158,9 @@ final class LearnerPlanner {
         .filter(replica -> isCandidate(replica, List.of()) && !replica.avoided())
         .filter(replica -> !replica.node().isSlow())
         .filter(health::savesCopying)
+        .filter(this::fitsCopy)
         .min(Comparator.comparingLong(view::estimateBytesToCopy))
-        .map(replica -> List.of(replica.getIdentity()))
+        .map(List::of)
         .orElse(List.of());
   }
 
@@ -125,6 +169,7 @@ final class LearnerPlanner {
     return holder.report() != null
         && (view.log().isFenced()
             || holder.isComplete()
+            || view.log().findCopyTarget(holder.getIdentity()) != null
             || holder.getStoredBytes() >= logBytes / 2);
   }
 
@@ -134,9 +179,7 @@ final class LearnerPlanner {
         && canRemainLearner(replica)
         && (isUrgent || node.isAvailable())
         && !view.isMember(replica)
-        && learners.stream().noneMatch(learner -> learner.getId().equals(replica.getId()))
-        && !view.getChain().deletions().contains(node.getIdentity().storageId())
-        && (isUrgent || node.getFreeDiskBytes() > logBytes - replica.getStoredBytes());
+        && learners.stream().noneMatch(learner -> learner.getId().equals(replica.getId()));
   }
 
   /** A full or draining node is used only for a replica that it has and that the log needs. */

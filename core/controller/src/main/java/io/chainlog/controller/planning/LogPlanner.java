@@ -1,6 +1,7 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.ReplicaMove;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class LogPlanner {
     ChainView view = original.withLog(ReportRecorder.recordActivation(original));
     view = view.withLog(ReportRecorder.recordReplicas(view));
     view = view.withLog(cancelObsoleteMove(view, placement));
+    view = view.withLog(new CopyPlanner(view, placement).updateTargets());
     var health = new ChainHealth(view);
     Change.PutLog change =
         view.log().isFenced()
@@ -31,10 +33,8 @@ public final class LogPlanner {
     }
     if (change == null) {
       LogRecord log =
-          view.log()
-              .editLog()
-              .setLearners(LearnerPlanner.planLearners(health, placement))
-              .buildLog();
+          new CopyPlanner(view, placement)
+              .setLearners(LearnerPlanner.planLearners(health, placement));
       change = log.equals(original.log()) ? null : new Change.PutLog(log, null);
     }
     return new Plan(change, isSettled(health));
@@ -59,14 +59,26 @@ public final class LogPlanner {
             || view.isStalledLearner(target))) {
       return false;
     }
-    return placement.getNodes().stream()
-        .filter(node -> node.getId().equals(move.targetNode()))
-        .anyMatch(
-            node ->
-                node.silenceMs() < Timeouts.UNREACHABLE_MS
-                    && !node.isDiskFull()
-                    && !node.isSlow()
-                    && !node.node().draining());
+    boolean hasNoSpace =
+        placement
+            .listCandidates(view)
+            .filter(candidate -> candidate.getId().equals(move.targetNode()))
+            .anyMatch(
+                candidate -> {
+                  CopyTarget copy = view.log().findCopyTarget(candidate.getIdentity());
+                  return copy != null
+                      ? !copy.hasSpace()
+                      : !placement.getSpace().fitsCopy(view, candidate);
+                });
+    return !hasNoSpace
+        && placement.getNodes().stream()
+            .filter(node -> node.getId().equals(move.targetNode()))
+            .anyMatch(
+                node ->
+                    node.silenceMs() < Timeouts.UNREACHABLE_MS
+                        && !node.isDiskFull()
+                        && !node.isSlow()
+                        && !node.node().draining());
   }
 
   private static boolean isSettled(ChainHealth health) {

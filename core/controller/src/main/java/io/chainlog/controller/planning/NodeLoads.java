@@ -2,6 +2,7 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.LogRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,9 @@ public final class NodeLoads {
   private final Map<String, Integer> replicaCounts = new HashMap<>();
   private final Map<String, Integer> headCounts = new HashMap<>();
   private final Map<String, Integer> copyCounts = new HashMap<>();
+
+  /** By node id and log id. */
+  private final Map<String, Map<Integer, Long>> reservedBytes = new HashMap<>();
 
   /** The counts to which those of this object are added, or null. */
   private @Nullable NodeLoads base;
@@ -33,6 +37,14 @@ public final class NodeLoads {
     for (NodeIdentity learner : log.chain().learners()) {
       addCopies(learner.nodeId(), weight);
       nodeIds.add(learner.nodeId());
+    }
+    for (CopyTarget target : log.copyTargets()) {
+      reservedBytes
+          .computeIfAbsent(target.nodeId(), _ -> new HashMap<>())
+          .merge(
+              log.chain().logId(),
+              weight * target.reservedBytes(),
+              (old, added) -> old + added == 0 ? null : old + added);
     }
     if (log.move() != null) {
       nodeIds.remove(log.move().sourceNode());
@@ -61,6 +73,13 @@ public final class NodeLoads {
 
   public int countHeads(String nodeId) {
     return headCounts.getOrDefault(nodeId, 0) + (base == null ? 0 : base.countHeads(nodeId));
+  }
+
+  /** Returns the committed reservations on a node, by log id. */
+  Map<Integer, Long> getReservations(String nodeId) {
+    return base == null
+        ? reservedBytes.getOrDefault(nodeId, Map.of())
+        : base.getReservations(nodeId);
   }
 
   int countCopies(String nodeId) {

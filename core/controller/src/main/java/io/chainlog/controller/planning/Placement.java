@@ -2,11 +2,14 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,12 +29,14 @@ public final class Placement {
   /** Heads that gather on one node would make it slower than the node that hands them over. */
   private static final double MAX_HEADS_TO_MEAN_RATIO = 1.5;
 
-  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0);
+  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
+  private final Map<String, Long> appendRates = new HashMap<>();
   private @Nullable List<NodeView> nodes;
   private @Nullable NodeLoads loads;
+  private @Nullable SpaceLedger space;
   private @Nullable Double meanHeadCount;
   private int rankedNodeCount;
 
@@ -52,6 +57,31 @@ public final class Placement {
       loads = loadSupplier.get();
     }
     return loads;
+  }
+
+  public SpaceLedger getSpace() {
+    if (space == null) {
+      space = new SpaceLedger(getLoads());
+    }
+    return space;
+  }
+
+  /**
+   * Returns the appends of all replicas on the node in whole MiB/s, so that idle nodes are equal.
+   */
+  int getAppendMebibytesPerSecond(NodeView node) {
+    return (int) (getAppendBytesPerSecond(node) >> 20);
+  }
+
+  private long getAppendBytesPerSecond(NodeView node) {
+    return appendRates.computeIfAbsent(
+        node.getId(),
+        _ ->
+            node.poll() == null
+                ? 0
+                : node.poll().replicas().stream()
+                    .mapToLong(ReplicaReport::appendBytesPerSecond)
+                    .sum());
   }
 
   /** Returns the members of a new log. At least {@code chainLength} nodes must be available. */
@@ -82,6 +112,7 @@ public final class Placement {
         getLoads().countReplicas(node.getId()),
         // A node that is owed a head will get that replica too.
         -headCount,
+        getAppendMebibytesPerSecond(node),
         hashPair(logId, node)
       };
       if (Arrays.compare(rank, bestRank) < 0) {
@@ -93,7 +124,7 @@ public final class Placement {
   }
 
   /** Returns every live node's part in the log, which is empty unless it is a holder. */
-  Stream<ReplicaView> listCandidates(ChainView view) {
+  public Stream<ReplicaView> listCandidates(ChainView view) {
     return getNodes().stream()
         .filter(NodeView::isLive)
         .map(
@@ -105,28 +136,29 @@ public final class Placement {
             });
   }
 
-  /** Chooses the best candidate to join {@code peers}, and counts the choice. */
-  @Nullable NodeView assignReplica(
+  /** Returns the best candidate to join {@code peers}. */
+  @Nullable ReplicaView chooseReplica(
       ChainView view, List<NodeView> peers, Stream<ReplicaView> candidates) {
     int logId = view.getChain().logId();
-    ReplicaView best =
-        candidates
-            .min(
-                Comparator.comparing(ReplicaView::avoided)
-                    .thenComparing(replica -> replica.node().isSlow())
-                    .thenComparingInt(replica -> countSharedDomains(replica.node(), peers))
-                    .thenComparingLong(replica -> -replica.getStoredBytes())
-                    .thenComparing(replica -> replica.report() == null)
-                    .thenComparingInt(replica -> getLoads().countReplicas(replica.getId()))
-                    .thenComparingInt(replica -> hashPair(logId, replica.node())))
-            .orElse(null);
-    if (best == null) {
-      return null;
-    }
-    getLoads().addReplicas(best.getId(), 1);
-    getLoads().addCopies(best.getId(), 1);
+    return candidates
+        .min(
+            Comparator.comparing(ReplicaView::avoided)
+                .thenComparing(replica -> replica.node().isSlow())
+                .thenComparingInt(replica -> countSharedDomains(replica.node(), peers))
+                .thenComparingLong(replica -> -replica.getStoredBytes())
+                .thenComparing(replica -> replica.report() == null)
+                .thenComparingInt(replica -> getAppendMebibytesPerSecond(replica.node()))
+                .thenComparingInt(replica -> getLoads().countReplicas(replica.getId()))
+                .thenComparingInt(replica -> hashPair(logId, replica.node())))
+        .orElse(null);
+  }
+
+  /** Counts a new replica, so that the next choices of this round spread. */
+  void recordReplica(ChainView view, NodeView node) {
+    getLoads().addReplicas(node.getId(), 1);
+    getLoads().addCopies(node.getId(), 1);
+    appendRates.put(node.getId(), getAppendBytesPerSecond(node) + view.getAppendBytesPerSecond());
     rankedNodeCount += getNodes().size();
-    return best.node();
   }
 
   /** Returns whether further choices of learners must wait for the next round. */

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Leads a fenced log back to a running epoch. Once the reports satisfy the {@link CoverageRule}, a
- * complete replica at the highest position becomes head. If there is none, or too few members, the
- * highest replica becomes the reference, and learners align with it until there are.
+ * replica at the highest position becomes head, whatever ranges it lacks, if it has every client's
+ * highest request id. If there is none, or too few members, the highest replica becomes the
+ * reference, and learners align with it until there are.
  */
 public final class RecoveryPlanner {
   private final ChainView view;
@@ -64,7 +65,8 @@ public final class RecoveryPlanner {
     ReplicaView reference =
         reporters.stream()
             .filter(replica -> getPosition(replica).equals(position))
-            .min(Comparator.comparing(ReplicaView::avoided).thenComparing(r -> !isComplete(r)))
+            .min(
+                Comparator.comparing(ReplicaView::avoided).thenComparingInt(this::rankCompleteness))
             .orElseThrow();
     return new Change.PutLog(
         view.log().editLog().setReference(createMember(reference), position).buildLog(), null);
@@ -74,11 +76,13 @@ public final class RecoveryPlanner {
     return evaluateReports(replica -> true);
   }
 
-  /** Returns the reporter with the highest position among all, or among the complete ones. */
-  public @Nullable ReplicaView findLongestReplica(boolean mustBeComplete) {
+  /** Returns the reporter with the highest position. */
+  public @Nullable ReplicaView findLongestReplica() {
     return reporters.stream()
-        .filter(replica -> !mustBeComplete || isComplete(replica))
-        .max(Comparator.comparing(this::getPosition).thenComparing(this::isComplete))
+        .min(
+            Comparator.comparing(this::getPosition)
+                .reversed()
+                .thenComparingInt(this::rankCompleteness))
         .orElse(null);
   }
 
@@ -86,11 +90,14 @@ public final class RecoveryPlanner {
     return reporter.report() == null ? LogPosition.ZERO : reporter.report().durablePosition();
   }
 
-  /** Returns the preferred complete replica at or past {@code position}. */
+  /** Returns the preferred head at or past {@code position}. */
   public @Nullable ReplicaView findHead(LogPosition position) {
     return reporters.stream()
-        .filter(replica -> isComplete(replica) && !getPosition(replica).isBefore(position))
-        .findFirst()
+        .filter(replica -> canBeHead(replica) && !getPosition(replica).isBefore(position))
+        .min(
+            Comparator.comparing(ReplicaView::avoided)
+                .thenComparing(replica -> replica.node().isStopping())
+                .thenComparingInt(this::rankCompleteness))
         .orElse(null);
   }
 
@@ -108,7 +115,10 @@ public final class RecoveryPlanner {
       return null;
     }
     var members = new ArrayList<ChainMember>();
-    members.add(new ChainMember(head.getIdentity(), ChainMember.State.SERVING));
+    members.add(
+        isComplete(head)
+            ? new ChainMember(head.getIdentity(), ChainMember.State.SERVING)
+            : createMember(head));
     reporters.stream()
         .filter(replica -> !replica.getId().equals(head.getId()) && canJoin(replica))
         .limit(view.topic().chainLength() - 1L)
@@ -117,7 +127,7 @@ public final class RecoveryPlanner {
       return null;
     }
     String reason =
-        "%s is complete at epoch %d, offset %d, the highest position in the reports of %s"
+        "%s is at epoch %d, offset %d, the highest position in the reports of %s"
             .formatted(
                 head.getId(),
                 position.epoch(),
@@ -180,6 +190,15 @@ public final class RecoveryPlanner {
   private boolean isDiskLost(NodeIdentity member) {
     ReplicaView replica = view.getReplica(member);
     return replica.node().isLost() || !EpochRecord.isSameStorage(replica.getIdentity(), member);
+  }
+
+  /** Lower is better. */
+  private int rankCompleteness(ReplicaView reporter) {
+    return (isComplete(reporter) ? 0 : 1) + (canBeHead(reporter) ? 0 : 1);
+  }
+
+  private boolean canBeHead(ReplicaView reporter) {
+    return reporter.report() == null || reporter.canBeHead();
   }
 
   private boolean isComplete(ReplicaView reporter) {

@@ -24,8 +24,9 @@ public record ReplicaView(
    *
    * @param copyStallMs between the last progress of an unfinished copy and the latest report
    * @param learnerMs since it became a learner of the present epoch
+   * @param listingMs since its node last entered the configuration or left it as a member
    */
-  public record Durations(long incompleteMs, long copyStallMs, long learnerMs) {}
+  public record Durations(long incompleteMs, long copyStallMs, long learnerMs, long listingMs) {}
 
   public String getId() {
     return node.getId();

@@ -1,6 +1,5 @@
 package io.chainlog.controller.planning;
 
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.LogRecord;
@@ -55,17 +54,16 @@ public final class StandbyPlanner {
   }
 
   /** Returns the learner of a full chain that stays as its standby, if there is one. */
-  static List<NodeIdentity> retainStandby(
+  static List<ReplicaView> retainStandby(
       ChainView view, List<ReplicaView> learners, Placement placement) {
     return learners.stream()
         .filter(
             learner ->
                 view.log().move() == null
                     && placement.getLoads().countReplicas(learner.getId()) == 1)
-        .filter(learner -> !hasLongFailure(view, learner))
+        .filter(learner -> !hasLongFailure(view, learner) && !view.lacksSpace(learner))
         .sorted(Comparator.comparing(learner -> !learner.holdsWholeLog()))
         .limit(1)
-        .map(ReplicaView::getIdentity)
         .toList();
   }
 
@@ -76,11 +74,11 @@ public final class StandbyPlanner {
         || !canUseIdleNode(coveredCount)) {
       return;
     }
-    NodeView standby = chooseNode(view);
+    ReplicaView standby = chooseNode(view);
     if (standby != null) {
       idleNodeIds.remove(standby.getId());
       uncoveredLogCount -= coveredCount;
-      setLearners(view, List.of(standby.getIdentity()));
+      setLearners(view, List.of(standby));
     }
   }
 
@@ -96,7 +94,7 @@ public final class StandbyPlanner {
   /**
    * A former member needs no copy, so a log waits for one that is down before it takes a new node.
    */
-  private @Nullable NodeView chooseNode(ChainView view) {
+  private @Nullable ReplicaView chooseNode(ChainView view) {
     List<ReplicaView> formerMembers =
         view.replicas().values().stream()
             .filter(holder -> !view.isMember(holder) && !holder.isDiverged())
@@ -104,7 +102,7 @@ public final class StandbyPlanner {
             .toList();
     for (ReplicaView holder : formerMembers) {
       if (holder.report() != null && isCandidate(view, holder)) {
-        return holder.node();
+        return holder;
       }
     }
     boolean awaitsFormerMember =
@@ -118,7 +116,7 @@ public final class StandbyPlanner {
     if (awaitsFormerMember || getAppendRate(view) == 0) {
       return null;
     }
-    return placement.assignReplica(
+    return placement.chooseReplica(
         view,
         view.getRegisteredMembers().stream().map(ReplicaView::node).toList(),
         placement
@@ -130,8 +128,7 @@ public final class StandbyPlanner {
     return idleNodeIds.contains(replica.getId())
         && !replica.isDiverged()
         && !hasLongFailure(view, replica)
-        && !view.getChain().deletions().contains(replica.getIdentity().storageId())
-        && replica.node().getFreeDiskBytes() > view.estimateBytesToCopy(replica);
+        && placement.getSpace().fitsCopy(view, replica);
   }
 
   private boolean canUseIdleNode(int coveredCount) {
@@ -142,8 +139,8 @@ public final class StandbyPlanner {
     return Math.min(logCount, Math.ceilDiv(placement.getNodes().size(), NODES_PER_RESERVED_SPARE));
   }
 
-  private void setLearners(ChainView view, List<NodeIdentity> learners) {
-    changes.add(new Change.PutLog(view.log().editLog().setLearners(learners).buildLog(), null));
+  private void setLearners(ChainView view, List<ReplicaView> learners) {
+    changes.add(new Change.PutLog(new CopyPlanner(view, placement).setLearners(learners), null));
   }
 
   private static boolean isDueForReplacement(ReplicaView standby) {

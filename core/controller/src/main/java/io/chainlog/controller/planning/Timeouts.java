@@ -35,6 +35,12 @@ public final class Timeouts {
   /** How long a short chain waits for a former member before it recruits a spare. */
   public static final long SPARE_DELAY_MS = 1500;
 
+  /** The least time for which a new copy waits for an earlier target, which may be restarting. */
+  public static final long TARGET_RESTART_MS = 20_000;
+
+  /** The longest time for which a new copy waits for an absent holder: about one reboot. */
+  public static final long MAX_HOLDER_WAIT_MS = 300_000;
+
   /** How long a learner may take to become ready before another one is recruited. */
   public static final long LEARNER_MS = 1500;
 
@@ -53,7 +59,7 @@ public final class Timeouts {
   /** How long a chain and a node must be undisturbed before a head or a replica moves. */
   public static final long BALANCE_MS = 10_000;
 
-  /** How long a chain must be whole, and a former member up, before its replica is deleted. */
+  /** How long a former member must be up and outside the chain before its replica is deleted. */
   public static final long DELETION_MS = 60_000;
 
   private Timeouts() {}

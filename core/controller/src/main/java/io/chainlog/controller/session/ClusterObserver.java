@@ -51,7 +51,8 @@ public final class ClusterObserver {
     }
     LogRecord previous = getTimers(logId).getLog();
     loads.addLog(previous, -1);
-    getTimers(logId).recordChange(change, nowMs);
+    getTimers(logId)
+        .recordChange(change, state.getTopicOfLog(change.log()).value().chainLength(), nowMs);
   }
 
   /** Updates the cluster-wide conditions, and lists the logs of nodes that have fallen silent. */
@@ -135,6 +136,7 @@ public final class ClusterObserver {
       NodeView node = viewNode(Objects.requireNonNull(state.findNode(nodeId), nodeId), nowMs);
       NodeSession session = registry.findSession(nodeId);
       ReplicaTracker tracker = session == null ? null : session.findReplica(logId);
+      long listingMs = timers.measureListingMs(nodeId, nowMs);
       long learnerMs = timers.measureLearnerMs(node.getIdentity(), nowMs);
       replicas.put(
           nodeId,
@@ -142,12 +144,10 @@ public final class ClusterObserver {
               node,
               tracker == null ? null : tracker.getReport(),
               tracker == null
-                  ? new ReplicaView.Durations(0, 0, learnerMs)
-                  : tracker.getDurations(learnerMs),
+                  ? new ReplicaView.Durations(0, 0, learnerMs, listingMs)
+                  : tracker.getDurations(learnerMs, listingMs),
               timers.isAvoided(node.getIdentity(), nowMs),
-              node.isLive()
-                  && tracker != null
-                  && log.hasDiscarded(tracker.getReport().durablePosition())));
+              node.isLive() && tracker != null && log.hasDiscarded(tracker.getReport())));
     }
     return new ChainView(
         log,
@@ -157,6 +157,7 @@ public final class ClusterObserver {
         timers.measureEpochAgeMs(nowMs),
         massSilence,
         timers.measureHeadAgeMs(nowMs),
+        timers.measureShortMs(state.getTopicOfLog(log).value().chainLength(), nowMs),
         replicas);
   }
 

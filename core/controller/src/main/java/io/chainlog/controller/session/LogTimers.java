@@ -9,22 +9,33 @@ import io.chainlog.controller.state.LogRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** The leader's memory of when a log's epoch and learners began, and which processes stalled. */
 final class LogTimers {
   private final Map<NodeIdentity, Long> learnerStartTimesMs = new HashMap<>();
   private final Map<NodeIdentity, Long> avoidanceEndTimesMs = new HashMap<>();
+
+  /** When each holder last entered the configuration or left it as a member, by node id. */
+  private final Map<String, Long> listingTimesMs = new HashMap<>();
+
   private LogRecord log;
   private long epochStartMs;
+  private long fullLengthTimeMs;
   private OptionalLong headChangeMs = OptionalLong.empty();
 
   LogTimers(LogRecord log, long nowMs) {
     this.log = log;
+    fullLengthTimeMs = nowMs;
     epochStartMs = nowMs;
     log.chain().learners().forEach(learner -> learnerStartTimesMs.put(learner, nowMs));
+    log.chain().holders().forEach(nodeId -> listingTimesMs.put(nodeId, nowMs));
   }
 
-  void recordChange(Change.PutLog change, long nowMs) {
+  void recordChange(Change.PutLog change, int chainLength, long nowMs) {
+    if (log.chain().members().size() >= chainLength) {
+      fullLengthTimeMs = nowMs;
+    }
     ChainConfiguration next = change.log().chain();
     avoidanceEndTimesMs.values().removeIf(endMs -> endMs <= nowMs);
     for (NodeIdentity learner : log.chain().learners()) {
@@ -50,7 +61,30 @@ final class LogTimers {
     }
     learnerStartTimesMs.keySet().retainAll(next.learners());
     next.learners().forEach(learner -> learnerStartTimesMs.putIfAbsent(learner, nowMs));
+    listingTimesMs.keySet().retainAll(next.holders());
+    for (String nodeId : next.holders()) {
+      if (!listingTimesMs.containsKey(nodeId)
+          || (isListed(next, nodeId)
+              ? !isListed(log.chain(), nodeId)
+              : log.getMemberIds().contains(nodeId))) {
+        listingTimesMs.put(nodeId, nowMs);
+      }
+    }
     log = change.log();
+  }
+
+  private static boolean isListed(ChainConfiguration chain, String nodeId) {
+    return Stream.concat(
+            chain.members().stream().map(ChainMember::identity), chain.learners().stream())
+        .anyMatch(identity -> identity.nodeId().equals(nodeId));
+  }
+
+  long measureShortMs(int chainLength, long nowMs) {
+    return log.chain().members().size() >= chainLength ? 0 : nowMs - fullLengthTimeMs;
+  }
+
+  long measureListingMs(String nodeId, long nowMs) {
+    return nowMs - listingTimesMs.getOrDefault(nodeId, nowMs);
   }
 
   /** It caused a fence, or it left during its copy without having failed. */

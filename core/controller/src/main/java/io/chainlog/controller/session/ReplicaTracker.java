@@ -34,7 +34,8 @@ final class ReplicaTracker {
       completeTimeMs = nowMs;
     }
     if (previous.missingRanges().isEmpty()
-        || next.epoch() != previous.epoch()
+        || next.copy().blocker() == CopyProgress.Blocker.NO_ROLE
+        || next.copy().blocker() == CopyProgress.Blocker.RESTRICTED
         || next.copy().copiedBytes() != previous.copy().copiedBytes()) {
       copyProgressTimeMs = nowMs;
     }
@@ -49,10 +50,11 @@ final class ReplicaTracker {
     return report;
   }
 
-  ReplicaView.Durations getDurations(long learnerMs) {
+  ReplicaView.Durations getDurations(long learnerMs, long listingMs) {
     return new ReplicaView.Durations(
         report.complete() ? 0 : reportTimeMs - completeTimeMs,
         report.missingRanges().isEmpty() ? 0 : reportTimeMs - copyProgressTimeMs,
-        learnerMs);
+        learnerMs,
+        listingMs);
   }
 }

@@ -283,7 +283,8 @@ public final class ClusterState {
                 .forEach(
                     loss ->
                         losses.add(
-                            new Catalog.AcceptedLoss(logId, loss.epoch(), loss.resumePosition()))));
+                            new Catalog.AcceptedLoss(
+                                logId, loss.epoch(), loss.resumePosition(), loss.ranges()))));
     return new Catalog(
         settings.restore().topicGeneration(),
         getNextLogId(),

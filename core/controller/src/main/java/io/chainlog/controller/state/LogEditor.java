@@ -2,21 +2,29 @@ package io.chainlog.controller.state;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.DeletionOrder;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.RepairOrders;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a changed {@link LogRecord}, in which every member and every learner is a holder. */
 public final class LogEditor {
   private final LogRecord original;
   private final SortedSet<String> holders;
-  private final SortedSet<Long> deletions;
+  private final List<DeletionOrder> deletions;
+  private final SortedMap<String, CopyTarget> copyTargets = new TreeMap<>();
   private final List<EpochRecord> epochs;
   private final List<DataLoss> dataLosses;
   private long epoch;
@@ -26,6 +34,8 @@ public final class LogEditor {
   private List<NodeIdentity> learners;
   private boolean requiresLeaseWait;
   private long trimOffset;
+  private List<OffsetRange> lostRanges;
+  private boolean outOfSpace;
   private @Nullable LogPosition referencePosition;
   private @Nullable ReplicaMove move;
 
@@ -33,7 +43,10 @@ public final class LogEditor {
     var chain = log.chain();
     original = log;
     holders = new TreeSet<>(chain.holders());
-    deletions = new TreeSet<>(chain.deletions());
+    deletions = new ArrayList<>(chain.repairs().deletions());
+    lostRanges = chain.repairs().lostRanges();
+    outOfSpace = chain.repairs().outOfSpace();
+    log.copyTargets().forEach(target -> copyTargets.put(target.nodeId(), target));
     epochs = new ArrayList<>(log.epochs());
     dataLosses = new ArrayList<>(log.dataLosses());
     epoch = chain.epoch();
@@ -83,9 +96,12 @@ public final class LogEditor {
   /** Starts a fenced epoch in which {@code reference} defines the log, whatever was committed. */
   public LogEditor resetToReplica(ChainMember reference, LogPosition position) {
     fenceEpoch().setReference(reference, position);
+    copyTargets.clear();
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
-    dataLosses.add(new DataLoss(epoch, position));
+    dataLosses.add(new DataLoss(epoch, position, List.of()));
+    lostRanges =
+        OffsetRanges.intersectRanges(lostRanges, OffsetRanges.createRanges(0, position.offset()));
     trimOffset = Math.min(trimOffset, position.offset());
     return this;
   }
@@ -96,6 +112,9 @@ public final class LogEditor {
    */
   public LogEditor fenceUnknownEpochs(long knownEpoch, List<NodeIdentity> witnesses) {
     epoch = Math.max(epoch, knownEpoch);
+    // The unknown epochs may have assigned these offsets again.
+    lostRanges = List.of();
+    copyTargets.clear();
     fenceEpoch();
     epochs.clear();
     if (witnesses.isEmpty()) {
@@ -137,16 +156,52 @@ public final class LogEditor {
 
   public LogEditor removeHolder(String nodeId) {
     holders.remove(nodeId);
+    return withdrawDeletion(nodeId).removeCopyTarget(nodeId);
+  }
+
+  /**
+   * Gives up the committed offsets {@code ranges}, and the request ids of those and of the trimmed
+   * {@code idRanges}.
+   */
+  public LogEditor acceptLostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
+    if (!ranges.isEmpty()) {
+      dataLosses.add(new DataLoss(epoch, new LogPosition(epoch, 0), ranges));
+    }
+    lostRanges = OffsetRanges.mergeRanges(lostRanges, OffsetRanges.mergeRanges(ranges, idRanges));
     return this;
   }
 
-  public LogEditor orderDeletion(long storageId) {
-    deletions.add(storageId);
+  public LogEditor clearLostRanges() {
+    lostRanges = List.of();
     return this;
   }
 
-  public LogEditor withdrawDeletion(long storageId) {
-    deletions.remove(storageId);
+  /** Replaces any other order to the same node. */
+  public LogEditor orderDeletion(DeletionOrder order) {
+    if (!deletions.contains(order)) {
+      withdrawDeletion(order.target().nodeId());
+      deletions.add(order);
+    }
+    return this;
+  }
+
+  public LogEditor withdrawDeletion(String nodeId) {
+    deletions.removeIf(order -> order.target().nodeId().equals(nodeId));
+    return this;
+  }
+
+  public LogEditor putCopyTarget(CopyTarget target) {
+    copyTargets.put(target.nodeId(), target);
+    return this;
+  }
+
+  public LogEditor removeCopyTarget(String nodeId) {
+    copyTargets.remove(nodeId);
+    return this;
+  }
+
+  public LogEditor setOutOfSpace(boolean value) {
+    outOfSpace = value;
     return this;
   }
 
@@ -167,8 +222,15 @@ public final class LogEditor {
   }
 
   public LogRecord buildLog() {
-    members.forEach(member -> holders.add(member.identity().nodeId()));
-    learners.forEach(learner -> holders.add(learner.nodeId()));
+    Stream.concat(members.stream().map(ChainMember::identity), learners.stream())
+        .forEach(listed -> addHolder(listed.nodeId()).withdrawDeletion(listed.nodeId()));
+    List<RepairOrders.CopyRestriction> restrictions =
+        copyTargets.values().stream()
+            .filter(target -> target.copyStartOffset() > 0)
+            .map(
+                target ->
+                    new RepairOrders.CopyRestriction(target.nodeId(), target.copyStartOffset()))
+            .toList();
     var chain =
         new ChainConfiguration(
             original.chain().logId(),
@@ -179,7 +241,7 @@ public final class LogEditor {
             List.copyOf(holders),
             requiresLeaseWait,
             trimOffset,
-            List.copyOf(deletions));
+            new RepairOrders(List.copyOf(deletions), lostRanges, restrictions, outOfSpace));
     return new LogRecord(
         original.topic(),
         original.index(),
@@ -188,6 +250,7 @@ public final class LogEditor {
         List.copyOf(epochs),
         referencePosition,
         move,
-        List.copyOf(dataLosses));
+        List.copyOf(dataLosses),
+        List.copyOf(copyTargets.values()));
   }
 }

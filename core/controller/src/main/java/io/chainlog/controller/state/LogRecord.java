@@ -1,9 +1,12 @@
 package io.chainlog.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.RepairOrders;
+import io.chainlog.cluster.ReplicaReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,8 @@ public record LogRecord(
     List<EpochRecord> epochs,
     @Nullable LogPosition referencePosition,
     @Nullable ReplicaMove move,
-    List<DataLoss> dataLosses) {
+    List<DataLoss> dataLosses,
+    @JsonProperty(defaultValue = "[]") List<CopyTarget> copyTargets) {
 
   /** Returns an empty log. */
   public static LogRecord createLog(
@@ -42,9 +46,17 @@ public record LogRecord(
             identities.stream().map(NodeIdentity::nodeId).sorted().toList(),
             false,
             0,
-            List.of());
+            RepairOrders.NONE);
     return new LogRecord(
-        topic, index, chain, 0, List.of(new EpochRecord(epoch, identities)), null, null, List.of());
+        topic,
+        index,
+        chain,
+        0,
+        List.of(new EpochRecord(epoch, identities)),
+        null,
+        null,
+        List.of(),
+        List.of());
   }
 
   public boolean isFenced() {
@@ -72,9 +84,18 @@ public record LogRecord(
     return epochs.stream().anyMatch(epoch -> epoch.containsStorage(identity));
   }
 
-  /** Returns whether a replica that ends at {@code position} holds entries that were given up. */
-  public boolean hasDiscarded(LogPosition position) {
-    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(position));
+  /** Returns whether a replica holds entries that were given up. */
+  public boolean hasDiscarded(ReplicaReport report) {
+    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(report));
+  }
+
+  public @Nullable CopyTarget findCopyTarget(NodeIdentity identity) {
+    for (CopyTarget target : copyTargets) {
+      if (target.nodeId().equals(identity.nodeId()) && target.storageId() == identity.storageId()) {
+        return target;
+      }
+    }
+    return null;
   }
 
   public LogEditor editLog() {

@@ -1,5 +1,6 @@
 package io.chainlog.controller.state;
 
+import io.chainlog.cluster.ChainConfiguration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,7 +28,8 @@ final class StateMigration extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
   /** Edits the JSON of an old record, by record class, before the defaults are added. */
-  private static final Map<Class<?>, Consumer<ObjectNode>> CONVERSIONS = Map.of();
+  private static final Map<Class<?>, Consumer<ObjectNode>> CONVERSIONS =
+      Map.of(ChainConfiguration.class, StateMigration::convertChain);
 
   static JacksonModule createModule() {
     return new SimpleModule().setDeserializerModifier(new StateMigration());
@@ -51,6 +53,13 @@ final class StateMigration extends ValueDeserializerModifier {
     Consumer<ObjectNode> conversion = CONVERSIONS.getOrDefault(description.getBeanClass(), _ -> {});
     return new UpgradingDeserializer(
         deserializer, conversion.andThen(record -> defaults.forEach(record::putIfAbsent)));
+  }
+
+  /** Old deletion orders name no process. The planner repeats those that are still justified. */
+  private static void convertChain(ObjectNode chain) {
+    if (chain.remove("deletions") != null) {
+      chain.putObject("repairs");
+    }
   }
 
   private static final class UpgradingDeserializer extends DelegatingDeserializer {

@@ -53,8 +53,8 @@ class CoverageRuleTest {
         List.of(
             createEpoch(1, "AB"),
             new EpochRecord(2, List.of(createOriginal("A"), createRestarted("B"))));
-    assertThat(CoverageRule.coversAlone(epochs, createRestarted("B"))).isFalse();
-    assertThat(CoverageRule.coversAlone(epochs, createOriginal("A"))).isTrue();
+    assertThat(CoverageRule.isMemberOfAllEpochs(epochs, createRestarted("B"))).isFalse();
+    assertThat(CoverageRule.isMemberOfAllEpochs(epochs, createOriginal("A"))).isTrue();
   }
 
   @Test
@@ -81,7 +81,7 @@ class CoverageRuleTest {
   @Test
   void memberOfNeitherEndOfHistoryDoesNotCoverAlone() {
     var epochs = List.of(createEpoch(1, "AB"), createEpoch(2, "BC"), createEpoch(3, "CD"));
-    assertThat(CoverageRule.coversAlone(epochs, createOriginal("C"))).isFalse();
+    assertThat(CoverageRule.isMemberOfAllEpochs(epochs, createOriginal("C"))).isFalse();
   }
 
   @Test
@@ -172,5 +172,21 @@ class CoverageRuleTest {
           .isEqualTo(new CoverageRule.Covered(committed));
     }
     return result instanceof CoverageRule.Covered;
+  }
+
+  @Test
+  void trustsJoinerFromItsLastSyncedMarker() {
+    var epochs =
+        List.of(
+            new EpochRecord(1, List.of(createOriginal("A"), createOriginal("B"))),
+            new EpochRecord(2, List.of(createOriginal("A"), createOriginal("D"))),
+            new EpochRecord(
+                3, List.of(createOriginal("A"), createOriginal("C"), createOriginal("D"))));
+
+    assertThat(CoverageRule.hasAllCommits(epochs, createOriginal("D"), 2)).isTrue();
+    assertThat(CoverageRule.hasAllCommits(epochs, createOriginal("D"), 1)).isFalse();
+    assertThat(CoverageRule.hasAllCommits(epochs, createRestarted("D"), 3)).isFalse();
+    // C synced marker 2 as a learner, for which no commit waited.
+    assertThat(CoverageRule.hasAllCommits(epochs, createOriginal("C"), 2)).isFalse();
   }
 }

@@ -121,7 +121,9 @@ class LogPlannerTest {
         "minimum length",
         Set.copyOf(memberIds).size() == memberIds.size() && memberIds.size() >= 2);
     checkRule(
-        scenario, "the head covers alone", CoverageRule.coversAlone(view.log().epochs(), head));
+        scenario,
+        "the head has all commits",
+        view.isRegistered(head) && view.hasAllCommits(view.getReplica(head)));
     checkRule(
         scenario, "the head has not restarted", scenario.getCondition(head) != Condition.RESTARTED);
     checkRule(
@@ -195,7 +197,7 @@ class LogPlannerTest {
       editor.setLearners(List.of(createIdentity("D")));
       replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of()));
     }
-    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 5000, false, 0, replicas);
+    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 5000, false, 0, 5000, replicas);
   }
 
   private static ReplicaView createReplica(
@@ -248,6 +250,6 @@ class LogPlannerTest {
             5000,
             NodeHealth.HEALTHY);
     return new ReplicaView(
-        node, report, new ReplicaView.Durations(isComplete ? 0 : 1000, 0, 0), false, false);
+        node, report, new ReplicaView.Durations(isComplete ? 0 : 1000, 0, 0, 0), false, false);
   }
 }

@@ -26,6 +26,7 @@ public final class AppendPipeline {
   private final ClientQueues clientQueues;
 
   private MemberRole role;
+  private boolean outOfSpace;
   private long sealNanos;
 
   public AppendPipeline(ReplicaContext replica, MemberRole role) {
@@ -40,6 +41,10 @@ public final class AppendPipeline {
   }
 
   /** Continues in the next epoch, of which this replica is head as well. */
+  public void setOutOfSpace(boolean value) {
+    outOfSpace = value;
+  }
+
   public void setRole(MemberRole role) {
     sequencer.getBulkWindow().resetBaseLatency();
     this.role = role;
@@ -152,7 +157,7 @@ public final class AppendPipeline {
   }
 
   private boolean isDiskFull() {
-    return role.getHeartbeats().isAnyDiskFull();
+    return outOfSpace || role.getHeartbeats().isAnyDiskFull();
   }
 
   private AppendAdmission.Outcome admitHeldAppend(HeldAppend held) {

@@ -1,12 +1,29 @@
 package io.chainlog.replication.copy;
 
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Creates gaps. */
-public final class GapWriter {
-  private GapWriter() {}
+/**
+ * Executes an accepted loss on the head or the reference. The other replicas copy the result.
+ *
+ * <p>Invariant: a replica stores a gap only after it has synced a marker of the acceptance's epoch
+ * or a later one. The controller thereby recognizes a returning replica that has the real entries.
+ */
+final class GapWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GapWriter.class);
+
+  private final LogStore log;
+  private boolean writing;
+
+  GapWriter(LogStore log) {
+    this.log = log;
+  }
 
   /** Returns a gap for as much of {@code range} as one batch can count. */
   static RecordBatch createGap(LogStore log, OffsetRange range, long timestampMs) {
@@ -15,5 +32,47 @@ public final class GapWriter {
         HistoryComparison.getPositionAt(log, range.fromOffset() + 1).epoch(),
         range.fromOffset(),
         timestampMs);
+  }
+
+  /** Continues the work. {@code chain} lists this replica as its first member. */
+  void executeLoss(ChainConfiguration chain) {
+    List<OffsetRange> lostRanges = chain.repairs().lostRanges();
+    if (lostRanges.isEmpty()) {
+      return;
+    }
+    if (!log.isComplete()) {
+      lostRanges.forEach(range -> log.abandonRequestIds(range.fromOffset(), range.toOffset()));
+    }
+    List<OffsetRange> missingRanges = log.getMissingRanges();
+    if (!writing && log.getDurablePosition().epoch() == chain.epoch()) {
+      OffsetRanges.intersectRanges(lostRanges, missingRanges).stream()
+          .filter(range -> OffsetRanges.findRange(missingRanges, range.toOffset()) == null)
+          .findFirst()
+          .ifPresent(this::writeGap);
+    }
+  }
+
+  /**
+   * The gap takes the next batch's time, so that a search for a lost entry's time finds the gap.
+   */
+  private void writeGap(OffsetRange range) {
+    writing = true;
+    log.readBatches(
+        range.toOffset(),
+        range.toOffset() + 1,
+        1,
+        nextBatches -> {
+          if (nextBatches.isEmpty() && range.toOffset() < log.getEndOffset()) {
+            writing = false;
+            return;
+          }
+          long timestampMs =
+              nextBatches.isEmpty()
+                  ? log.getLastTimestampMs()
+                  : nextBatches.getFirst().getTimestampMs();
+          RecordBatch gap = createGap(log, range, timestampMs);
+          LOGGER.warn("logId={}: storing {} for an accepted data loss", log.getLogId(), gap);
+          log.fillBatches(List.of(gap), () -> writing = false);
+        });
   }
 }

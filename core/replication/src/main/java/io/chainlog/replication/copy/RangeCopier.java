@@ -37,6 +37,7 @@ public final class RangeCopier {
   private final LogStore log;
   private final BulkPacer pacer;
   private final CopySources sources;
+  private final GapWriter gapWriter;
   private final RateMeter copiedBytes;
   private final List<CopyStream> streams = new ArrayList<>();
 
@@ -57,6 +58,7 @@ public final class RangeCopier {
     this.log = replica.getLog();
     this.pacer = node.getBulkPacer();
     this.sources = new CopySources(node, log);
+    this.gapWriter = new GapWriter(log);
     this.copiedBytes = new RateMeter(node.getNowNanos());
     this.limitedUntilNanos = node.getNowNanos();
   }
@@ -70,14 +72,23 @@ public final class RangeCopier {
   }
 
   public void handleTick() {
+    if (configuration != null && configuration.findMemberIndex(node.getIdentity()) == 0) {
+      gapWriter.executeLoss(configuration);
+    }
     List<OffsetRange> missingRanges = log.getMissingRanges();
     if (configuration == null || (streams.isEmpty() && missingRanges.isEmpty())) {
       ticksWithoutSource = 0;
       return;
     }
     List.copyOf(streams).forEach(this::expireFetch);
-    selectedRanges = sources.selectRarestRanges(missingRanges);
-    ticksWithoutSource = selectedRanges.isEmpty() && streams.isEmpty() ? ticksWithoutSource + 1 : 0;
+    selectedRanges =
+        sources.selectRarestRanges(
+            OffsetRanges.subtractRanges(missingRanges, listRestrictedRanges(configuration)));
+    boolean hasNoSource =
+        selectedRanges.isEmpty()
+            && streams.isEmpty()
+            && listRestrictedRanges(configuration).isEmpty();
+    ticksWithoutSource = hasNoSource ? ticksWithoutSource + 1 : 0;
     sources.refreshSources(configuration, selectedRanges.isEmpty());
     if (!node.getStore().isDiskFull()) {
       assignStreams();
@@ -137,6 +148,8 @@ public final class RangeCopier {
   private CopyProgress.Blocker findBlocker() {
     if (configuration == null) {
       return CopyProgress.Blocker.NO_ROLE;
+    } else if (streams.isEmpty() && !listRestrictedRanges(configuration).isEmpty()) {
+      return CopyProgress.Blocker.RESTRICTED;
     } else if (ticksWithoutSource * NodeContext.TICK_NANOS >= SOURCE_TIMEOUT_NANOS) {
       return CopyProgress.Blocker.NO_SOURCE;
     } else if (node.getStore().isDiskFull()) {
@@ -147,6 +160,11 @@ public final class RangeCopier {
       return CopyProgress.Blocker.QUEUED;
     }
     return pacer.isCongested() ? CopyProgress.Blocker.PACED : CopyProgress.Blocker.NONE;
+  }
+
+  private List<OffsetRange> listRestrictedRanges(ChainConfiguration chain) {
+    return OffsetRanges.createRanges(
+        0, chain.repairs().getCopyStartOffset(node.getIdentity().nodeId()));
   }
 
   private void expireFetch(CopyStream stream) {

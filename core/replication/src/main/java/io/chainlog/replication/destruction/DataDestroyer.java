@@ -2,10 +2,12 @@ package io.chainlog.replication.destruction;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.DeletionOrder;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
@@ -119,14 +121,33 @@ public final class DataDestroyer {
   }
 
   /**
-   * Deletes the replica if the current configuration orders it and does not list this process.
+   * Executes the current configuration's order to this process, if the members have just confirmed
+   * the copies that its kind requires.
    *
    * @param beforeDeletion stops the users of {@code log}; runs only if the log is then deleted
    * @return whether the log was deleted
    */
-  public boolean executeDeletionOrder(LogStore log, Runnable beforeDeletion) {
+  public boolean executeDeletionOrder(
+      LogStore log, CopyConfirmations confirmations, int chainLength, Runnable beforeDeletion) {
     ChainConfiguration chain = configurations.apply(log.getLogId());
-    if (chain == null || isListed(chain) || !chain.deletions().contains(identity.storageId())) {
+    DeletionOrder order = chain == null ? null : chain.repairs().findDeletion(identity);
+    if (chain == null || order == null || isListed(chain)) {
+      return false;
+    }
+    int requiredCopyCount =
+        switch (order.kind()) {
+          case SURPLUS_REPLICA -> chainLength;
+          case PARTIAL_COPY -> 1;
+          case DIVERGED_REPLICA -> 0;
+        };
+    if (confirmations.countCopies(chain, order.belowOffset()) < requiredCopyCount) {
+      return false;
+    }
+    if (order.kind() == DeletionOrder.Kind.PARTIAL_COPY) {
+      discardPartialCopy(chain, log, Math.min(order.belowOffset(), log.getCommitOffset()));
+      return false;
+    }
+    if (log.getEndOffset() > order.belowOffset()) {
       return false;
     }
     beforeDeletion.run();
@@ -139,6 +160,15 @@ public final class DataDestroyer {
     if (tombstone.logIds().contains(log.getLogId())
         && configurations.apply(log.getLogId()) == null) {
       deleteLog(DestructionReason.TOPIC_DELETION, log.getEndPosition().epoch(), log);
+    }
+  }
+
+  private void discardPartialCopy(ChainConfiguration chain, LogStore log, long belowOffset) {
+    for (OffsetRange range :
+        OffsetRanges.subtractRanges(
+            OffsetRanges.createRanges(log.getStartOffset(), belowOffset), log.getMissingRanges())) {
+      recordEntries(DestructionReason.DELETION_ORDER, chain, range.fromOffset(), range.toOffset());
+      log.discardRange(range);
     }
   }
 

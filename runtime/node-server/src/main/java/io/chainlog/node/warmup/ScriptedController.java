@@ -7,6 +7,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.RepairOrders;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.control.ControlCodec;
@@ -94,7 +95,7 @@ public class ScriptedController implements AutoCloseable {
                         memberIds,
                         /* requiresLeaseWait= */ false,
                         /* trimOffset= */ 0,
-                        List.of()))
+                        RepairOrders.NONE))
             .toList();
     List<NodeDescriptor> nodes = polls.values().stream().map(Poll::node).toList();
     table =

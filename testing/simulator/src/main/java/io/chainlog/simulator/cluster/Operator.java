@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates the topic and watches the status. It runs a repair command only if the status names it:
  * {@code node declare-lost} for a destroyed machine, and {@code log accept-data-loss} if every
- * member of one epoch has lost its disk. The invariants allow no loss even then.
+ * member of one epoch has lost its disk. The invariants allow only the loss of ranges of which a
+ * fault destroyed every copy.
  */
 public final class Operator {
   public static final String TOPIC = "events";
@@ -31,10 +32,15 @@ public final class Operator {
   private @Nullable ClusterStatus status;
   private boolean repairsLogs = true;
   private boolean revertsMaintenance;
+  private boolean expectsDivergence;
 
   public Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
     cluster.getLoop().schedule(STATUS_INTERVAL_NANOS, this::requestStatus);
+  }
+
+  public void expectDivergence() {
+    expectsDivergence = true;
   }
 
   public void setRepairsLogs(boolean repairsLogs) {
@@ -97,13 +103,16 @@ public final class Operator {
       createTopic(received);
     }
     for (LogStatus log : received.logs()) {
-      if (log.otherReplicas().stream()
-          .anyMatch(replica -> replica.state() == LogStatus.ReplicaState.DIVERGED)) {
+      if (!expectsDivergence
+          && cluster.getChecker().getLog(log.logId()).getLostRanges().isEmpty()
+          && log.otherReplicas().stream()
+              .anyMatch(replica -> replica.state() == LogStatus.ReplicaState.DIVERGED)) {
         throw new AssertionError("a replica was told to truncate committed entries: " + log);
       }
       if (repairsLogs && !log.resolution().isEmpty()) {
         declareDestroyedNodesLost(log);
         acceptLossOfEpoch(log);
+        acceptLossOfRanges(log);
       }
     }
     if (revertsMaintenance) {
@@ -140,6 +149,16 @@ public final class Operator {
         || lost.members().stream().noneMatch(member -> cluster.runsOnSameDisk(member.identity()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
       sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), 0, false));
+    }
+  }
+
+  private void acceptLossOfRanges(LogStatus log) {
+    if (revertsMaintenance
+        && log.waitReason().contains("no node that is up has")
+        && cluster.getChecker().getLog(log.logId()).hasDestroyedRanges()
+        && areAllNodesUp()) {
+      cluster.countState(RareState.RANGE_GIVEN_UP);
+      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), Long.MAX_VALUE, false));
     }
   }
 

@@ -88,7 +88,7 @@ public final class ReplicaVerifier {
     boolean valid =
         result instanceof LookupResult.Found found
             ? found.entry().offset() == entry.offset()
-            : result instanceof LookupResult.Expired && entry.offset() < log.getTrimOffset();
+            : result instanceof LookupResult.Expired && log.isRemoved(entry);
     if (!valid) {
       throw new PromiseViolationError("P2", this + " finds " + result + " for " + entry);
     }

@@ -38,6 +38,10 @@ final class DamageBudget {
     return true;
   }
 
+  boolean hasNoCorruption() {
+    return corruptedNodes.isEmpty();
+  }
+
   void recordCorruption(SimulatedNode node) {
     corruptedNodes.add(node);
   }

@@ -1,9 +1,14 @@
 package io.chainlog.simulator.fault;
 
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.storage.LogStore;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,6 +91,55 @@ final class DiskDamage {
         timeline.stopNode(survivor, SimulatedNode::losePower);
       }
     }
+  }
+
+  /** Empties one member's disk, blocks its copy, and once it has rejoined empties the others. */
+  void loseCompleteMembersDuringCopy() {
+    // With several logs, these disks could be all copies of another log's end.
+    if (cluster.getChains().size() > 1 || !budget.isFullyRedundant()) {
+      return;
+    }
+    SimulatedNode survivor = loop.drawElement(cluster.getMembers(cluster.getChains().getFirst()));
+    Network.Rule copyBlocker =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                (_, to, message) ->
+                    to.equals(survivor.getName()) && message instanceof PeerMessage.FetchReply);
+    budget.recordDiskLoss(survivor);
+    diskImages.remove(survivor);
+    survivor.wipeDisk();
+    survivor.startProcess();
+    int faultPhase = timeline.getPhase();
+    loop.schedule(
+        EventLoop.convertMillis(random.nextInt(500, 2500)),
+        () -> {
+          cluster.getNetwork().removeRule(copyBlocker);
+          if (timeline.getPhase() == faultPhase) {
+            loseOtherMembers(survivor);
+          }
+        });
+  }
+
+  private void loseOtherMembers(SimulatedNode survivor) {
+    ChainConfiguration chain = cluster.getChains().getFirst();
+    NodeProcess process = survivor.findProcess();
+    LogStore replica =
+        process == null || chain.findMemberIndex(process.getIdentity()) < 0
+            ? null
+            : process.findReplica(chain.logId());
+    if (replica == null
+        || replica.getMissingRanges().isEmpty()
+        || replica.getDurablePosition().epoch() != chain.epoch()
+        || !replica.hasHighestRequestIds()
+        || !budget.hasNoCorruption()
+        || !budget.reserveDamage(survivor)) {
+      return;
+    }
+    cluster.getChecker().getLog(chain.logId()).recordDestruction(replica.getMissingRanges());
+    cluster.getMembers(chain).stream()
+        .filter(member -> !member.equals(survivor))
+        .forEach(member -> loseDisk(member, random.nextBoolean()));
   }
 
   private void rollBackDisk(SimulatedNode node) {

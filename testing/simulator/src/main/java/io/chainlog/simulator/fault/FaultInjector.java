@@ -161,6 +161,7 @@ public final class FaultInjector {
           failChain();
         }
       }
+      case COMPLETE_MEMBERS_LOST_DURING_COPY -> damage.loseCompleteMembersDuringCopy();
       case ALL_BUT_ONE_DISK_LOST -> damage.loseAllButOneDisk();
       case CONTROLLER_CRASH -> crashController(targets.drawController(), random.nextBoolean());
       case CONTROLLER_PAUSE -> {

@@ -12,6 +12,8 @@ final class FaultTimeline {
   private final long maxDurationNanos;
   private final List<Runnable> pendingUndos = new ArrayList<>();
 
+  private int phase;
+
   FaultTimeline(EventLoop loop) {
     this.loop = loop;
     this.maxDurationNanos = EventLoop.convertMillis(loop.drawLogUniform(300, 6_000));
@@ -38,7 +40,13 @@ final class FaultTimeline {
   }
 
   void undoAllFaults() {
+    phase++;
     pendingUndos.forEach(Runnable::run);
     pendingUndos.clear();
+  }
+
+  /** Returns the number of fault phases that have ended. */
+  int getPhase() {
+    return phase;
   }
 }

@@ -32,6 +32,7 @@ public final class InvariantChecker {
 
   private final Map<Integer, ReferenceLog> logs = new HashMap<>();
   private final CommitRequiresQuorum quorum;
+  private final PlannersReachFixedPoint fixedPoint;
   private final ClientOrderIsKept clientOrder = new ClientOrderIsKept();
   private final ReturningNodeCatchesUp catchUp = new ReturningNodeCatchesUp();
   private final List<Invariant> invariants;
@@ -39,6 +40,7 @@ public final class InvariantChecker {
 
   public InvariantChecker(EventLoop loop, int minChainLength, RareStateCounter rareStates) {
     this.rareStates = rareStates;
+    this.fixedPoint = new PlannersReachFixedPoint(loop);
     this.quorum = new CommitRequiresQuorum(loop, minChainLength);
     this.invariants =
         List.of(
@@ -72,6 +74,7 @@ public final class InvariantChecker {
   }
 
   public void recordTableUpdate(TableUpdate update) {
+    fixedPoint.checkUpdate(update);
     for (ChainConfiguration chain : update.chains()) {
       ReferenceLog log = getLog(chain.logId());
       catchUp.checkConfiguration(log, chain);

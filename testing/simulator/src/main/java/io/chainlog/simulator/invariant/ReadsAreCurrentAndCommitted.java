@@ -27,7 +27,7 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
                   && sent.request() instanceof Request.FindRequest query -> {
             CommittedEntry entry =
                 sent.log().findEntry(new RequestKey(query.clientId(), query.requestId()));
-            yield entry != null && entry.offset() < sent.log().getTrimOffset();
+            yield entry != null && sent.log().isRemoved(entry);
           }
           case Response.Refused refused ->
               refused.code() != ErrorCode.OFFSET_OUT_OF_RANGE || isPastEnd(sent);

@@ -2,6 +2,8 @@ package io.chainlog.simulator.invariant;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +24,8 @@ public final class ReferenceLog {
   private final Map<LogPosition, RecordBatch> replicatedBatches = new HashMap<>();
   private final TreeMap<Long, ChainConfiguration> configurations = new TreeMap<>();
   private long trimOffset;
+  private List<OffsetRange> destroyedRanges = List.of();
+  private List<OffsetRange> lostRanges = List.of();
 
   ReferenceLog(int logId) {
     this.logId = logId;
@@ -38,6 +42,29 @@ public final class ReferenceLog {
   /** Returns the highest trim offset that a controller has published. */
   public long getTrimOffset() {
     return trimOffset;
+  }
+
+  /** Records that a fault may have destroyed every copy of {@code ranges}. */
+  public void recordDestruction(List<OffsetRange> ranges) {
+    destroyedRanges = OffsetRanges.mergeRanges(destroyedRanges, ranges);
+  }
+
+  public boolean hasDestroyedRanges() {
+    return !destroyedRanges.isEmpty();
+  }
+
+  /** Returns the offsets that an operator has given up. */
+  public List<OffsetRange> getLostRanges() {
+    return lostRanges;
+  }
+
+  public @Nullable OffsetRange findLostRange(long offset) {
+    return OffsetRanges.findRange(lostRanges, offset);
+  }
+
+  /** Returns whether the entry was trimmed or given up. */
+  public boolean isRemoved(CommittedEntry entry) {
+    return entry.offset() < trimOffset || findLostRange(entry.offset()) != null;
   }
 
   public CommittedEntry getEntry(long offset) {
@@ -61,6 +88,10 @@ public final class ReferenceLog {
 
   /** Returns whether the committed entries include exactly {@code batch}. */
   public boolean containsBatch(RecordBatch batch) {
+    if (batch.isGap()) {
+      OffsetRange lost = findLostRange(batch.getFirstOffset());
+      return lost != null && batch.getEndOffset() <= lost.toOffset();
+    }
     return batch.getFirstOffset() < getCommitOffset()
         && getEntry(batch.getFirstOffset()).batch().equals(batch);
   }
@@ -77,6 +108,15 @@ public final class ReferenceLog {
   void addConfiguration(ChainConfiguration configuration) {
     configurations.put(configuration.epoch(), configuration);
     trimOffset = Math.max(trimOffset, configuration.trimOffset());
+    lostRanges = OffsetRanges.mergeRanges(lostRanges, configuration.repairs().lostRanges());
+    List<OffsetRange> intactRanges =
+        OffsetRanges.subtractRanges(
+            lostRanges,
+            OffsetRanges.mergeRanges(destroyedRanges, OffsetRanges.createRanges(0, trimOffset)));
+    if (!intactRanges.isEmpty()) {
+      throw new PromiseViolationError(
+          "P1", "logId=%d gave up the intact %s".formatted(logId, intactRanges));
+    }
   }
 
   /** Returns the batch that was replicated earlier at the same epoch and offset. */

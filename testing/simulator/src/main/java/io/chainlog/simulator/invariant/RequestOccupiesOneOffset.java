@@ -34,7 +34,7 @@ final class RequestOccupiesOneOffset extends Invariant {
           original);
     } else if (refused.code() == ErrorCode.REQUEST_EXPIRED) {
       requireThat(
-          original != null && original.offset() < log.getTrimOffset(),
+          original != null && log.isRemoved(original),
           "%s refused %s as expired with trimOffset=%d and original=%s",
           node,
           key,

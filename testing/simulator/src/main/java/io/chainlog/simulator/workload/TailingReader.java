@@ -6,6 +6,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.core.ClientCore;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.simulator.cluster.Operator;
@@ -54,7 +55,12 @@ final class TailingReader implements SubscriptionListener {
 
   @Override
   public void handleError(ChainlogException error) {
-    if (error.getErrorCode() == ErrorCode.OFFSET_TRIMMED && nextOffset < log.getTrimOffset()) {
+    OffsetRange lost = log.findLostRange(nextOffset);
+    if (error.getErrorCode() == ErrorCode.OFFSET_LOST && lost != null) {
+      nextOffset = lost.toOffset();
+      cluster.getLoop().schedule(0, this::startReading);
+    } else if (error.getErrorCode() == ErrorCode.OFFSET_TRIMMED
+        && nextOffset < log.getTrimOffset()) {
       nextOffset = log.getTrimOffset();
       cluster.getLoop().schedule(0, this::startReading);
     } else {

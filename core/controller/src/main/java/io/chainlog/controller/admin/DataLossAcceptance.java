@@ -1,0 +1,106 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.CoverageRule;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.RecoveryPlanner;
+import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Plans {@link AdminRequest.AcceptDataLoss}. A log whose end is known gives up only ranges. Any
+ * other first resumes from its longest replica, whatever ranges that lacks.
+ */
+final class DataLossAcceptance {
+  private DataLossAcceptance() {}
+
+  static AdminOutcome acceptDataLoss(
+      AdminRequest.AcceptDataLoss request, ChainView view, Placement placement) {
+    var recovery = new RecoveryPlanner(view);
+    if (view.log().isFenced()
+        && view.log().referencePosition() == null
+        && !(recovery.evaluateAllReports() instanceof CoverageRule.Covered)) {
+      return resumeFromLongestReplica(request, view, recovery, placement);
+    }
+    LostRanges lost = LostRanges.findLostRanges(view);
+    if (lost.isEmpty()) {
+      throw AdminException.rejectState(
+          "log %s does not wait for data; if all its members are gone, declare them lost first"
+              .formatted(view.log().formatName()));
+    }
+
+    LogRecord log =
+        view.log().editLog().acceptLostRanges(lost.ranges(), lost.idRanges()).buildLog();
+    return AdminOutcome.createResult(
+        request.preview(),
+        List.of(new Change.PutLog(log, null)),
+        DataLossEffects.listRangeEffects(view, view.getRegisteredMembers().getFirst(), lost));
+  }
+
+  private static AdminOutcome resumeFromLongestReplica(
+      AdminRequest.AcceptDataLoss request,
+      ChainView view,
+      RecoveryPlanner recovery,
+      Placement placement) {
+    ReplicaView survivor = recovery.findLongestReplica();
+    LogPosition position = survivor == null ? LogPosition.ZERO : recovery.getPosition(survivor);
+    if (position.offset() < request.minResumeOffset()) {
+      throw AdminException.rejectState(
+          "log %s would now resume at offset %d, %s; repeat the preview"
+              .formatted(
+                  view.log().formatName(),
+                  position.offset(),
+                  request.minResumeOffset() == Long.MAX_VALUE
+                      ? "and no resume offset was accepted"
+                      : "below the accepted offset " + request.minResumeOffset()));
+    }
+    NodeIdentity identity =
+        survivor == null ? findEmptyNode(view, placement) : survivor.getIdentity();
+    LostRanges lost =
+        survivor == null ? LostRanges.NONE : LostRanges.findLostRanges(view, survivor);
+
+    var effects = new ArrayList<>(DataLossEffects.listEffects(view, identity.nodeId(), position));
+    if (survivor != null) {
+      effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
+    }
+    LogRecord log =
+        view.log()
+            .editLog()
+            .resetToReplica(new ChainMember(identity, ChainMember.State.SYNCING), position)
+            .acceptLostRanges(lost.ranges(), lost.idRanges())
+            .buildLog();
+    var cause =
+        new Change.Cause(
+            Reconfiguration.Kind.FENCE,
+            List.of(),
+            "an operator accepted data loss: " + effects.getFirst());
+    long commitOffset = Math.min(position.offset(), view.recordedCommitOffset());
+    return AdminOutcome.createResult(
+        request.preview(),
+        List.of(
+            new Change.PutLog(log, cause),
+            new Change.ResetCommitOffset(view.getChain().logId(), commitOffset)),
+        effects);
+  }
+
+  private static NodeIdentity findEmptyNode(ChainView view, Placement placement) {
+    return placement.getNodes().stream()
+        .filter(node -> node.isAvailable() && !view.replicas().containsKey(node.getId()))
+        .map(NodeView::getIdentity)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                AdminException.rejectState(
+                    "log %s can resume only on a node that is up and has no replica of it; add a node"
+                        .formatted(view.log().formatName())));
+  }
+}

@@ -1,0 +1,103 @@
+package io.chainlog.controller.planning;
+
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.controller.state.CopyTarget;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The nodes' free disk space minus the reservations of copies, during one round of decisions. */
+public final class SpaceLedger {
+  /** Frames, batch indexes, and dead bytes that wait for compaction. */
+  private static final double OVERHEAD_RATIO = 0.05;
+
+  /** The request index, including the space that its merges need. */
+  private static final int INDEX_BYTES_PER_ENTRY = 32;
+
+  /** A low estimate, from which the log's growth during a copy follows. */
+  private static final double COPY_BYTES_PER_SECOND = 100e6;
+
+  private final NodeLoads loads;
+
+  /** The reserved bytes that are not written yet, by node id. */
+  private final Map<String, Long> pendingBytes = new HashMap<>();
+
+  private final Map<String, Long> storedBytes = new HashMap<>();
+
+  SpaceLedger(NodeLoads loads) {
+    this.loads = loads;
+  }
+
+  /** Returns the space that the rest of a copy needs, with indexes and the log's growth. */
+  public static long estimateRequiredBytes(ChainView view, ReplicaView replica) {
+    long copyBytes = view.estimateBytesToCopy(replica);
+    if (copyBytes == 0) {
+      return 0;
+    }
+    long logBytes = view.getLogBytes();
+    double entriesPerByte =
+        (double) Math.max(0, view.getCommitOffset() - view.getChain().trimOffset())
+            / (double) logBytes;
+    // Offsets that were given up occupy no bytes.
+    double indexRatio = Math.min(1, INDEX_BYTES_PER_ENTRY * entriesPerByte);
+    long growthBytes =
+        (long)
+            ((double) copyBytes / COPY_BYTES_PER_SECOND * (double) view.getAppendBytesPerSecond());
+    if (view.topic().retentionBytes() > 0) {
+      growthBytes = Math.clamp(view.topic().retentionBytes() - logBytes, 0, growthBytes);
+    }
+    return (long) ((double) copyBytes * (1 + OVERHEAD_RATIO + indexRatio)) + growthBytes;
+  }
+
+  /** Returns the bytes that the node lacks for its copy, or 0 if the copy fits. */
+  public long computeMissingBytes(ChainView view, ReplicaView replica) {
+    return Math.max(0, estimateRequiredBytes(view, replica) - getAvailableBytes(view, replica));
+  }
+
+  boolean fitsCopy(ChainView view, ReplicaView replica) {
+    return computeMissingBytes(view, replica) == 0;
+  }
+
+  /** Returns the node's free bytes that no other log has reserved. */
+  long getAvailableBytes(ChainView view, ReplicaView replica) {
+    long otherBytes = getPendingBytes(replica.node()) - getOwnPendingBytes(view, replica);
+    return Math.max(0, replica.node().getFreeDiskBytes() - otherBytes);
+  }
+
+  /** Returns the bytes that the node's replicas have stored or reserved. */
+  long getUsedBytes(NodeView node) {
+    return getPendingBytes(node)
+        + storedBytes.computeIfAbsent(
+            node.getId(),
+            _ ->
+                node.poll() == null
+                    ? 0
+                    : node.poll().replicas().stream().mapToLong(ReplicaReport::storedBytes).sum());
+  }
+
+  /** Counts a decision of this round that sets the replica's reservation to {@code byteCount}. */
+  void recordReservation(ChainView view, ReplicaView replica, long byteCount) {
+    long addedBytes =
+        Math.max(0, byteCount - replica.getStoredBytes()) - getOwnPendingBytes(view, replica);
+    pendingBytes.put(replica.getId(), getPendingBytes(replica.node()) + addedBytes);
+  }
+
+  private static long getOwnPendingBytes(ChainView view, ReplicaView replica) {
+    CopyTarget target = view.log().findCopyTarget(replica.getIdentity());
+    return target == null ? 0 : Math.max(0, target.reservedBytes() - replica.getStoredBytes());
+  }
+
+  private long getPendingBytes(NodeView node) {
+    return pendingBytes.computeIfAbsent(node.getId(), _ -> computePendingBytes(node));
+  }
+
+  private long computePendingBytes(NodeView node) {
+    Map<Integer, Long> reservations = loads.getReservations(node.getId());
+    long byteCount = reservations.values().stream().mapToLong(Long::longValue).sum();
+    if (byteCount > 0 && node.poll() != null) {
+      for (ReplicaReport report : node.poll().replicas()) {
+        byteCount -= Math.min(report.storedBytes(), reservations.getOrDefault(report.logId(), 0L));
+      }
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,160 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.LogStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Repairs and moves on disks that hold few logs. */
+class RepairSchedulingTest {
+  private static final long LOG_BYTES = 40L << 30;
+  private static final long DISK_BYTES = LOG_BYTES * 3 / 2;
+
+  private static ModelCluster startCluster(int nodeCount, int logCount) {
+    var cluster = ModelCluster.startCluster(nodeCount, logCount, LOG_BYTES);
+    cluster.nodes.forEach(node -> node.capacityBytes = DISK_BYTES);
+    cluster.runFor(500);
+    return cluster;
+  }
+
+  private static ModelNode getMember(ModelCluster cluster, int log, int index) {
+    return cluster.getNode(cluster.getStatus().logs().get(log).members().get(index).node());
+  }
+
+  @Test
+  void repairsOneOfTwoLogsOnOneSpareAndReportsTheMissingSpace() {
+    var cluster = startCluster(7, 2);
+    List.of(getMember(cluster, 0, 2), getMember(cluster, 1, 2)).forEach(ModelNode::killProcess);
+    cluster.runFor(120_000);
+
+    List<LogStatus> logs = cluster.getStatus().logs();
+    assertThat(logs)
+        .extracting(LogStatus::state)
+        .containsExactlyInAnyOrder(LogStatus.State.WHOLE, LogStatus.State.SHORT);
+    assertThat(logs).anyMatch(log -> log.waitReason().matches(".*lacks 236\\d{8} bytes"));
+    assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
+
+    cluster.addNode().capacityBytes = DISK_BYTES;
+    cluster.waitUntilWhole(60_000);
+  }
+
+  @Test
+  void commitsOnNodeWithoutSpaceAndCopiesNothingThere() {
+    var cluster = startCluster(6, 2);
+    List.of(getMember(cluster, 0, 1), getMember(cluster, 0, 2)).forEach(ModelNode::killProcess);
+    cluster.runFor(120_000);
+
+    assertThat(cluster.getStatus().logs())
+        .extracting(LogStatus::state)
+        .containsExactly(LogStatus.State.SHORT, LogStatus.State.WHOLE);
+    assertThat(cluster.copiedBytes).isZero();
+
+    cluster.addNode().capacityBytes = DISK_BYTES;
+    cluster.addNode().capacityBytes = DISK_BYTES;
+    cluster.waitUntilWhole(60_000);
+    assertThat(cluster.copiedBytes).isEqualTo(2 * LOG_BYTES);
+  }
+
+  @Test
+  void refusesAppendsBeforeTheyFillTheDiskOfAnotherLog() {
+    var cluster = startCluster(6, 2);
+    ModelNode head = getMember(cluster, 0, 0);
+    List.of(getMember(cluster, 0, 1), getMember(cluster, 0, 2)).forEach(ModelNode::killProcess);
+    for (int second = 0; second < 100; second++) {
+      cluster.runFor(1000);
+      if (!head.chains.get(0).repairs().outOfSpace()) {
+        getMember(cluster, 0, 1).replicas.get(0).storedBytes += LOG_BYTES / 100;
+      }
+    }
+
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WAITING);
+    assertThat(cluster.getLog().resolution()).contains("add a node with");
+    assertThat(cluster.nodes).allMatch(node -> node.getFreeBytes() > LOG_BYTES / 3);
+  }
+
+  @Test
+  void keepsTargetThroughItsRestart() {
+    var cluster = startCluster(6, 1);
+    cluster.getMember(2).killProcess();
+    cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES * 2 / 5);
+    ModelNode target = cluster.getMember(2);
+    target.killProcess();
+    cluster.runFor(5_000);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(10_000);
+    assertThat(cluster.getMemberIds()).hasSize(3);
+    target.startProcess();
+    cluster.waitUntilWhole(60_000);
+
+    assertThat(cluster.getMemberIds()).contains(target.id);
+    assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
+  }
+
+  @Test
+  void stopsCopyWhoseSpaceAnotherProgramTakes() {
+    var cluster = startCluster(4, 1);
+    ModelNode spare = cluster.getSpare();
+    cluster.getMember(2).killProcess();
+    cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES / 10);
+    spare.capacityBytes = LOG_BYTES / 2;
+    cluster.runFor(60_000);
+    assertThat(spare.getFreeBytes()).isGreaterThan(LOG_BYTES / 3);
+
+    spare.capacityBytes = DISK_BYTES;
+    cluster.waitUntilWhole(60_000);
+  }
+
+  @Test
+  void movesNoReplicaToDiskThatItWouldNearlyFill() {
+    var cluster = ModelCluster.startCluster(3, 4, LOG_BYTES);
+    ModelNode smallNode = cluster.addNode();
+    smallNode.capacityBytes = LOG_BYTES * 5 / 2;
+    cluster.runFor(15_000);
+    cluster.sendAdmin(new AdminRequest.Rebalance(false));
+    cluster.runFor(200_000);
+
+    assertThat(smallNode.replicas).hasSize(1);
+    assertThat(cluster.getStatus().whole()).isTrue();
+  }
+
+  @Test
+  void restoresDistinctRacksAfterRackReturns() {
+    var cluster = new ModelCluster(0);
+    for (int index = 0; index < 6; index++) {
+      cluster.addNode().rack = "rack" + index % 3;
+    }
+    cluster.runFor(500);
+    cluster.createTopic(8);
+    List<ModelNode> rackNodes =
+        cluster.nodes.stream().filter(node -> node.rack.equals("rack0")).toList();
+    rackNodes.forEach(ModelNode::killProcess);
+    cluster.runFor(10_000);
+    assertThat(cluster.getStatus().whole()).isTrue();
+    rackNodes.forEach(ModelNode::wipeDisk);
+    rackNodes.forEach(ModelNode::startProcess);
+    cluster.runFor(40_000);
+
+    for (LogStatus log : cluster.getStatus().logs()) {
+      assertThat(log.members())
+          .extracting(member -> cluster.getNode(member.node()).rack)
+          .containsExactlyInAnyOrder("rack0", "rack1", "rack2");
+    }
+  }
+
+  @Test
+  void deletesDrainedReplicaAlthoughEpochsKeepChanging() {
+    var cluster = ModelCluster.startCluster(4, 1, 1 << 20);
+    ModelNode drained = cluster.getMember(2);
+    ModelNode restarting = cluster.getMember(1);
+    cluster.sendAdmin(new AdminRequest.DrainNode(drained.id, false));
+    for (int round = 0; round < 3; round++) {
+      restarting.killProcess();
+      restarting.startProcess();
+      cluster.runFor(8_000);
+    }
+
+    assertThat(drained.replicas).isEmpty();
+  }
+}

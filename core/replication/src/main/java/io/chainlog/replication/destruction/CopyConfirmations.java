@@ -1,0 +1,102 @@
+package io.chainlog.replication.destruction;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.replication.copy.HistoryComparison;
+import io.chainlog.storage.LogStore;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Asks the members whether they hold the entries that this replica was ordered to delete. Only
+ * active members of the replica's epoch confirm, and those delete nothing, so any number of holders
+ * may execute orders at once.
+ */
+public final class CopyConfirmations {
+  private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /**
+   * Counts from the query, so that a delayed reply or a pause makes no confirmation look recent.
+   */
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final LogStore log;
+  private final LongSupplier clock;
+  private final BiConsumer<NodeIdentity, PeerMessage> sender;
+  private final Map<NodeIdentity, PeerMessage.RangeReport> reports = new HashMap<>();
+  private long lastQueryNanos;
+
+  /** The commit offset in all queries since {@code firstQueryNanos}. */
+  private long queriedOffset = -1;
+
+  private long firstQueryNanos;
+
+  public CopyConfirmations(
+      LogStore log, LongSupplier clock, BiConsumer<NodeIdentity, PeerMessage> sender) {
+    this.log = log;
+    this.clock = clock;
+    this.sender = sender;
+    this.lastQueryNanos = clock.getAsLong() - QUERY_INTERVAL_NANOS;
+  }
+
+  /** Queries the members, at a limited rate. */
+  public void requestConfirmations(ChainConfiguration chain) {
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - lastQueryNanos >= QUERY_INTERVAL_NANOS) {
+      lastQueryNanos = nowNanos;
+      if (queriedOffset != log.getCommitOffset()) {
+        queriedOffset = log.getCommitOffset();
+        firstQueryNanos = nowNanos;
+      }
+      var query =
+          new PeerMessage.RangeQuery(
+              log.getLogId(),
+              chain.epoch(),
+              nowNanos,
+              HistoryComparison.getPositionAt(log, log.getCommitOffset()));
+      chain.members().forEach(member -> sender.accept(member.identity(), query));
+    }
+  }
+
+  public void recordReport(NodeIdentity member, PeerMessage.RangeReport report) {
+    reports.merge(member, report, (old, next) -> next.queryId() - old.queryId() >= 0 ? next : old);
+  }
+
+  /** Returns whether an active member's history lacks an entry that this replica has committed. */
+  public boolean provesDivergence(ChainConfiguration chain) {
+    return listCurrentReports(chain)
+        .anyMatch(report -> report.commonOffset() < log.getCommitOffset());
+  }
+
+  /** Counts the members that durably hold all that this replica has committed below the offset. */
+  long countCopies(ChainConfiguration chain, long belowOffset) {
+    return listCurrentReports(chain)
+        .filter(report -> report.commonOffset() >= log.getCommitOffset())
+        .filter(
+            report ->
+                report.contiguousOffset()
+                    >= Math.min(
+                        belowOffset,
+                        Math.max(log.getCommitOffset(), report.commitPosition().offset())))
+        .count();
+  }
+
+  private Stream<PeerMessage.RangeReport> listCurrentReports(ChainConfiguration chain) {
+    long nowNanos = clock.getAsLong();
+    reports
+        .values()
+        .removeIf(
+            report ->
+                report.epoch() != chain.epoch()
+                    || queriedOffset != log.getCommitOffset()
+                    || report.queryId() - firstQueryNanos < 0
+                    || nowNanos - report.queryId() > MAX_AGE_NANOS);
+    return reports.values().stream()
+        .filter(report -> report.contiguousOffset() != PeerMessage.NO_OFFSET);
+  }
+}

@@ -1,0 +1,43 @@
+package io.chainlog.cluster;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The orders to a log's holders that concern stored entries and not the chain's order.
+ *
+ * @param lostRanges committed offsets that an operator gave up, until every member has gaps for
+ *     them
+ * @param outOfSpace whether a member has used all the space that its node can spare, so that the
+ *     head refuses appends
+ */
+public record RepairOrders(
+    @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
+    @JsonProperty(defaultValue = "[]") List<OffsetRange> lostRanges,
+    @JsonProperty(defaultValue = "[]") List<CopyRestriction> copyRestrictions,
+    @JsonProperty(defaultValue = "false") boolean outOfSpace) {
+  public static final RepairOrders NONE = new RepairOrders(List.of(), List.of(), List.of(), false);
+
+  /** The node copies no entry below {@code fromOffset}. */
+  public record CopyRestriction(String nodeId, long fromOffset) {}
+
+  public @Nullable DeletionOrder findDeletion(NodeIdentity target) {
+    for (DeletionOrder order : deletions) {
+      if (order.target().equals(target)) {
+        return order;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the lowest offset that the node may copy. */
+  public long getCopyStartOffset(String nodeId) {
+    for (CopyRestriction restriction : copyRestrictions) {
+      if (restriction.nodeId().equals(nodeId)) {
+        return restriction.fromOffset();
+      }
+    }
+    return 0;
+  }
+}

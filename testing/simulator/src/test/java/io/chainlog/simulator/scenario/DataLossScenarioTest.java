@@ -1,0 +1,262 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.NodeProcess;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Ranges without an intact copy, and deletion orders whose reason has ended. */
+class DataLossScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void givesUpOnlyTheRangeThatNoHolderHas() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    long joinOffset = getReplica(nodeD).getMissingRanges().getLast().toOffset();
+    long lateRequestId = createRequestId();
+    long lateOffset = appendEntry(lateRequestId);
+    loseCompleteMembers();
+    nodeC.startProcess();
+    var lost = new OffsetRange(3, joinOffset);
+    waitForLostRange(lost);
+
+    assertThat(acceptLoss(0, true).toString()).contains("offsets 3 to " + (joinOffset - 1));
+    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
+    assertRecovery();
+
+    assertThat(log.getLostRanges()).containsExactly(lost);
+    assertThat(appendEntry(lateRequestId)).isEqualTo(lateOffset);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    assertRecovery();
+    for (SimulatedNode member : getMembers()) {
+      assertThat(((Response.Entries) readEntries(member, 0)).batches().getLast().getEndOffset())
+          .isEqualTo(3);
+      assertThat(readEntries(member, 4).toString())
+          .contains("OFFSET_LOST", "offsets 3 to " + (joinOffset - 1));
+      assertThat(readEntries(member, joinOffset)).isInstanceOf(Response.Entries.class);
+    }
+    assertThat(waitForResponse(sendAppend(getMembers().getFirst(), 4)).toString())
+        .contains("REQUEST_EXPIRED");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsReturningReplicaThatHoldsRangeWhichWasGivenUp() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
+    loseCompleteMembers();
+    waitForLostRange(lost);
+    assertThat(acceptLoss(lost.countEntries(), false).toString())
+        .contains(nodeC.getName() + " is not up");
+    waitUntil("the chain is whole", operator::areChainsWhole);
+
+    nodeC.startProcess();
+    runFor(70_000);
+
+    assertThat(getReplica(nodeC).getEndOffset()).isEqualTo(3);
+    assertThat(operator.getLogs().getFirst().otherReplicas().toString()).contains("DIVERGED");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void ignoresDeletionOrderThatArrivesAfterTheMembersLostTheirDisks() {
+    orderDeletionOnTail();
+    nodeC.pauseProcess();
+    runFor(50);
+    List<SimulatedNode> members = getMembers();
+    members.forEach(SimulatedNode::wipeDisk);
+    isolateFromControllers(nodeC);
+    nodeC.resumeProcess();
+    runFor(5_000);
+
+    assertThat(nodeC.getProcess().getCore().getTable().findChain(LOG_ID).repairs().deletions())
+        .isNotEmpty();
+    assertThat(getReplica(nodeC).getEndOffset()).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesFromDrainedNodeThatStoppedJustBeforeItsDeletionOrder() {
+    orderDeletionOnTail();
+    nodeC.crashProcess();
+    getMembers().forEach(SimulatedNode::wipeDisk);
+    nodeC.startProcess();
+    runFor(15_000);
+
+    assertThat(getReplica(nodeC).getEndOffset()).isEqualTo(3);
+    operator.setRepairsLogs(true);
+    operator.setRevertsMaintenance(true);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void deletesSurplusReplicaOnlyAfterEveryMemberConfirmsItsCopy() {
+    orderDeletionOnTail();
+    Network.Rule rule =
+        network.dropMessages(
+            (from, _, message) ->
+                from.equals(nodeB.getName()) && message instanceof PeerMessage.RangeReport);
+    runFor(5_000);
+    assertThat(getReplica(nodeC)).isNotNull();
+
+    network.removeRule(rule);
+    waitUntil("C has deleted its replica", () -> getReplica(nodeC) == null);
+    waitUntil("the order has ended", () -> getChain().repairs().deletions().isEmpty());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void stopsPlanningWhileAllMembersAreDown() {
+    startChain(3);
+    for (int count = 0; count < 5; count++) {
+      cluster.addNode();
+    }
+    runFor(1_000);
+    getMembers().forEach(SimulatedNode::crashProcess);
+    runFor(15_000);
+    ChainConfiguration chain = getChain();
+
+    assertThat(loop.runUntil(() -> !getChain().equals(chain), EventLoop.convertMillis(15_000)))
+        .isFalse();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsOrderedReplicaWhoseHistoryTheMembersLack() {
+    orderDeletionOnTail();
+    operator.expectDivergence();
+    dropMessagesTo(nodeC, PeerMessage.RangeReport.class);
+    network.dropMessages(
+        (_, to, message) -> {
+          if (message instanceof PeerMessage.RangeQuery query) {
+            reportOtherHistory(cluster.getNode(to), nodeC, query.queryId());
+          }
+          return false;
+        });
+    runFor(5_000);
+    network.healNetwork();
+    runFor(15_000);
+
+    assertThat(getReplica(nodeC).getEndOffset()).isEqualTo(3);
+    assertThat(operator.getLogs().getFirst().otherReplicas().toString()).contains("DIVERGED");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void importsNoStartOffsetOfAnotherHistory() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    reportOtherHistory(nodeB, nodeD, 0);
+    runFor(1_000);
+
+    assertThat(getReplica(nodeD).getStartOffset()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void copiesRangeWithFewestHoldersFirst() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    nodeC.startProcess();
+    dropMessagesTo(nodeC, PeerMessage.FetchReply.class);
+    dropMessagesTo(nodeD, PeerMessage.RangeReport.class);
+    runFor(12_000);
+    network.healNetwork();
+    var offsets = new ArrayList<Long>();
+    network.dropMessages(
+        (from, _, message) -> {
+          if (from.equals(nodeD.getName()) && message instanceof PeerMessage.Fetch fetch) {
+            offsets.add(fetch.fromOffset());
+          }
+          return false;
+        });
+    waitUntil("D has copied the log", () -> getReplica(nodeD).getMissingRanges().isEmpty());
+
+    assertThat(offsets).startsWith(3L).endsWith(0L);
+  }
+
+  /** Delivers the report of an active member whose entries all have an unknown epoch. */
+  private void reportOtherHistory(SimulatedNode sender, SimulatedNode receiver, long queryId) {
+    var position = new LogPosition(1_000, 90);
+    var report =
+        new PeerMessage.RangeReport(
+            LOG_ID,
+            getChain().epoch(),
+            queryId,
+            0,
+            50,
+            position,
+            position,
+            position.epoch(),
+            List.of(),
+            false,
+            position.offset());
+    NodeProcess process = receiver.getProcess();
+    loop.schedule(
+        0,
+        () ->
+            process.submitTask(
+                () ->
+                    process
+                        .getCore()
+                        .handlePeerMessage(sender.getProcess().getIdentity(), report)));
+  }
+
+  private void orderDeletionOnTail() {
+    startChain(3);
+    cluster.addNode();
+    operator.sendRequest(new AdminRequest.DrainNode(nodeC.getName(), false));
+    waitUntil("C is ordered to delete", () -> !getChain().repairs().deletions().isEmpty());
+  }
+
+  /** Stops C with three entries, and returns its replacement, which has copied nothing. */
+  private SimulatedNode replaceTailWithoutCopy() {
+    startChain(3);
+    runFor(3_000);
+    nodeC.crashProcess();
+    appendPastCache();
+    SimulatedNode nodeD = cluster.addNode();
+    dropMessagesTo(nodeD, PeerMessage.FetchReply.class);
+    waitUntil("D is a member", () -> isListedAs(nodeD, ChainMember.State.SYNCING));
+    appendEntries(5);
+    runFor(1_000);
+    return nodeD;
+  }
+
+  private void loseCompleteMembers() {
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      node.wipeDisk();
+      node.startProcess();
+    }
+    runFor(100);
+    network.healNetwork();
+  }
+
+  private void waitForLostRange(OffsetRange range) {
+    log.recordDestruction(List.of(range));
+    String reason = "intact copy of offsets " + OffsetRanges.formatRanges(List.of(range));
+    waitUntil(
+        "status names the range",
+        () -> operator.getLogs().getFirst().waitReason().endsWith(reason));
+    runFor(3_000);
+  }
+
+  private AdminResponse acceptLoss(long maxLostEntries, boolean preview) {
+    var responses = new ArrayList<AdminResponse>();
+    operator.sendRequest(
+        new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, Long.MAX_VALUE, preview),
+        responses::add);
+    waitUntil("an answer for " + maxLostEntries, () -> !responses.isEmpty());
+    return responses.getFirst();
+  }
+
+  private Response readEntries(SimulatedNode node, long fromOffset) {
+    return waitForResponse(
+        client.sendRequest(node, id -> new Request.Read(id, LOG_ID, fromOffset, 1000, 1 << 20)));
+  }
+}
