@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  * <pre>
  *  0  i32 next row of the bucket     20  i32 address of the free ranges, or 0
  *  4  i32 hash                       24  i64 highest id
- *  8  i32 index id                   32  i64 latest id
+ *  8  i32 index id                   32  i64 latest other id
  * 12  i32 version                    40  u8  miss count
  * 16  i32 row number                 41  u8  client id length, then the client id
  * </pre>
@@ -149,6 +149,17 @@ final class ClientCache {
       isLatest |= requestId == getLong(ranges + index + ADVANCING_ID);
     }
     return isLatest;
+  }
+
+  /** Records a committed id and returns true, if it is the highest of a row with {@code version}. */
+  boolean commitHighestId(int row, int version, long requestId) {
+    byte[] chunk = getChunk(row);
+    int start = row & CHUNK_MASK;
+    if (BigEndian.getInt(chunk, start + VERSION) != version || BigEndian.getLong(chunk, start + HIGHEST_ID) >= requestId) {
+      return false;
+    }
+    BigEndian.putLong(chunk, start + HIGHEST_ID, requestId);
+    return true;
   }
 
   /** Records a committed id, and returns what {@link #isFreeId} returned for it before. */

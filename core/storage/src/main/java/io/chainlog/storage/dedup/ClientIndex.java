@@ -115,7 +115,7 @@ public final class ClientIndex {
    * client's ids, although {@link #requestPrefetch} can prevent that.
    */
   public boolean addId(LogClients clients, int row, int clientIdLength, long requestId) {
-    activeIds.addId(row, clientIdLength, requestId);
+    activeIds.addId(row, clientIdLength, requestId);if (cache.commitHighestId(row, clients.cacheVersion, requestId)) { return false; }
     boolean isLoaded = cache.getVersion(row) == clients.cacheVersion;
     boolean isRising = requestId > cache.getLatestId(row);
     boolean wasFree = cache.commitId(row, requestId);

@@ -18,6 +18,9 @@ public final class HintTable {
   private int slotBits;
   private int hintCount;
 
+/** Keeps the compiler from removing the prefetching reads. */
+@SuppressWarnings("unused") private long prefetchedSum;
+
   HintTable(int expectedHintCount) {
     slotBits = MIN_SLOT_BITS;
     while (expectedHintCount > getMaxHintCount()) {
@@ -30,7 +33,20 @@ public final class HintTable {
     return hintCount;
   }
 
-  void addHint(long key, long offset) {
+  /** Adds the first {@code count} pairs of a key and an offset. */
+  void addHints(long[] pairs, int count) {
+    // These reads are independent, so the processor overlaps their cache misses.
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += slots[getHomeIndex(pairs[2 * index]) + 1];
+    }
+    prefetchedSum = sum;
+    for (int index = 0; index < count; index++) {
+      addHint(pairs[2 * index], pairs[2 * index + 1]);
+    }
+  }
+
+  private void addHint(long key, long offset) {
     int index = getHomeIndex(key);
     for (; slots[index + 1] != 0; index += 2) {
       if (slots[index] == key && slots[index + 1] == offset + 1) {

@@ -1,5 +1,9 @@
 package io.chainlog.storage.dedup;
 
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +13,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The request ids that were added between two checkpoints, as one splay tree of disjoint ranges for
+ * The request ids that were added between two checkpoints, as one splay tree of ranges for
  * each row of a {@link ClientCache}. A rising id changes only the root, and an id in any other
  * order takes logarithmic amortized time.
  */
@@ -64,6 +68,10 @@ final class RecentIds {
     if (rowNumber >= roots.length) {
       roots = Arrays.copyOf(roots, 2 * rowNumber);
     }
+    if (roots[rowNumber] != NO_NODE && requestId - 1 == getLastId(roots[rowNumber])) {
+      ids[2 * roots[rowNumber] + 1] = requestId;
+      return;
+    }
     int root = splayTree(roots[rowNumber], requestId);
     if (root == NO_NODE) {
       runBytes += CLIENT_BYTES + 2L * clientIdLength;
@@ -106,30 +114,7 @@ final class RecentIds {
    */
   ClientRunWriter.SourceFactory freezeRanges() {
     IntFunction<ClientKey> keyOfRow = cache.snapshotKeys(Kind.EXACT);
-    return () -> IdRange.openSource(sortRanges(keyOfRow));
-  }
-
-  /** Reads no child link, because searches change those. */
-  private List<IdRange> sortRanges(IntFunction<ClientKey> keyOfRow) {
-    var rowsAndNodes = new long[rangeCount];
-    for (int node = 1; node <= rangeCount; node++) {
-      rowsAndNodes[node - 1] = (long) links[LINK_COUNT * node + ROW] << Integer.SIZE | node;
-    }
-    Arrays.sort(rowsAndNodes);
-    var ranges = new ArrayList<IdRange>();
-    for (int index = 0; index < rangeCount; ) {
-      int row = (int) (rowsAndNodes[index] >>> Integer.SIZE);
-      ClientKey key = keyOfRow.apply(row);
-      long highestId = 0;
-      for (; index < rangeCount && rowsAndNodes[index] >>> Integer.SIZE == row; index++) {
-        int node = (int) rowsAndNodes[index];
-        ranges.add(new IdRange(key, getFirstId(node), getLastId(node)));
-        highestId = Math.max(highestId, getLastId(node));
-      }
-      ranges.add(new IdRange(key.deriveKey(key.getIndexId(), Kind.HIGHEST), 0, highestId));
-    }
-    Collections.sort(ranges);
-    return ranges;
+    return () -> new SortedRanges(keyOfRow);
   }
 
   private int splayRow(int row, long requestId) {
@@ -215,5 +200,60 @@ final class RecentIds {
 
   private void setChild(int node, int side, int child) {
     links[LINK_COUNT * node + side] = child;
+  }
+
+  /** One set of a client, whose nodes lie between two indexes of {@code rowsAndNodes}. */
+  private record ClientSet(ClientKey key, int fromIndex, int toIndex) {}
+
+  /**
+   * Creates each range when it is read, so that a garbage collection finds few live objects. It reads no child link, because searches change those.
+   */
+  private final class SortedRanges implements IdRange.Source {
+    private final long[] rowsAndNodes = new long[rangeCount];
+    private final PriorityQueue<ClientSet> sets = new PriorityQueue<>(Comparator.comparing(ClientSet::key));
+    private @Nullable ClientKey key;
+    private long[] firstIds = {};
+    private long[] lastIds = {};
+    private int rangeIndex;
+
+    SortedRanges(IntFunction<ClientKey> keyOfRow) {
+      for (int node = 1; node <= rangeCount; node++) {
+        rowsAndNodes[node - 1] = (long) links[LINK_COUNT * node + ROW] << Integer.SIZE | node;
+      }
+      Arrays.sort(rowsAndNodes);
+      for (int index = 0; index < rangeCount; ) {
+        int fromIndex = index;
+        int row = (int) (rowsAndNodes[index] >>> Integer.SIZE);
+        while (index < rangeCount && rowsAndNodes[index] >>> Integer.SIZE == row) {
+          index++;
+        }
+        ClientKey exactKey = keyOfRow.apply(row);
+        sets.add(new ClientSet(exactKey, fromIndex, index));
+        sets.add(new ClientSet(exactKey.deriveKey(exactKey.getIndexId(), Kind.HIGHEST), fromIndex, index));
+      }
+    }
+
+    @Override
+    public @Nullable IdRange readRange() {
+      if (key == null || rangeIndex == lastIds.length) {
+        ClientSet set = sets.poll();
+        if (set == null) {
+          return null;
+        }
+        if (set.key.getKind() == Kind.HIGHEST) {
+          return new IdRange(set.key, 0, streamIds(set, RecentIds.this::getLastId).max().orElseThrow());
+        }
+        // No range lies inside another, so both bounds have the same order.
+        key = set.key;
+        firstIds = streamIds(set, RecentIds.this::getFirstId).sorted().toArray();
+        lastIds = streamIds(set, RecentIds.this::getLastId).sorted().toArray();
+        rangeIndex = 0;
+      }
+      return new IdRange(key, firstIds[rangeIndex], lastIds[rangeIndex++]);
+    }
+
+    private LongStream streamIds(ClientSet set, IntToLongFunction idOfNode) {
+      return Arrays.stream(rowsAndNodes, set.fromIndex, set.toIndex).map(rowAndNode -> idOfNode.applyAsLong((int) rowAndNode));
+    }
   }
 }
