@@ -21,7 +21,7 @@ public final class ClientIndex {
   public static final long NO_ID = -1;
 
   private static final int MAX_PREFETCH_COUNT = 4096;
-  private static final int MIN_RANGE_LIMIT = 1024;
+  private static final int MIN_RANGE_LIMIT = 1024;private static final int MIN_EXCESS_BYTES = 64 << 10;
 
   /** A range's share of the active ids, of the frozen ids, and of their sorted copy. */
   private static final int BYTES_PER_RANGE = 112;
@@ -167,6 +167,11 @@ public final class ClientIndex {
     return isCacheFull()
         || activeIds.getRangeCount()
             > Math.max(MIN_RANGE_LIMIT, maxGenerationBytes / BYTES_PER_RANGE);
+  }
+
+  /** Returns whether the cache has grown well past its limit while it waits for a checkpoint. */
+  public boolean isCacheOverfull() {
+    return cache.getByteCount() > maxGenerationBytes + Math.max(maxGenerationBytes / 4, MIN_EXCESS_BYTES);
   }
 
   /** Returns an immutable list. */

@@ -19,8 +19,7 @@ public final class HintMerge {
   private final StorageDirectory directory;
   private final List<HintRun> inputs;
   private final StoreFile outputFile;
-  private final int[] logTags;
-  private final long[] startOffsets;
+  private final LiveHints liveHints;
 
   /** The inputs that have rows left, by their next row. */
   private final PriorityQueue<Cursor> cursors = new PriorityQueue<>(HintMerge::compareCursors);
@@ -57,18 +56,16 @@ public final class HintMerge {
     }
   }
 
-  /** Prepares a merge that keeps the hints at or above the start offset of their log tag. */
+  
   public HintMerge(
       StorageDirectory directory,
       List<HintRun> inputs,
       StoreFile outputFile,
-      SortedMap<Integer, Long> startOffsetsByTag) {
+      LiveHints liveHints) {
     this.directory = directory;
     this.inputs = inputs;
     this.outputFile = outputFile;
-    this.logTags = startOffsetsByTag.keySet().stream().mapToInt(tag -> tag).toArray();
-    this.startOffsets = startOffsetsByTag.values().stream().mapToLong(offset -> offset).toArray();
-  }
+    this.liveHints = liveHints;}
 
   public List<HintRun> getInputs() {
     return inputs;
@@ -93,7 +90,7 @@ public final class HintMerge {
         output.finishFile();
         return true;
       }
-      if ((next.key != lastKey || next.offset != lastOffset) && isLive(next.key, next.offset)) {
+      if ((next.key != lastKey || next.offset != lastOffset) && liveHints.containsHint(next.key, next.offset)) {
         lastKey = next.key;
         lastOffset = next.offset;
         output.addValue(lastKey);
@@ -118,10 +115,5 @@ public final class HintMerge {
 
   private static int compareCursors(Cursor left, Cursor right) {
     return HintRun.compareHints(left.key, left.offset, right.key, right.offset);
-  }
-
-  private boolean isLive(long key, long offset) {
-    int index = Arrays.binarySearch(logTags, HintIndex.getLogTag(key));
-    return index >= 0 && offset >= startOffsets[index];
   }
 }

@@ -29,7 +29,7 @@ final class RecentIds {
   /** What the two rows of a client add to its id twice, and what a range adds, in a run. */
   private static final int CLIENT_BYTES = 44;
 
-  private static final int RANGE_BYTES = 4;
+  private static final int RANGE_BYTES = 4;private static final int MIN_RUN_BYTES = 4096;
 
   final ClientCache cache;
 
@@ -60,7 +60,7 @@ final class RecentIds {
   }
 
   long estimateRunBytes() {
-    return runBytes;
+    return Math.max(runBytes, MIN_RUN_BYTES);
   }
 
   void addId(int row, int clientIdLength, long requestId) {

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Runs the queries of the client index. Concurrent queries share one task and its pages. */
 final class ClientFinder {
-  private static final int MAX_TASK_COUNT = 4;
+  private static final int MAX_TASK_COUNT = 16; private static final int MIN_QUERIES_PER_TASK = 16;
   private static final int MAX_QUERIES_PER_TASK = 256;
 
   private record WaitingQuery(ClientQuery query, Runnable callback) {}
@@ -35,6 +35,10 @@ final class ClientFinder {
 
   /** Starts the waiting queries. Prefetches run only while no other query does. */
   void startTask() {
+    // New clients must not arrive faster than checkpoints write them to disk.
+    if (state.clients.isCacheOverfull()) {
+      return;
+    }
     if (taskCount == 0 && waitingQueries.isEmpty()) {
       for (ClientQuery query;
           waitingQueries.size() < MAX_QUERIES_PER_TASK
@@ -42,15 +46,15 @@ final class ClientFinder {
         waitingQueries.add(new WaitingQuery(query, () -> {}));
       }
     }
-    if (taskCount == MAX_TASK_COUNT || waitingQueries.isEmpty()) {
-      return;
+    int groupSize = Math.clamp(waitingQueries.size() / MAX_TASK_COUNT, MIN_QUERIES_PER_TASK, MAX_QUERIES_PER_TASK);
+    while (taskCount < MAX_TASK_COUNT && !waitingQueries.isEmpty()) {
+      var group = new ArrayList<WaitingQuery>();
+      while (group.size() < groupSize && !waitingQueries.isEmpty()) {
+        group.add(waitingQueries.remove());
+      }
+      taskCount++;
+      searchRuns(group);
     }
-    var group = new ArrayList<WaitingQuery>();
-    while (group.size() < MAX_QUERIES_PER_TASK && !waitingQueries.isEmpty()) {
-      group.add(waitingQueries.remove());
-    }
-    taskCount++;
-    searchRuns(group);
   }
 
   private void searchRuns(List<WaitingQuery> group) {

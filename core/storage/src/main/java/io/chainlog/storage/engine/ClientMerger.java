@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Merges the runs of the client index, and rewrites a run of which one copy is damaged. */
+/** Merges the runs of the client index, and rewrites them after damage to one copy or the deletion of a replica. */
 final class ClientMerger {
   /** The size of a data file divided by that of its checkpoint's run, for entries of 1 KB. */
   private static final int DATA_BYTES_PER_RUN_BYTE = 128;
@@ -19,7 +19,7 @@ final class ClientMerger {
   private final StoreState storeState;
   private final CheckpointRequests checkpoints;
   private final DiskSpace space;
-  private final MergeSelector<ClientRun> selector;
+  private final MergeSelector<ClientRun> selector;private Set<Integer> indexIds = Set.of();
 
   ClientMerger(
       StoreRuntime runtime,
@@ -37,12 +37,15 @@ final class ClientMerger {
   }
 
   void repairRun(ClientRun run) {
-    selector.addDamagedRun(run);
+    selector.requestRewrite(run);
     startMerges();
   }
 
-  void startMerges() {
-    for (List<ClientRun> inputs : selector.selectMerges(storeState.clients.getRuns())) {
+  void startMerges() {Set<Integer> previousIndexIds = indexIds; indexIds = storeState.logs.values().stream()
+            .map(log -> log.clients.indexId)
+            .collect(Collectors.toSet());
+    if (!indexIds.containsAll(previousIndexIds)) { storeState.clients.getRuns().forEach(selector::requestRewrite); }
+    for (List<ClientRun> inputs : selector.selectMerges(storeState.clients.getRuns(), Long.MAX_VALUE)) {
       if (space.hasSpaceFor(2 * inputs.stream().mapToLong(ClientRun::byteCount).sum())) {
         startMerge(inputs);
       }
@@ -71,10 +74,7 @@ final class ClientMerger {
 
   private void startMerge(List<ClientRun> inputs) {
     selector.recordStart(inputs);
-    Set<Integer> indexIds =
-        storeState.logs.values().stream()
-            .map(log -> log.clients.indexId)
-            .collect(Collectors.toSet());
+    
     var reader = new ClientRunReader(runtime.directory(), inputs);
     StoreFile outputFile = storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
     ClientRunWriter writer = ClientRunWriter.prepareMerge(outputFile, reader, indexIds);

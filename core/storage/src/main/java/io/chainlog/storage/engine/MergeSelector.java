@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import java.util.Comparator;
 import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,7 +22,7 @@ final class MergeSelector<R> {
   private final long baseSize;
   private final ToLongFunction<R> sizeOfRun;
   private final BitSet mergingLevels = new BitSet();
-  private final Set<R> damagedRuns = new HashSet<>();
+  private final Set<R> runsToRewrite = new HashSet<>();
 
   /** Runs of less than twice {@code baseSize} form the lowest level. */
   MergeSelector(long baseSize, ToLongFunction<R> sizeOfRun) {
@@ -30,13 +31,13 @@ final class MergeSelector<R> {
   }
 
   /** Has {@code run} rewritten even if no other run has its size. */
-  void addDamagedRun(R run) {
-    damagedRuns.add(run);
+  void requestRewrite(R run) {
+    runsToRewrite.add(run);
   }
 
-  /** Returns the inputs of the merges that are due. */
-  List<List<R>> selectMerges(List<R> runs) {
-    damagedRuns.retainAll(runs);
+  /** Returns the inputs of the merges that are due. No merge joins more than {@code maxSize}. */
+  List<List<R>> selectMerges(List<R> runs, long maxSize) {
+    runsToRewrite.retainAll(runs);
     var runsByLevel = new TreeMap<Integer, List<R>>();
     for (R run : runs) {
       if (!mergingLevels.get(computeLevel(run))) {
@@ -44,12 +45,7 @@ final class MergeSelector<R> {
       }
     }
     return runsByLevel.values().stream()
-        .map(
-            levelRuns ->
-                levelRuns.size() >= FAN_IN
-                    ? levelRuns.subList(0, Math.min(levelRuns.size(), MAX_FAN_IN))
-                    : levelRuns.stream().filter(damagedRuns::contains).toList())
-        .filter(inputs -> !inputs.isEmpty())
+        .map(levelRuns -> selectInputs(levelRuns, maxSize)).filter(inputs -> !inputs.isEmpty())
         .toList();
   }
 
@@ -60,7 +56,23 @@ final class MergeSelector<R> {
   /** Returns the priority of the checkpoint that makes the merge durable. */
   Priority recordEnd(List<R> inputs) {
     mergingLevels.clear(computeLevel(inputs.getFirst()));
-    return inputs.stream().anyMatch(damagedRuns::contains) ? Priority.SOON : Priority.LATER;
+    return inputs.stream().anyMatch(runsToRewrite::contains) ? Priority.SOON : Priority.LATER;
+  }
+
+  private List<R> selectInputs(List<R> levelRuns, long maxSize) {
+    List<R> rewrites = levelRuns.stream().filter(runsToRewrite::contains).toList();
+    var candidates = new ArrayList<>(rewrites.isEmpty() ? levelRuns : rewrites);
+    candidates.sort(Comparator.comparingLong(sizeOfRun));
+    var inputs = new ArrayList<R>();
+    long totalSize = 0;
+    for (R run : candidates) {
+      totalSize += sizeOfRun.applyAsLong(run);
+      if (inputs.isEmpty() || (totalSize <= maxSize && inputs.size() < MAX_FAN_IN)) {
+        inputs.add(run);
+      }
+    }
+    boolean isDue = !rewrites.isEmpty() || (levelRuns.size() >= FAN_IN && inputs.size() > 1);
+    return isDue ? inputs : List.of();
   }
 
   private int computeLevel(R run) {

@@ -14,6 +14,10 @@ import java.util.concurrent.TimeUnit;
 /** Runs each queue on its own threads, which start on first use. */
 public final class ThreadedExecutor implements StorageExecutor, Closeable {
   private static final int READER_THREAD_COUNT = 8;
+
+/** A lookup reads its pages one after another, so a cold index needs many at a time. */
+private static final int LOOKUP_THREAD_COUNT = 16;
+
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
   private static final long MAX_READ_RESULT_BYTES = 1 << 20;
@@ -88,7 +92,7 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
   }
 
   private static ThreadPoolExecutor createPool(TaskQueue taskQueue) {
-    int threadCount = taskQueue.isConcurrent() ? READER_THREAD_COUNT : 1;
+    int threadCount = switch (taskQueue) { case READER -> READER_THREAD_COUNT; case LOOKUP -> LOOKUP_THREAD_COUNT; default -> 1; };
     String namePrefix = "storage-" + taskQueue.name().toLowerCase(Locale.ROOT) + "-";
     return new ThreadPoolExecutor(
         threadCount,
