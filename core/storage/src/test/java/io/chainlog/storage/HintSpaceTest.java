@@ -14,7 +14,8 @@ final class HintSpaceTest {
   private static final int BATCH_ENTRIES = 1000;
   private static final int RETAINED_ENTRIES = 150_000;
 
-  private final StoreFixture fixture = new StoreFixture(1, new StorageOptions(1 << 20, 100, 1, TABLE_ENTRIES, 1 << 20, 1, 1));
+  private final StoreFixture fixture =
+      new StoreFixture(1, new StorageOptions(1 << 20, 100, 1, TABLE_ENTRIES, 1 << 20, 1, 1));
   private final LogStore log = fixture.store.openLog(1);
 
   @Test
@@ -27,7 +28,9 @@ final class HintSpaceTest {
     }
 
     assertThat(peakBytes).isLessThan(28L * RETAINED_ENTRIES);
-    for (long offset = log.getEndOffset() - RETAINED_ENTRIES; offset < log.getEndOffset(); offset += 499) {
+    for (long offset = log.getEndOffset() - RETAINED_ENTRIES;
+        offset < log.getEndOffset();
+        offset += 499) {
       assertThat(fixture.findRequest(log, "c", offset)).isInstanceOf(LookupResult.Found.class);
     }
   }
@@ -47,7 +50,8 @@ final class HintSpaceTest {
   private void commitBatch() {
     fixture.appendUpTo(log, 0);
     long offset = log.getEndOffset();
-    var entries = LongStream.range(offset, offset + BATCH_ENTRIES).mapToObj(id -> new Entry("c", id, 0));
+    var entries =
+        LongStream.range(offset, offset + BATCH_ENTRIES).mapToObj(id -> new Entry("c", id, 0));
     log.appendBatch(TestBatches.createBatch(1, offset, entries.toList()));
     log.commitTo(log.getEndOffset());
     fixture.runFor(200);

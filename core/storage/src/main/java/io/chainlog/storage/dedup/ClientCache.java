@@ -151,11 +151,14 @@ final class ClientCache {
     return isLatest;
   }
 
-  /** Records a committed id and returns true, if it is the highest of a row with {@code version}. */
+  /**
+   * Records a committed id and returns true, if it is the highest of a row with {@code version}.
+   */
   boolean commitHighestId(int row, int version, long requestId) {
     byte[] chunk = getChunk(row);
     int start = row & CHUNK_MASK;
-    if (BigEndian.getInt(chunk, start + VERSION) != version || BigEndian.getLong(chunk, start + HIGHEST_ID) >= requestId) {
+    if (BigEndian.getInt(chunk, start + VERSION) != version
+        || BigEndian.getLong(chunk, start + HIGHEST_ID) >= requestId) {
       return false;
     }
     BigEndian.putLong(chunk, start + HIGHEST_ID, requestId);

@@ -21,7 +21,8 @@ public final class ClientIndex {
   public static final long NO_ID = -1;
 
   private static final int MAX_PREFETCH_COUNT = 4096;
-  private static final int MIN_RANGE_LIMIT = 1024;private static final int MIN_EXCESS_BYTES = 64 << 10;
+  private static final int MIN_RANGE_LIMIT = 1024;
+  private static final int MIN_EXCESS_BYTES = 64 << 10;
 
   /** A range's share of the active ids, of the frozen ids, and of their sorted copy. */
   private static final int BYTES_PER_RANGE = 112;
@@ -115,7 +116,10 @@ public final class ClientIndex {
    * client's ids, although {@link #requestPrefetch} can prevent that.
    */
   public boolean addId(LogClients clients, int row, int clientIdLength, long requestId) {
-    activeIds.addId(row, clientIdLength, requestId);if (cache.commitHighestId(row, clients.cacheVersion, requestId)) { return false; }
+    activeIds.addId(row, clientIdLength, requestId);
+    if (cache.commitHighestId(row, clients.cacheVersion, requestId)) {
+      return false;
+    }
     boolean isLoaded = cache.getVersion(row) == clients.cacheVersion;
     boolean isRising = requestId > cache.getLatestId(row);
     boolean wasFree = cache.commitId(row, requestId);
@@ -171,7 +175,8 @@ public final class ClientIndex {
 
   /** Returns whether the cache has grown well past its limit while it waits for a checkpoint. */
   public boolean isCacheOverfull() {
-    return cache.getByteCount() > maxGenerationBytes + Math.max(maxGenerationBytes / 4, MIN_EXCESS_BYTES);
+    return cache.getByteCount()
+        > maxGenerationBytes + Math.max(maxGenerationBytes / 4, MIN_EXCESS_BYTES);
   }
 
   /** Returns an immutable list. */

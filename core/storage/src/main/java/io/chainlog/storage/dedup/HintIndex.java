@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A key is 47 bits of hash followed by a 16-bit log tag, with which a merge drops stale hints.
  */
 public final class HintIndex {
-  private static final int TAG_BITS = 16;private static final int MAX_BUFFERED_HINT_COUNT = 64;
+  private static final int TAG_BITS = 16;
+  private static final int MAX_BUFFERED_HINT_COUNT = 64;
 
-/** Keys and offsets that enter the active table together, which is faster than one by one. */
-private final long[] bufferedHints = new long[2 * MAX_BUFFERED_HINT_COUNT];
+  /** Keys and offsets that enter the active table together, which is faster than one by one. */
+  private final long[] bufferedHints = new long[2 * MAX_BUFFERED_HINT_COUNT];
 
-private int bufferedHintCount;
+  private int bufferedHintCount;
 
   private HintTable activeTable = new HintTable(0);
   private @Nullable HintTable frozenTable;
@@ -35,7 +36,11 @@ private int bufferedHintCount;
   }
 
   public void addHint(long key, long offset) {
-    bufferedHints[2 * bufferedHintCount] = key; bufferedHints[2 * bufferedHintCount + 1] = offset; if (++bufferedHintCount == MAX_BUFFERED_HINT_COUNT) { flushBufferedHints(); }
+    bufferedHints[2 * bufferedHintCount] = key;
+    bufferedHints[2 * bufferedHintCount + 1] = offset;
+    if (++bufferedHintCount == MAX_BUFFERED_HINT_COUNT) {
+      flushBufferedHints();
+    }
   }
 
   public int getActiveHintCount() {
@@ -44,7 +49,8 @@ private int bufferedHintCount;
 
   /** Adds the offsets of {@code key} that are not in {@link #getRuns} yet. */
   public void findRecentOffsets(long key, List<Long> offsets) {
-    flushBufferedHints();activeTable.findOffsets(key, offsets);
+    flushBufferedHints();
+    activeTable.findOffsets(key, offsets);
     if (frozenTable != null) {
       frozenTable.findOffsets(key, offsets);
     }
@@ -57,7 +63,8 @@ private int bufferedHintCount;
 
   /** Starts a new active table. The old one stays searchable until {@link #replaceFrozenTable}. */
   public HintTable freezeTable(int maxExpectedHintCount) {
-    flushBufferedHints();HintTable table = activeTable;
+    flushBufferedHints();
+    HintTable table = activeTable;
     frozenTable = table;
     activeTable = new HintTable(Math.min(table.getHintCount(), maxExpectedHintCount));
     return table;
@@ -75,5 +82,8 @@ private int bufferedHintCount;
     runs = List.copyOf(updated);
   }
 
-private void flushBufferedHints() { activeTable.addHints(bufferedHints, bufferedHintCount); bufferedHintCount = 0; }
+  private void flushBufferedHints() {
+    activeTable.addHints(bufferedHints, bufferedHintCount);
+    bufferedHintCount = 0;
+  }
 }

@@ -6,10 +6,8 @@ import io.chainlog.storage.format.RowTable;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Merges runs into one in bounded steps, without duplicates and without stale hints. */
@@ -56,16 +54,13 @@ public final class HintMerge {
     }
   }
 
-  
   public HintMerge(
-      StorageDirectory directory,
-      List<HintRun> inputs,
-      StoreFile outputFile,
-      LiveHints liveHints) {
+      StorageDirectory directory, List<HintRun> inputs, StoreFile outputFile, LiveHints liveHints) {
     this.directory = directory;
     this.inputs = inputs;
     this.outputFile = outputFile;
-    this.liveHints = liveHints;}
+    this.liveHints = liveHints;
+  }
 
   public List<HintRun> getInputs() {
     return inputs;
@@ -90,7 +85,8 @@ public final class HintMerge {
         output.finishFile();
         return true;
       }
-      if ((next.key != lastKey || next.offset != lastOffset) && liveHints.containsHint(next.key, next.offset)) {
+      if ((next.key != lastKey || next.offset != lastOffset)
+          && liveHints.containsHint(next.key, next.offset)) {
         lastKey = next.key;
         lastOffset = next.offset;
         output.addValue(lastKey);

@@ -18,8 +18,9 @@ public final class HintTable {
   private int slotBits;
   private int hintCount;
 
-/** Keeps the compiler from removing the prefetching reads. */
-@SuppressWarnings("unused") private long prefetchedSum;
+  /** Keeps the compiler from removing the prefetching reads. */
+  @SuppressWarnings("unused")
+  private long prefetchedSum;
 
   HintTable(int expectedHintCount) {
     slotBits = MIN_SLOT_BITS;

@@ -1,21 +1,18 @@
 package io.chainlog.storage.dedup;
 
-import java.util.function.IntToLongFunction;
-import java.util.stream.LongStream;
+import io.chainlog.storage.dedup.ClientKey.Kind;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import io.chainlog.storage.dedup.ClientKey.Kind;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The request ids that were added between two checkpoints, as one splay tree of ranges for
- * each row of a {@link ClientCache}. A rising id changes only the root, and an id in any other
- * order takes logarithmic amortized time.
+ * The request ids that were added between two checkpoints, as one splay tree of ranges for each row
+ * of a {@link ClientCache}. A rising id changes only the root, and an id in any other order takes
+ * logarithmic amortized time.
  */
 final class RecentIds {
   /** In place of a node. A splay uses its links to collect the two subtrees. */
@@ -29,7 +26,8 @@ final class RecentIds {
   /** What the two rows of a client add to its id twice, and what a range adds, in a run. */
   private static final int CLIENT_BYTES = 44;
 
-  private static final int RANGE_BYTES = 4;private static final int MIN_RUN_BYTES = 4096;
+  private static final int RANGE_BYTES = 4;
+  private static final int MIN_RUN_BYTES = 4096;
 
   final ClientCache cache;
 
@@ -206,11 +204,13 @@ final class RecentIds {
   private record ClientSet(ClientKey key, int fromIndex, int toIndex) {}
 
   /**
-   * Creates each range when it is read, so that a garbage collection finds few live objects. It reads no child link, because searches change those.
+   * Creates each range when it is read, so that a garbage collection finds few live objects. It
+   * reads no child link, because searches change those.
    */
   private final class SortedRanges implements IdRange.Source {
     private final long[] rowsAndNodes = new long[rangeCount];
-    private final PriorityQueue<ClientSet> sets = new PriorityQueue<>(Comparator.comparing(ClientSet::key));
+    private final PriorityQueue<ClientSet> sets =
+        new PriorityQueue<>(Comparator.comparing(ClientSet::key));
     private @Nullable ClientKey key;
     private long[] firstIds = {};
     private long[] lastIds = {};
@@ -229,7 +229,9 @@ final class RecentIds {
         }
         ClientKey exactKey = keyOfRow.apply(row);
         sets.add(new ClientSet(exactKey, fromIndex, index));
-        sets.add(new ClientSet(exactKey.deriveKey(exactKey.getIndexId(), Kind.HIGHEST), fromIndex, index));
+        sets.add(
+            new ClientSet(
+                exactKey.deriveKey(exactKey.getIndexId(), Kind.HIGHEST), fromIndex, index));
       }
     }
 
@@ -241,7 +243,8 @@ final class RecentIds {
           return null;
         }
         if (set.key.getKind() == Kind.HIGHEST) {
-          return new IdRange(set.key, 0, streamIds(set, RecentIds.this::getLastId).max().orElseThrow());
+          return new IdRange(
+              set.key, 0, streamIds(set, RecentIds.this::getLastId).max().orElseThrow());
         }
         // No range lies inside another, so both bounds have the same order.
         key = set.key;
@@ -253,7 +256,8 @@ final class RecentIds {
     }
 
     private LongStream streamIds(ClientSet set, IntToLongFunction idOfNode) {
-      return Arrays.stream(rowsAndNodes, set.fromIndex, set.toIndex).map(rowAndNode -> idOfNode.applyAsLong((int) rowAndNode));
+      return Arrays.stream(rowsAndNodes, set.fromIndex, set.toIndex)
+          .map(rowAndNode -> idOfNode.applyAsLong((int) rowAndNode));
     }
   }
 }

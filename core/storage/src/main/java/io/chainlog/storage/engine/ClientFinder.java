@@ -10,7 +10,8 @@ import java.util.List;
 
 /** Runs the queries of the client index. Concurrent queries share one task and its pages. */
 final class ClientFinder {
-  private static final int MAX_TASK_COUNT = 16; private static final int MIN_QUERIES_PER_TASK = 16;
+  private static final int MAX_TASK_COUNT = 16;
+  private static final int MIN_QUERIES_PER_TASK = 16;
   private static final int MAX_QUERIES_PER_TASK = 256;
 
   private record WaitingQuery(ClientQuery query, Runnable callback) {}
@@ -46,7 +47,9 @@ final class ClientFinder {
         waitingQueries.add(new WaitingQuery(query, () -> {}));
       }
     }
-    int groupSize = Math.clamp(waitingQueries.size() / MAX_TASK_COUNT, MIN_QUERIES_PER_TASK, MAX_QUERIES_PER_TASK);
+    int groupSize =
+        Math.clamp(
+            waitingQueries.size() / MAX_TASK_COUNT, MIN_QUERIES_PER_TASK, MAX_QUERIES_PER_TASK);
     while (taskCount < MAX_TASK_COUNT && !waitingQueries.isEmpty()) {
       var group = new ArrayList<WaitingQuery>();
       while (group.size() < groupSize && !waitingQueries.isEmpty()) {

@@ -10,7 +10,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Merges the runs of the client index, and rewrites them after damage to one copy or the deletion of a replica. */
+/**
+ * Merges the runs of the client index, and rewrites them after damage to one copy or the deletion
+ * of a replica.
+ */
 final class ClientMerger {
   /** The size of a data file divided by that of its checkpoint's run, for entries of 1 KB. */
   private static final int DATA_BYTES_PER_RUN_BYTE = 128;
@@ -19,7 +22,8 @@ final class ClientMerger {
   private final StoreState storeState;
   private final CheckpointRequests checkpoints;
   private final DiskSpace space;
-  private final MergeSelector<ClientRun> selector;private Set<Integer> indexIds = Set.of();
+  private final MergeSelector<ClientRun> selector;
+  private Set<Integer> indexIds = Set.of();
 
   ClientMerger(
       StoreRuntime runtime,
@@ -41,11 +45,17 @@ final class ClientMerger {
     startMerges();
   }
 
-  void startMerges() {Set<Integer> previousIndexIds = indexIds; indexIds = storeState.logs.values().stream()
+  void startMerges() {
+    Set<Integer> previousIndexIds = indexIds;
+    indexIds =
+        storeState.logs.values().stream()
             .map(log -> log.clients.indexId)
             .collect(Collectors.toSet());
-    if (!indexIds.containsAll(previousIndexIds)) { storeState.clients.getRuns().forEach(selector::requestRewrite); }
-    for (List<ClientRun> inputs : selector.selectMerges(storeState.clients.getRuns(), Long.MAX_VALUE)) {
+    if (!indexIds.containsAll(previousIndexIds)) {
+      storeState.clients.getRuns().forEach(selector::requestRewrite);
+    }
+    for (List<ClientRun> inputs :
+        selector.selectMerges(storeState.clients.getRuns(), Long.MAX_VALUE)) {
       if (space.hasSpaceFor(2 * inputs.stream().mapToLong(ClientRun::byteCount).sum())) {
         startMerge(inputs);
       }
@@ -74,7 +84,7 @@ final class ClientMerger {
 
   private void startMerge(List<ClientRun> inputs) {
     selector.recordStart(inputs);
-    
+
     var reader = new ClientRunReader(runtime.directory(), inputs);
     StoreFile outputFile = storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
     ClientRunWriter writer = ClientRunWriter.prepareMerge(outputFile, reader, indexIds);

@@ -74,11 +74,18 @@ final class FileDeleter {
       return;
     }
     recorder.recordDataFile(file.name());
+    boolean isLastFile = queuedDataFiles.size() == 1;
     long startNanos = runtime.scheduler().getMonotonicNanos();
     runOnFiles(
         TaskQueue.DELETION,
         List.of(file, file.getCompanion()),
-        each -> directory.deleteFile(each.name()),
+        each -> {
+          directory.deleteFile(each.name());
+          if (isLastFile && !each.equals(file)) {
+            // Otherwise a power loss can make a disk full again.
+            directory.syncDirectory();
+          }
+        },
         () -> {
           state.obsoleteDataFiles.remove(file);
           long pauseNanos = PAUSE_FACTOR * (runtime.scheduler().getMonotonicNanos() - startNanos);

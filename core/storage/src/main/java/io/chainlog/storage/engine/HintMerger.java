@@ -1,35 +1,38 @@
 package io.chainlog.storage.engine;
 
-import java.util.function.ToLongFunction;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import io.chainlog.storage.dedup.LiveHints;
-import io.chainlog.storage.dedup.HintSample;
 import io.chainlog.storage.dedup.HintIndex;
 import io.chainlog.storage.dedup.HintMerge;
 import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.dedup.HintSample;
+import io.chainlog.storage.dedup.LiveHints;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
- * Merges hint runs, and bounds their disk space: stale hints add at most an eighth to the live hints, and merges at most a quarter.
+ * Merges hint runs, and bounds their disk space: stale hints add at most an eighth to the live
+ * hints, and merges at most a quarter.
  */
 final class HintMerger {
-  private static final int HINT_BYTES = HintRun.COLUMN_COUNT * Long.BYTES;private static final int STALE_DIVISOR = 8; private static final int MERGE_DIVISOR = 4;
+  private static final int HINT_BYTES = HintRun.COLUMN_COUNT * Long.BYTES;
+  private static final int STALE_DIVISOR = 8;
+  private static final int MERGE_DIVISOR = 4;
 
-/** However few hints there are, a merge may join this many hint tables. */
-private static final int MIN_MERGE_TABLE_COUNT = 5;
+  /** However few hints there are, a merge may join this many hint tables. */
+  private static final int MIN_MERGE_TABLE_COUNT = 5;
 
   private final StoreRuntime runtime;
   private final StoreState storeState;
   private final CheckpointRequests checkpoints;
   private final DiskSpace space;
-  private final MergeSelector<HintRun> selector;private final Map<HintRun, HintSample> samples = new HashMap<>(); private boolean sampling;
+  private final MergeSelector<HintRun> selector;
+  private final Map<HintRun, HintSample> samples = new HashMap<>();
+  private boolean sampling;
 
   /** The rows that merges store twice, from their start until a checkpoint deletes their inputs. */
   private long duplicatedRowCount;
@@ -55,7 +58,10 @@ private static final int MIN_MERGE_TABLE_COUNT = 5;
     startMerges();
   }
 
-  void startMerges() {while (!retiredRowCounts.isEmpty() && checkpoints.isDurable(retiredRowCounts.firstKey())) { duplicatedRowCount -= retiredRowCounts.pollFirstEntry().getValue(); }
+  void startMerges() {
+    while (!retiredRowCounts.isEmpty() && checkpoints.isDurable(retiredRowCounts.firstKey())) {
+      duplicatedRowCount -= retiredRowCounts.pollFirstEntry().getValue();
+    }
     List<HintRun> runs = storeState.hints.getRuns();
     samples.keySet().retainAll(runs);
     runs.stream().filter(run -> !samples.containsKey(run)).findFirst().ifPresent(this::readSample);
@@ -72,8 +78,11 @@ private static final int MIN_MERGE_TABLE_COUNT = 5;
     if (freesSpace) {
       for (HintRun run : runs) {
         long runLiveRowCount = liveRowCounts.applyAsLong(run);
-        if (run.rowCount() - runLiveRowCount > runLiveRowCount / STALE_DIVISOR) { selector.requestRewrite(run); }
-      }}
+        if (run.rowCount() - runLiveRowCount > runLiveRowCount / STALE_DIVISOR) {
+          selector.requestRewrite(run);
+        }
+      }
+    }
     long maxRowCount = Math.max(liveRowCount / MERGE_DIVISOR, MIN_MERGE_TABLE_COUNT * tableEntries);
     for (List<HintRun> inputs : selector.selectMerges(runs, maxRowCount)) {
       long rowCount = inputs.stream().mapToLong(liveRowCounts).sum();
@@ -105,18 +114,20 @@ private static final int MIN_MERGE_TABLE_COUNT = 5;
       return;
     }
     sampling = true;
-    runtime.tasks().runRead(
-        TaskQueue.BACKGROUND,
-        () -> HintSample.readSample(runtime.directory(), run),
-        sample -> {
-          sampling = false;
-          samples.put(run, sample);
-          startMerges();
-        },
-        () -> {
-          sampling = false;
-          storeState.abandonHintRun(run);
-        });
+    runtime
+        .tasks()
+        .runRead(
+            TaskQueue.BACKGROUND,
+            () -> HintSample.readSample(runtime.directory(), run),
+            sample -> {
+              sampling = false;
+              samples.put(run, sample);
+              startMerges();
+            },
+            () -> {
+              sampling = false;
+              storeState.abandonHintRun(run);
+            });
   }
 
   private void runStep(HintMerge merge, long rowCount) {
@@ -145,7 +156,8 @@ private static final int MIN_MERGE_TABLE_COUNT = 5;
     } else {
       storeState.retiredFiles.add(merge.getOutput().file());
     }
-    retiredRowCounts.merge(checkpoints.getNextSequence(), rowCount, Long::sum);checkpoints.requestCheckpoint(selector.recordEnd(merge.getInputs()));
+    retiredRowCounts.merge(checkpoints.getNextSequence(), rowCount, Long::sum);
+    checkpoints.requestCheckpoint(selector.recordEnd(merge.getInputs()));
     startMerges();
   }
 }

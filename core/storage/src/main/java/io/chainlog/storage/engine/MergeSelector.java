@@ -1,9 +1,9 @@
 package io.chainlog.storage.engine;
 
-import java.util.Comparator;
 import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +45,8 @@ final class MergeSelector<R> {
       }
     }
     return runsByLevel.values().stream()
-        .map(levelRuns -> selectInputs(levelRuns, maxSize)).filter(inputs -> !inputs.isEmpty())
+        .map(levelRuns -> selectInputs(levelRuns, maxSize))
+        .filter(inputs -> !inputs.isEmpty())
         .toList();
   }
 

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 public final class ThreadedExecutor implements StorageExecutor, Closeable {
   private static final int READER_THREAD_COUNT = 8;
 
-/** A lookup reads its pages one after another, so a cold index needs many at a time. */
-private static final int LOOKUP_THREAD_COUNT = 16;
+  /** A lookup reads its pages one after another, so a cold index needs many at a time. */
+  private static final int LOOKUP_THREAD_COUNT = 16;
 
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
@@ -92,7 +92,12 @@ private static final int LOOKUP_THREAD_COUNT = 16;
   }
 
   private static ThreadPoolExecutor createPool(TaskQueue taskQueue) {
-    int threadCount = switch (taskQueue) { case READER -> READER_THREAD_COUNT; case LOOKUP -> LOOKUP_THREAD_COUNT; default -> 1; };
+    int threadCount =
+        switch (taskQueue) {
+          case READER -> READER_THREAD_COUNT;
+          case LOOKUP -> LOOKUP_THREAD_COUNT;
+          default -> 1;
+        };
     String namePrefix = "storage-" + taskQueue.name().toLowerCase(Locale.ROOT) + "-";
     return new ThreadPoolExecutor(
         threadCount,
