@@ -135,6 +135,19 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   }
 
   @Override
+  public long getChainBacklogNanos() {
+    return peerChannels.values().stream()
+        .mapToLong(channels -> channels.replication.getBacklogNanos())
+        .max()
+        .orElse(0);
+  }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return node.getMaxHeapBytes();
+  }
+
+  @Override
   public void sendPoll(String controllerAddress, Poll poll) {
     PollLink link = pollLinks.get(controllerAddress);
     if (link == null || link.isClosed()) {

@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
@@ -36,6 +37,48 @@ class OverloadScenarioTest extends Scenario {
 
     assertThat((countBulkAcknowledgements() - earlierCount) * LARGE_PAYLOAD_BYTES)
         .isGreaterThan(LINK_BYTES_PER_SECOND / 100 * 95);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void replaysLeaveTheChainLinkItsBandwidth() {
+    startChain(3);
+    var heavyClient = new WireClient(cluster, "heavy");
+    measureMaxWaitMs(500, () -> sendLargeAppends(heavyClient, 1));
+    network.setBandwidth(nodeB.getName(), 2 * LINK_BYTES_PER_SECOND);
+    List<List<Response>> replays =
+        IntStream.range(0, 2)
+            .mapToObj(index -> subscribeToLog(index, 0, Integer.MAX_VALUE))
+            .toList();
+
+    long maxWaitMs = measureMaxWaitMs(1500, () -> sendLargeAppends(heavyClient, 1));
+
+    assertThat(maxWaitMs).isLessThan(150);
+    runFor(100);
+    assertThat(bulkResponses.stream().filter(Scenario::hasAcknowledgement).count())
+        .isEqualTo(bulkResponses.size());
+    assertThat(getMembers()).containsExactly(nodeA, nodeB, nodeC);
+    assertThat(replays)
+        .allSatisfy(responses -> assertThat(countBytes(responses)).isGreaterThan(2_000_000));
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void middleWithASmallHeapHoldsLessThanItsHeadAdmits() {
+    startChain(3);
+    int heapBytes = 2 << 20;
+    nodeB.setMaxHeapBytes(heapBytes);
+    restartNode(nodeB);
+    assertRecovery();
+    long limitBytes = new MemoryBudget(heapBytes).getBytes(MemoryBudget.Part.FOLLOWER_BATCHES);
+
+    sendLargeAppends(new WireClient(cluster, "heavy"), 50);
+
+    waitUntil(
+        "all appends are acknowledged",
+        () -> {
+          assertThat(getReplica(nodeB).getUncommittedBytes())
+              .isLessThan(limitBytes + RecordBatch.TARGET_BYTES + LARGE_PAYLOAD_BYTES);
+          return bulkResponses.stream().allMatch(Scenario::hasAcknowledgement);
+        });
   }
 
   @RepeatedTest(REPETITION_COUNT)
