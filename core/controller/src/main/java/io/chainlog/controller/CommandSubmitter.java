@@ -98,8 +98,7 @@ final class CommandSubmitter {
     long timeMs = clock.getTimeMs(nowMs);
     // The recorded time stays behind until the suspensions that its gap calls for have committed.
     boolean recordsTime =
-        clock.getEstimate().hostCount() > 0
-            && RetentionRules.planSuspensions(state, timeMs).isEmpty();
+        clock.isSettled(nowMs) && RetentionRules.planSuspensions(state, timeMs).isEmpty();
     var partScope =
         finalScope == Command.Scope.LAST_PART
             ? Command.Scope.MIDDLE_PART

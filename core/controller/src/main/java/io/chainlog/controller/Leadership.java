@@ -325,8 +325,10 @@ final class Leadership {
     }
     if (!guard.isHalted()) {
       // A due suspension precedes the reconciler, which therefore plans no trim that it forbids.
-      if (clock.getEstimate().hostCount() > 0) {
+      if (clock.isSettled(nowMs)) {
         submitIfIdle(RetentionRules.planSuspensions(state, clock.getTimeMs(nowMs)), nowMs);
+      } else if (clock.getEstimate().hostCount() > 0) {
+        reconciler.postponeTrims(nowMs + TICK_MS);
       }
       isOperatorTurn |= reconciler.submitDecision(submitter, nowMs);
     }

@@ -88,6 +88,10 @@ final class Reconciler {
     return observer;
   }
 
+  void postponeTrims(long timeMs) {
+    nextTrimTimeMs = Math.max(nextTrimTimeMs, timeMs);
+  }
+
   void handleTick(long nowMs) {
     registry.expireUnregisteredSessions(nowMs);
     observer.handleTick(nowMs, changedLogs::add);

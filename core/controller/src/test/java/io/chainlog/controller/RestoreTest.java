@@ -313,4 +313,18 @@ class RestoreTest {
     cluster.runFor(500);
     assertThat(spare.knownNodes.get(head.id).clientAddress()).isNotEmpty();
   }
+
+  @Test
+  void rebuildsTableWithNodeThatHasJoinedTheEmptyControllers() {
+    tail.wipeDisk();
+    tail.startProcess();
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    cluster.runFor(5000);
+    assertThat(tail.clusterId).isNotIn(0L, head.clusterId);
+
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+
+    assertThat(tail.clusterId).isEqualTo(head.clusterId);
+  }
 }

@@ -2,7 +2,9 @@ package io.chainlog.replication;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.protocol.Scheduler;
+import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's reading of the {@link ClusterTime}, extrapolated from poll replies with its monotonic
@@ -22,7 +24,9 @@ public final class ClusterClock {
   /** The most hosts that have confirmed {@code offsetMs}, or 0 before the first reply. */
   private int hostCount;
 
-  private long confirmationTimeMs;
+  /** When the replies began to show a step, or null while they show none. */
+  private @Nullable Long stepStartMs;
+
   private boolean isConfirmed;
 
   ClusterClock(Scheduler scheduler) {
@@ -35,16 +39,17 @@ public final class ClusterClock {
     long stepMs = time.timeMs() - nowMs - offsetMs;
     boolean isStep =
         stepMs > ClusterTime.MAX_SKEW_MS || stepMs + maxAgeMs < -ClusterTime.MAX_SKEW_MS;
+    long startMs = Objects.requireNonNullElse(stepStartMs, nowMs);
     isConfirmed =
         time.isKnown()
             && (!isStep
                 || time.hostCount() > hostCount
                 || time.hostCount() == ClusterTime.QUORUM
-                || nowMs - confirmationTimeMs >= STEP_DELAY_MS);
+                || nowMs - startMs >= STEP_DELAY_MS);
+    stepStartMs = time.isKnown() && !isConfirmed ? startMs : null;
     if (isConfirmed) {
       offsetMs += isStep ? stepMs : Math.clamp(0, stepMs, stepMs + maxAgeMs);
       hostCount = isStep ? time.hostCount() : Math.max(hostCount, time.hostCount());
-      confirmationTimeMs = nowMs;
     }
   }
 

@@ -294,7 +294,9 @@ public final class NodeCore {
   }
 
   private void handleAcceptedPoll(String controllerAddress, PollReply.Accepted reply) {
-    if (store.getClusterId() != 0 && store.getClusterId() != reply.clusterId()) {
+    if (store.getClusterId() != 0
+        && store.getClusterId() != reply.clusterId()
+        && !replicas.isEmpty()) {
       environment.stopWithError(
           "the data directory belongs to clusterId=%d, but the controller at %s has clusterId=%d"
               .formatted(store.getClusterId(), controllerAddress, reply.clusterId()));
@@ -316,7 +318,7 @@ public final class NodeCore {
   }
 
   private void applyTableUpdate(long clusterId, TableUpdate update) {
-    if (store.getClusterId() == 0) {
+    if (store.getClusterId() != clusterId) {
       store.setClusterId(clusterId);
     }
     if (getTable().applyUpdate(update)) {

@@ -22,7 +22,10 @@ record HistoryConflict(Kind kind, String description) {
   static @Nullable HistoryConflict findConflict(ClusterState state, Poll poll) {
     String nodeId = poll.node().identity().nodeId();
     long clusterId = state.getSettings().clusterId();
-    if (poll.clusterId() != 0 && poll.clusterId() != clusterId) {
+    // An empty node may have joined the controllers before they adopted this cluster and its id.
+    boolean hasProvisionalId =
+        poll.clusterId() == state.getSettings().restore().restoreId() && poll.replicas().isEmpty();
+    if (poll.clusterId() != 0 && poll.clusterId() != clusterId && !hasProvisionalId) {
       return new HistoryConflict(
           Kind.OTHER_CLUSTER,
           "the data directory of node %s belongs to cluster %016x, not to cluster %016x"

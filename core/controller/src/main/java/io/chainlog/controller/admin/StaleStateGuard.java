@@ -236,7 +236,7 @@ public final class StaleStateGuard {
     return observations.values().stream()
         .filter(
             observation ->
-                observation.poll().clusterId() == 0 || observation.poll().clusterId() == clusterId)
+                observation.conflict() == null || observation.poll().clusterId() == clusterId)
         .toList();
   }
 

@@ -28,6 +28,9 @@ public final class ClockEstimator {
 
   private static final long UPDATE_INTERVAL_MS = 250;
 
+  /** Every running node polls within this time. */
+  private static final long SETTLING_DELAY_MS = 1000;
+
   /** Two votes that differ by more leave the time unknown. */
   private static final long MAX_DISAGREEMENT_MS = 5 * ClusterTime.MAX_SKEW_MS;
 
@@ -56,6 +59,7 @@ public final class ClockEstimator {
   private final LongSupplier wallClock;
   private Estimate estimate = Estimate.UNKNOWN;
   private long updateTimeMs;
+  private long firstSampleTimeMs;
   private Set<String> skewedProcesses = Set.of();
 
   public ClockEstimator(LongSupplier wallClock) {
@@ -64,6 +68,9 @@ public final class ClockEstimator {
 
   public void recordPoll(Poll poll, long nowMs) {
     String nodeId = poll.node().identity().nodeId();
+    if (samples.isEmpty()) {
+      firstSampleTimeMs = nowMs;
+    }
     boolean isNew = !samples.containsKey(nodeId);
     Sample sample = samples.computeIfAbsent(nodeId, _ -> new Sample());
     if (isNew || nowMs - sample.windowStartMs >= DECREASE_DELAY_MS) {
@@ -93,6 +100,12 @@ public final class ClockEstimator {
           });
       skewedProcesses = warnings.keySet();
     }
+  }
+
+  /** Returns whether the time is known, and not only from the first hosts that have polled. */
+  public boolean isSettled(long nowMs) {
+    return estimate.hostCount() == ClusterTime.QUORUM
+        || (estimate.hostCount() > 0 && nowMs - firstSampleTimeMs >= SETTLING_DELAY_MS);
   }
 
   public Estimate getEstimate() {

@@ -1,7 +1,6 @@
 package io.chainlog.controller.state;
 
 import io.chainlog.cluster.Catalog;
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of the controllers. It changes only in {@link #applyCommand}. */
 public final class ClusterState {
-  private static final int MAX_RECONFIGURATIONS = 2000;
+
   private static final int MAX_ADMIN_CHANGES = 1000;
   private static final int MAX_LEADERSHIPS = 4096;
 
@@ -39,7 +38,7 @@ public final class ClusterState {
   private final Deque<AdminChange> adminChanges = new ArrayDeque<>();
 
   private final NavigableMap<Integer, Long> commitOffsets = new TreeMap<>();
-  private final Deque<Reconfiguration> reconfigurations = new ArrayDeque<>();
+  private final ReconfigurationHistory history = new ReconfigurationHistory();
 
   /** Null until it is needed for the present table version. */
   private @Nullable TableSnapshot table;
@@ -58,8 +57,6 @@ public final class ClusterState {
   private long tableVersion;
 
   private long commandCount;
-  private long reconfigurationCount;
-  private long removalCount;
 
   public static ClusterState restoreState(Snapshot snapshot) {
     var state = new ClusterState();
@@ -71,14 +68,13 @@ public final class ClusterState {
     snapshot.deletedTopics().forEach(state::deleteTopic);
     state.tableVersion = snapshot.tableVersion();
     state.commandCount = snapshot.commandCount();
-    state.reconfigurationCount = snapshot.reconfigurationCount();
-    state.removalCount = snapshot.removalCount();
+
     state.settings = snapshot.settings();
     snapshot.nodes().forEach(node -> state.nodes.put(node.value().getIdentity().nodeId(), node));
     snapshot.topics().forEach(topic -> state.putTopic(topic.value(), topic.version()));
     snapshot.logs().forEach(log -> state.logs.put(log.value().chain().logId(), log));
     state.commitOffsets.putAll(snapshot.commitOffsets());
-    state.reconfigurations.addAll(snapshot.reconfigurations());
+    state.history.restoreSnapshot(snapshot);
     return state;
   }
 
@@ -87,14 +83,14 @@ public final class ClusterState {
         getRevision(),
         tableVersion,
         commandCount,
-        reconfigurationCount,
-        removalCount,
+        getReconfigurationCount(),
+        getRemovalCount(),
         settings,
         List.copyOf(nodes.values()),
         List.copyOf(topics.values()),
         List.copyOf(logs.values()),
         new TreeMap<>(commitOffsets),
-        List.copyOf(reconfigurations),
+        getReconfigurations(0),
         revisions.getLogCommandCount(),
         revisions.copyLogRevisions(),
         revisions.copyStagedChanges(),
@@ -224,39 +220,9 @@ public final class ClusterState {
     boolean isVisible = !previous.value().chain().equals(log.chain());
     logs.put(logId, new Versioned<>(log, isVisible ? version : previous.version()));
     if (put.cause() != null) {
-      recordReconfiguration(previous.value(), log, put.cause(), timeMs);
+      history.recordReconfiguration(previous.value(), log, put.cause(), timeMs);
     }
     return isVisible;
-  }
-
-  private void recordReconfiguration(
-      LogRecord previous, LogRecord log, Change.Cause cause, long timeMs) {
-    List<String> removed = log.isFenced() ? cause.failedNodes() : subtractMembers(previous, log);
-    if (cause.kind() == Reconfiguration.Kind.FAILURE) {
-      removalCount += removed.size();
-    }
-    reconfigurations.add(
-        new Reconfiguration(
-            ++reconfigurationCount,
-            timeMs,
-            log.topic(),
-            log.index(),
-            log.chain().epoch(),
-            cause.kind(),
-            log.getMemberIds(),
-            removed,
-            previous.isFenced() ? log.getMemberIds() : subtractMembers(log, previous),
-            cause.reason()));
-    if (reconfigurations.size() > MAX_RECONFIGURATIONS) {
-      reconfigurations.removeFirst();
-    }
-  }
-
-  private static List<String> subtractMembers(LogRecord minuend, LogRecord subtrahend) {
-    return minuend.getMemberIdentities().stream()
-        .filter(identity -> subtrahend.chain().findMemberIndex(identity) < 0)
-        .map(NodeIdentity::nodeId)
-        .toList();
   }
 
   public TableSnapshot getTable() {
@@ -394,7 +360,7 @@ public final class ClusterState {
 
   /** Returns the retained reconfigurations with a higher sequence, oldest first. */
   public List<Reconfiguration> getReconfigurations(long afterSequence) {
-    return reconfigurations.stream().filter(event -> event.sequence() > afterSequence).toList();
+    return history.listReconfigurations(afterSequence);
   }
 
   public long getCommandCount() {
@@ -402,10 +368,10 @@ public final class ClusterState {
   }
 
   public long getReconfigurationCount() {
-    return reconfigurationCount;
+    return history.getReconfigurationCount();
   }
 
   public long getRemovalCount() {
-    return removalCount;
+    return history.getRemovalCount();
   }
 }
