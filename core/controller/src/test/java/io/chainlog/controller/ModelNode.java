@@ -339,6 +339,7 @@ final class ModelNode implements PollConnection {
                     replica.complete,
                     replica.complete,
                     replica.damagedSuffix,
+                    /* tornSuffix= */ false,
                     replica.storedBytes,
                     replica.retentionOffset,
                     0,

@@ -287,6 +287,7 @@ final class Replica {
         log.isComplete(),
         log.hasHighestRequestIds(),
         log.hasDamagedSuffix(),
+        log.hasTornSuffix(),
         log.getStoredBytes(),
         appends == null ? 0 : retention.getRetentionOffset(),
         context.computeAppendBytesPerSecond(),

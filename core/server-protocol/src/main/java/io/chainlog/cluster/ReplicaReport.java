@@ -14,6 +14,7 @@ import java.util.List;
  * @param hasHighestRequestIds whether it knows every client's highest committed request id, so that
  *     as head it needs no other replica for new appends
  * @param damagedSuffix whether recovery discarded entries that may have been committed
+ * @param tornSuffix whether recovery discarded a partial write, which was probably never synced
  * @param retentionOffset from a head: the offset to which the topic's retention would trim
  */
 public record ReplicaReport(
@@ -27,6 +28,7 @@ public record ReplicaReport(
     boolean complete,
     boolean hasHighestRequestIds,
     boolean damagedSuffix,
+    boolean tornSuffix,
     long storedBytes,
     long retentionOffset,
     long appendBytesPerSecond,

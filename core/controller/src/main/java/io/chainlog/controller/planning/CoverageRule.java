@@ -20,7 +20,11 @@ public final class CoverageRule {
 
   /** What a process holds after it has stopped acting in every epoch before the fenced one. */
   public record Report(
-      NodeIdentity identity, LogPosition position, long commitOffset, boolean damagedSuffix) {}
+      NodeIdentity identity,
+      LogPosition position,
+      long commitOffset,
+      boolean damagedSuffix,
+      boolean tornSuffix) {}
 
   /** The result of {@link #evaluateReports}. */
   public sealed interface Result {}
@@ -99,9 +103,13 @@ public final class CoverageRule {
       return true;
     }
     boolean haveAllReported = memberReports.size() == epoch.members().size();
-    long restartedCount =
-        memberReports.stream().filter(report -> haveAllReported || !report.damagedSuffix()).count();
-    return restartedCount >= 2 || (restartedCount == 1 && isNoNodeMissing);
+    List<Report> undamagedReports =
+        memberReports.stream().filter(report -> !report.damagedSuffix()).toList();
+    if (haveAllReported || isNoNodeMissing) {
+      return !undamagedReports.isEmpty();
+    }
+    // Torn suffixes on all reporting disks may be one synced entry whose sectors were zeroed.
+    return undamagedReports.size() >= 2 && !undamagedReports.stream().allMatch(Report::tornSuffix);
   }
 
   private static boolean hasReported(NodeIdentity member, List<Report> reports) {

@@ -211,7 +211,8 @@ public final class RecoveryPlanner {
         reporter.getIdentity(),
         getPosition(reporter),
         report == null ? 0 : report.commitOffset(),
-        report != null && report.damagedSuffix());
+        report != null && report.damagedSuffix(),
+        report != null && report.tornSuffix());
   }
 
   /** Its log may lag or differ, so it answers no client before it is active in the new epoch. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The counterexamples that shaped the rule, and an exhaustive check of what it promises. */
@@ -29,7 +30,7 @@ class CoverageRuleTest {
   }
 
   private static Report createReport(NodeIdentity identity, long epoch, long offset) {
-    return new Report(identity, new LogPosition(epoch, offset), 0, false);
+    return new Report(identity, new LogPosition(epoch, offset), 0, false, false);
   }
 
   private static CoverageRule.Result evaluateReports(List<EpochRecord> epochs, Report... reports) {
@@ -86,11 +87,47 @@ class CoverageRuleTest {
 
   @Test
   void commitOffsetOfMemberBlocksShorterReference() {
-    var ahead = new Report(createRestarted("A"), new LogPosition(1, 90), 90, false);
+    var ahead = new Report(createRestarted("A"), new LogPosition(1, 90), 90, false, false);
     assertThat(
             evaluateReports(
                 List.of(createEpoch(2, "AB")), ahead, createReport(createRestarted("B"), 2, 80)))
         .isInstanceOf(CoverageRule.BelowCommitOffset.class);
+  }
+
+  @Test
+  void reliesOnOneTornSuffixButNotOnTwoWhileMemberIsMissing() {
+    List<EpochRecord> epochs =
+        List.of(
+            new EpochRecord(
+                1, Stream.of("A", "B", "C").map(CoverageRuleTest::createOriginal).toList()));
+    var position = new LogPosition(1, 9);
+    var tornA = new Report(createRestarted("A"), position, 0, false, true);
+    var tornB = new Report(createRestarted("B"), position, 0, false, true);
+    var intactB = new Report(createRestarted("B"), position, 0, false, false);
+
+    assertThat(CoverageRule.evaluateReports(epochs, List.of(tornA, intactB), _ -> false, 0))
+        .isInstanceOf(CoverageRule.Covered.class);
+    assertThat(CoverageRule.evaluateReports(epochs, List.of(tornA, tornB), _ -> false, 0))
+        .isInstanceOf(CoverageRule.Uncovered.class);
+    assertThat(
+            CoverageRule.evaluateReports(
+                epochs, List.of(tornA, tornB), member -> member.nodeId().equals("C"), 0))
+        .isInstanceOf(CoverageRule.Covered.class);
+  }
+
+  @Test
+  void waitsWhenEveryMemberHasDamagedSuffix() {
+    List<EpochRecord> epochs =
+        List.of(new EpochRecord(1, List.of(createOriginal("A"), createOriginal("B"))));
+    List<Report> reports =
+        Stream.of("A", "B")
+            .map(
+                nodeId ->
+                    new Report(createRestarted(nodeId), new LogPosition(1, 9), 0, true, false))
+            .toList();
+
+    assertThat(CoverageRule.evaluateReports(epochs, reports, _ -> false, 0))
+        .isInstanceOf(CoverageRule.Uncovered.class);
   }
 
   private enum MemberCondition {
@@ -150,15 +187,18 @@ class CoverageRuleTest {
           LogPosition position = "ABC".contains(nodeId) ? first : LogPosition.ZERO;
           position = isSecondActive && second.contains(nodeId) ? committed : position;
           switch (condition) {
-            case RUNNING -> reports.add(new Report(createOriginal(nodeId), position, 0, false));
-            case RESTARTED -> reports.add(new Report(createRestarted(nodeId), position, 0, false));
+            case RUNNING ->
+                reports.add(new Report(createOriginal(nodeId), position, 0, false, false));
+            case RESTARTED ->
+                reports.add(new Report(createRestarted(nodeId), position, 0, false, false));
             case ROLLED_BACK, DAMAGED ->
                 reports.add(
                     new Report(
                         createRestarted(nodeId),
                         LogPosition.ZERO,
                         0,
-                        condition == MemberCondition.DAMAGED));
+                        condition == MemberCondition.DAMAGED,
+                        false));
             case WIPED -> reports.add(createReport(new NodeIdentity(nodeId, -1, 2), 0, 0));
             case DOWN -> {}
           }

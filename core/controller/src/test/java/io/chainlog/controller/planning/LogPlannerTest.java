@@ -218,6 +218,7 @@ class LogPlannerTest {
             isComplete,
             isComplete,
             false,
+            false,
             0,
             0,
             0,

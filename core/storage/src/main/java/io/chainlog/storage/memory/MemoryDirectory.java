@@ -5,6 +5,7 @@ import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -56,6 +57,19 @@ public final class MemoryDirectory implements StorageDirectory {
     if (file.getWrittenBytes() > 0) {
       file.invertBit(random.nextInt(file.getWrittenBytes()), random.nextInt(Byte.SIZE));
     }
+  }
+
+  /** Replaces bytes that were written to an existing file, without changing what is synced. */
+  public synchronized void overwriteBytes(String name, int position, byte[] bytes) {
+    Objects.requireNonNull(files.get(name)).overwriteBytes(position, bytes);
+  }
+
+  /** Returns the content of a file despite a read fault, or no bytes if it does not exist. */
+  public synchronized byte[] copyWrittenBytes(String name) {
+    MemoryFile file = files.getOrDefault(name, new MemoryFile());
+    var bytes = new byte[file.getWrittenBytes()];
+    file.readBytes(0, bytes);
+    return bytes;
   }
 
   public synchronized void setCapacityBytes(long capacityBytes) {

@@ -73,6 +73,11 @@ final class MemoryFile {
     syncedSize = size;
   }
 
+  void overwriteBytes(int position, byte[] content) {
+    System.arraycopy(
+        content, 0, bytes, position, Math.min(content.length, getWrittenBytes() - position));
+  }
+
   void invertBit(int position, int bitIndex) {
     bytes[position] ^= (byte) (1 << bitIndex);
   }

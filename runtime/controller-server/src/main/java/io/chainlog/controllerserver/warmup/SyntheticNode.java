@@ -106,6 +106,7 @@ public final class SyntheticNode {
         true,
         true,
         false,
+        false,
         1L << 30,
         0,
         1_000_000,

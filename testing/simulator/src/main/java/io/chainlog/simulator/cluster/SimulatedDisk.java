@@ -90,6 +90,14 @@ final class SimulatedDisk implements StorageDirectory, StorageExecutor {
     return directory;
   }
 
+  private MemoryDirectory getDirectoryForRemoval(String name, long keptBytes) {
+    MemoryDirectory changed = getDirectoryForChange();
+    if (keptBytes < changed.copyWrittenBytes(name).length) {
+      node.checkRemoval(name, keptBytes);
+    }
+    return changed;
+  }
+
   @Override
   public List<String> listFiles() {
     return directory.listFiles();
@@ -97,17 +105,17 @@ final class SimulatedDisk implements StorageDirectory, StorageExecutor {
 
   @Override
   public void createFile(String name) throws IOException {
-    getDirectoryForChange().createFile(name);
+    getDirectoryForRemoval(name, 0).createFile(name);
   }
 
   @Override
   public void resizeFile(String name, long sizeBytes) throws IOException {
-    getDirectoryForChange().resizeFile(name, sizeBytes);
+    getDirectoryForRemoval(name, sizeBytes).resizeFile(name, sizeBytes);
   }
 
   @Override
   public void deleteFile(String name) {
-    getDirectoryForChange().deleteFile(name);
+    getDirectoryForRemoval(name, 0).deleteFile(name);
   }
 
   @Override

@@ -1,16 +1,20 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.SimulatedProcess;
 import io.chainlog.storage.io.DiskFullException;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with a disk, on which at most one node process runs. */
 public final class SimulatedNode {
+  public static final String READ_ERROR_MESSAGE = "injected read error";
+
   private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
 
   private final SimulatedCluster cluster;
@@ -164,6 +168,27 @@ public final class SimulatedNode {
     directory.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
   }
 
+  /** Kills the process, and requires that a start on a copy of another node's directory fails. */
+  public void startOnDirectoryOf(SimulatedNode other) {
+    crashProcess();
+    if (!other.isRunning() || other.corrupted) {
+      return;
+    }
+    writeTrace("start on the directory of " + other);
+    MemoryDirectory ownDirectory = directory;
+    directory = other.directory.copySyncedState();
+    try {
+      var _ = new NodeProcess(cluster, this, new SimulatedProcess(cluster.getLoop()));
+      throw new PromiseViolationError("P8", this + " started on the directory of " + other);
+    } catch (IOException exception) {
+      if (!String.valueOf(exception.getMessage()).contains("nodeId=" + other.name)) {
+        throw new AssertionError("the refusal does not name node=" + other, exception);
+      }
+    } finally {
+      directory = ownDirectory;
+    }
+  }
+
   /** Inverts one bit of a random file whose name ends with {@code suffix}. */
   public void corruptFile(String suffix) {
     List<String> names = listFiles(suffix);
@@ -199,6 +224,8 @@ public final class SimulatedNode {
       } else {
         directory.writeFile(fileName, position, List.of(new byte[byteCount]));
       }
+    } catch (FileSystemException _) {
+      writeTrace("cannot open " + fileName + " to erase a range");
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -262,6 +289,10 @@ public final class SimulatedNode {
     return diskLatencyNanos;
   }
 
+  void checkRemoval(String fileName, long keptBytes) {
+    LastCopyIsKept.checkRemoval(cluster, this, fileName, keptBytes);
+  }
+
   void handleFileChange() {
     if (changesUntilCrash > 0 && --changesUntilCrash == 0) {
       cluster.countState(RareState.CRASH_DURING_DISK_WRITE);
@@ -290,6 +321,8 @@ public final class SimulatedNode {
     writeTrace("recovery failed: " + exception);
     if (String.valueOf(exception.getMessage()).contains("injected sync failure")) {
       handleErrorStop(exception.toString());
+    } else if (String.valueOf(exception.getMessage()).contains(READ_ERROR_MESSAGE)) {
+      writeTrace("waits for the end of the read errors");
     } else if (exception instanceof DiskFullException && !holdsStore) {
       writeTrace("has no space for a new store");
     } else if (corrupted) {

@@ -64,12 +64,46 @@ final class DiskDamage {
         }
         node.eraseFileRange();
       }
+      case MISDIRECTED_WRITE -> {
+        budget.recordCorruption(node);
+        RecordDamage.misdirectWrite(node.getDirectory(), loop);
+      }
       case DELETED_FILE -> {
         budget.recordCorruption(node);
         timeline.stopNode(node, each -> each.deleteFile(""));
       }
       case ROLLED_BACK_DISK -> rollBackDisk(node);
       default -> loseDisk(node, kind == FaultKind.DESTROYED_MACHINE);
+    }
+  }
+
+  /** Read errors change no stored byte, so the budget does not limit them. */
+  void failReads(List<SimulatedNode> nodes) {
+    List<MemoryDirectory> directories = nodes.stream().map(SimulatedNode::getDirectory).toList();
+    timeline.injectTemporarily(
+        () -> directories.forEach(directory -> RecordDamage.failReads(directory, random)),
+        () ->
+            directories.forEach(
+                directory -> directory.setReadFault(MemoryDirectory.ReadFault.NONE)));
+  }
+
+  /** Kills the members of a chain, and damages one committed entry on all of them but one. */
+  void damageEntryOnAllButOneDisk() {
+    ChainConfiguration chain = loop.drawElement(cluster.getChains());
+    long commitOffset = cluster.getChecker().getLog(chain.logId()).getCommitOffset();
+    if (commitOffset == 0 || !budget.isFullyRedundant()) {
+      return;
+    }
+    long offset = random.nextBoolean() ? commitOffset - 1 : random.nextLong(commitOffset);
+    var members = new ArrayList<>(cluster.getMembers(chain));
+    members.forEach(member -> timeline.stopNode(member, SimulatedNode::crashProcess));
+    members.remove(random.nextInt(members.size()));
+    for (SimulatedNode member : members.subList(0, cluster.getShape().chainLength() - 1)) {
+      budget.recordDiskLoss(member);
+      budget.recordCorruption(member);
+      loop.writeTrace(
+          () -> "FAULT %s damage logId=%d offset=%d".formatted(member, chain.logId(), offset));
+      RecordDamage.damageEntry(member.getDirectory(), chain.logId(), offset, random);
     }
   }
 

@@ -155,6 +155,12 @@ public final class FaultInjector {
       case FAILED_SYNC -> timeline.injectTemporarily(node::failSyncs, () -> repairNode(node));
       case CORRUPTION, ERASED_FILE_RANGE, DELETED_FILE, WIPED_DISK, DESTROYED_MACHINE ->
           damage.damageDisk(node, kind);
+      case MISDIRECTED_WRITE -> damage.damageDisk(node, kind);
+      case READ_ERRORS ->
+          damage.failReads(loop.drawChance(0.3) ? cluster.getNodes() : List.of(node));
+      case ENTRY_DAMAGED_ON_ALL_BUT_ONE_DISK -> damage.damageEntryOnAllButOneDisk();
+      case SWAPPED_DIRECTORY ->
+          timeline.stopNode(node, each -> each.startOnDirectoryOf(targets.drawNode()));
       case ROLLED_BACK_DISK -> {
         damage.damageDisk(node, kind);
         if (loop.drawChance(0.5)) {

@@ -1,0 +1,66 @@
+package io.chainlog.simulator.scenario;
+
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.RecordDamage;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Read errors and damage on several disks lose nothing while one intact copy exists. */
+class LastCopyScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void keepsOnlyCompleteCopyThroughReadErrors() {
+    startChain(3);
+    appendPastCache();
+    failReads(nodeA);
+    for (SimulatedNode node : List.of(nodeB, nodeC)) {
+      node.wipeDisk();
+      node.startProcess();
+    }
+    waitUntil("nodeA lacks a range", () -> !getReplica(nodeA).getMissingRanges().isEmpty());
+    runFor(10_000);
+
+    nodeA.getDirectory().setReadFault(MemoryDirectory.ReadFault.NONE);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsAllEntriesThroughReadErrorsAtStartOfEveryMember() {
+    startChain(3);
+    appendPastCache();
+    for (SimulatedNode node : cluster.getNodes()) {
+      failReads(node);
+      restartNode(node);
+    }
+    runFor(10_000);
+
+    cluster
+        .getNodes()
+        .forEach(node -> node.getDirectory().setReadFault(MemoryDirectory.ReadFault.NONE));
+    assertRecovery();
+  }
+
+  @RepeatedTest(3 * SEED_COUNT)
+  void waitsForThirdMemberWhenLastEntryIsDamagedOnTwo() {
+    startChain(3);
+    cluster.getNodes().forEach(SimulatedNode::crashProcess);
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      RecordDamage.damageEntry(node.getDirectory(), LOG_ID, 2, loop.getRandom());
+      node.startProcess();
+    }
+
+    assertAppendsWait();
+    assertRecovery();
+  }
+
+  private static void failReads(SimulatedNode node) {
+    node.getDirectory()
+        .setReadFault(
+            (name, _, _) -> {
+              if (name.endsWith(".data")) {
+                throw new IOException(SimulatedNode.READ_ERROR_MESSAGE);
+              }
+            });
+  }
+}
