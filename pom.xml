@@ -20,6 +20,7 @@
     <module>runtime/transport</module>
     <module>runtime/controller-server</module>
     <module>runtime/http</module>
+    <module>runtime/kafka</module>
     <module>runtime/node-server</module>
     <module>runtime/server</module>
     <module>tools/launcher</module>
@@ -70,6 +71,11 @@
         <groupId>ch.qos.logback</groupId>
         <artifactId>logback-classic</artifactId>
         <version>1.6.8</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -5,6 +5,7 @@ import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
 import io.chainlog.client.core.StreamFailure;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.LogRoute;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -135,6 +136,20 @@ public final class ChainlogClient implements AutoCloseable {
     return ChainlogException.awaitResult(append(destination, requestId, payload));
   }
 
+  /**
+   * Appends encoded {@code entries} atomically at consecutive offsets, and returns the first one.
+   * It is for gateways, which order and bound their own requests: it uses no buffer, and fails at
+   * once with {@code PREDECESSOR_MISSING} unless {@code previousRequestId} is -1 or in the log.
+   * After any other retryable failure, the outcome is unknown.
+   *
+   * @param entries see {@link EntryGroups}; the caller must not modify them
+   */
+  public CompletableFuture<Long> appendGroup(LogName log, long previousRequestId, byte[] entries) {
+    Arguments.checkRange("byte count of entries", entries.length, 1, EntryGroups.MAX_BYTES);
+    EntryGroups.checkGroup(entries);
+    return handle.callCore(core -> core.appendGroup(log, previousRequestId, entries));
+  }
+
   /** Reads up to {@code maxEntries} entries, and at least one unless the log ends there. */
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
     checkReadRange(fromOffset, maxEntries);
@@ -202,7 +217,7 @@ public final class ChainlogClient implements AutoCloseable {
 
   /** Returns how a topic maps destinations to logs, from the cached routes if there are any. */
   public CompletableFuture<TopicLayout> getTopicLayout(String topic) {
-    return getLogCount(topic).thenApply(TopicLayout::new);
+    return handle.callCore(core -> core.getTopicLayout(topic));
   }
 
   /** Returns the cluster-wide id of a log, from the cached routes if there are any. */

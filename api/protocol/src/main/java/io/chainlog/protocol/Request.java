@@ -63,6 +63,17 @@ public sealed interface Request {
   record Append(int correlationId, int logId, long previousRequestId, byte[] entry)
       implements LogRequest {}
 
+  /**
+   * Appends all {@code entries} at consecutive offsets or none, and is answered like an {@link
+   * Append} of the first one. Only {@code previousRequestId} orders it: an earlier refusal does
+   * not.
+   *
+   * @param entries see {@link EntryGroups}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record AppendGroup(int correlationId, int logId, long previousRequestId, byte[] entries)
+      implements LogRequest {}
+
   /** Answered by one {@link Response.Entries}, which may stop early after {@code maxBytes}. */
   record Read(int correlationId, int logId, long fromOffset, int maxEntries, int maxBytes)
       implements LogRequest {}

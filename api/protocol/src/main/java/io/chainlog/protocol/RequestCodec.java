@@ -25,6 +25,9 @@ public final class RequestCodec {
           + EntryFormat.MAX_CLIENT_ID_BYTES
           + EntryFormat.MAX_EXTENSION_BYTES;
 
+  /** It has the layout of an append, with several entries. */
+  public static final int APPEND_GROUP_TYPE = 20;
+
   private static final int HELLO = 1;
   private static final int PING = 2;
   private static final int GET_TOPIC = 3;
@@ -51,6 +54,10 @@ public final class RequestCodec {
       beginLogFrame(output, APPEND_TYPE, append)
           .writeLong(append.previousRequestId())
           .writeBytes(append.entry());
+    } else if (request instanceof Request.AppendGroup group) {
+      beginLogFrame(output, APPEND_GROUP_TYPE, group)
+          .writeLong(group.previousRequestId())
+          .writeBytes(group.entries());
     } else if (request instanceof Request.Hello hello) {
       beginFrame(output, HELLO, correlationId)
           .writeShort(hello.options().bits())
@@ -144,6 +151,8 @@ public final class RequestCodec {
               id, frame.readInt(), readString(frame), frame.readInt(), frame.readBoolean());
       case APPEND_TYPE ->
           new Request.Append(id, frame.readInt(), frame.readLong(), readEntry(frame));
+      case APPEND_GROUP_TYPE ->
+          new Request.AppendGroup(id, frame.readInt(), frame.readLong(), readGroup(frame));
       case READ ->
           new Request.Read(id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readInt());
       case GET_OFFSET_RANGE -> new Request.GetOffsetRange(id, frame.readInt());
@@ -165,5 +174,11 @@ public final class RequestCodec {
     byte[] entry = Fields.readBytes(frame, frame.readableBytes());
     checkEntry(entry, 0, entry.length);
     return entry;
+  }
+
+  private static byte[] readGroup(ByteBuf frame) {
+    byte[] entries = Fields.readBytes(frame, frame.readableBytes());
+    EntryGroups.checkGroup(entries);
+    return entries;
   }
 }

@@ -20,7 +20,12 @@ public sealed interface Response {
   record Pong(int correlationId) implements Response {}
 
   /** The routes of a topic, by log index. */
-  record Topic(int correlationId, String name, List<LogRoute> logs) implements Response {}
+  record Topic(int correlationId, String name, List<LogRoute> logs, KeyHashType keyHash)
+      implements Response {
+    public Topic(int correlationId, String name, List<LogRoute> logs) {
+      this(correlationId, name, logs, KeyHashType.CRC32C);
+    }
+  }
 
   record Route(int correlationId, LogRoute route) implements Response {}
 

@@ -66,6 +66,9 @@ public final class ResponseCodec {
       writeString(beginFrame(output, TOPIC, correlationId), topic.name());
       output.writeInt(topic.logs().size());
       topic.logs().forEach(route -> writeRoute(output, route));
+      if (options.hasExtendedResponses()) {
+        output.writeByte(topic.keyHash().getWireValue());
+      }
     } else if (response instanceof Response.Route route) {
       writeRoute(beginFrame(output, ROUTE, correlationId), route.route());
     } else if (response instanceof Response.Refused refused) {
@@ -107,7 +110,8 @@ public final class ResponseCodec {
       case PONG -> new Response.Pong(id);
       case STOPPING -> new Response.Stopping(id);
       case TOPIC ->
-          new Response.Topic(id, readString(frame), readList(frame, ResponseCodec::readRoute));
+          new Response.Topic(
+              id, readString(frame), readList(frame, ResponseCodec::readRoute), readKeyHash(frame));
       case ROUTE -> new Response.Route(id, readRoute(frame));
       case ACKNOWLEDGED -> new Response.Acknowledged(id, frame.readLong(), frame.readLong());
       case REFUSED ->
@@ -153,5 +157,15 @@ public final class ResponseCodec {
       }
     }
     throw new MalformedDataException("unknown error code=" + wireValue);
+  }
+
+  private static KeyHashType readKeyHash(ByteBuf frame) {
+    int wireValue = frame.isReadable() ? frame.readUnsignedByte() : 0;
+    for (KeyHashType type : KeyHashType.values()) {
+      if (type.getWireValue() == wireValue) {
+        return type;
+      }
+    }
+    throw new MalformedDataException("unknown key hash=" + wireValue);
   }
 }

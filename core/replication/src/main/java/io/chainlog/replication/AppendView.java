@@ -1,8 +1,12 @@
 package io.chainlog.replication;
 
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.EntryGroups;
+import io.chainlog.protocol.Request;
 import io.chainlog.storage.RequestIndex;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * A reusable view of {@link Request.Append}, so that the append path allocates nothing per entry.
@@ -15,6 +19,9 @@ public final class AppendView {
   private byte[] buffer = new byte[0];
   private int entryIndex;
 
+  /** The entries of a {@link Request.AppendGroup}, or none. The other fields describe the first. */
+  private List<AppendView> groupEntries = List.of();
+
   /** The driver has checked the entry's structure, size, checksum and authorization. */
   public AppendView wrapEntry(
       int correlationId, int logId, long previousRequestId, byte[] buffer, int entryIndex) {
@@ -24,6 +31,50 @@ public final class AppendView {
     this.buffer = buffer;
     this.entryIndex = entryIndex;
     return this;
+  }
+
+  /** Returns a view that owns the entries of {@code group}, and is never reused. */
+  public static AppendView wrapGroup(Request.AppendGroup group) {
+    IntFunction<AppendView> wrapper =
+        index ->
+            new AppendView()
+                .wrapEntry(
+                    group.correlationId(),
+                    group.logId(),
+                    group.previousRequestId(),
+                    group.entries(),
+                    index);
+    AppendView view = wrapper.apply(0);
+    view.groupEntries = EntryGroups.streamEntryIndexes(group.entries()).mapToObj(wrapper).toList();
+    return view;
+  }
+
+  public boolean isGroup() {
+    return !groupEntries.isEmpty();
+  }
+
+  public int getEntryCount() {
+    return Math.max(1, groupEntries.size());
+  }
+
+  /** Returns the view of one entry, which is this one unless it is a group. */
+  public AppendView getEntry(int index) {
+    return isGroup() ? groupEntries.get(index) : this;
+  }
+
+  /**
+   * Returns whether the entries from {@code storedIndex} of {@code batch} are those of this append.
+   */
+  public boolean isStoredAt(byte[] batch, int storedIndex) {
+    int index = storedIndex;
+    for (int count = 0; count < getEntryCount(); count++) {
+      if (index == batch.length
+          || !EntryFormat.isSameEntry(batch, index, buffer, getEntry(count).entryIndex)) {
+        return false;
+      }
+      index += EntryFormat.getEntryLength(batch, index);
+    }
+    return true;
   }
 
   public int getCorrelationId() {
@@ -70,6 +121,15 @@ public final class AppendView {
         getRequestId());
   }
 
+  /** Returns the first entry from {@code fromIndex} that needs a lookup, or the entry count. */
+  public int skipNewEntries(RequestIndex log, int fromIndex) {
+    int index = fromIndex;
+    while (index < getEntryCount() && getEntry(index).isNewIn(log)) {
+      index++;
+    }
+    return index;
+  }
+
   /** Returns whether {@code log} knows without a lookup that the previous request is committed. */
   public boolean isPredecessorCommittedIn(RequestIndex log) {
     return log.isLatestRequest(
@@ -79,12 +139,25 @@ public final class AppendView {
         previousRequestId);
   }
 
+  /** Returns the size of the entry, or of all entries of a group. */
   public int getEntryLength() {
-    return EntryFormat.getEntryLength(buffer, entryIndex);
+    return isGroup() ? buffer.length : EntryFormat.getEntryLength(buffer, entryIndex);
+  }
+
+  public int findMaxPayloadLength() {
+    int maxLength = 0;
+    for (int index = 0; index < getEntryCount(); index++) {
+      maxLength =
+          Math.max(maxLength, EntryFormat.getPayloadLength(buffer, getEntry(index).entryIndex));
+    }
+    return maxLength;
   }
 
   /** Returns a view that owns a copy of the entry, for an append that must wait. */
   public AppendView copyView() {
+    if (isGroup()) {
+      return this;
+    }
     byte[] entry = Arrays.copyOfRange(buffer, entryIndex, entryIndex + getEntryLength());
     return new AppendView().wrapEntry(correlationId, logId, previousRequestId, entry, 0);
   }

@@ -22,7 +22,10 @@ public final class ChainTable {
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
   private final List<IntConsumer> chainListeners = new ArrayList<>();
   private final Map<Integer, TopicDescriptor> deletedTopicsByLogId = new HashMap<>();
-  private long version;
+
+  /** The only field that other threads may read. */
+  private volatile long version;
+
   private long topicGeneration;
   private long copyLimitBytesPerSecond;
 

@@ -46,7 +46,8 @@ public final class DroppedAppends {
    * Returns whether {@code append} follows a dropped append. An unlinked one resumes its stream.
    */
   public boolean checkFollowsDrop(Stage stage, AppendView append) {
-    boolean linked = append.getPreviousRequestId() != Request.NO_REQUEST_ID;
+    // A group's ids are consecutive, so the presence of its predecessor is enough.
+    boolean linked = !append.isGroup() && append.getPreviousRequestId() != Request.NO_REQUEST_ID;
     if (keys.isEmpty()) {
       return linked && overflowed;
     }

@@ -71,6 +71,7 @@ final class RequestRouter {
           replica.recordActivity();
         }
       }
+      case Request.AppendGroup group -> handleAppend(connection, AppendView.wrapGroup(group));
       case Request.Append append ->
           handleAppend(
               connection,
@@ -129,7 +130,8 @@ final class RequestRouter {
           new Response.Topic(
               query.correlationId(),
               topic.name(),
-              topic.logIds().stream().map(table::createRoute).toList()));
+              topic.logIds().stream().map(table::createRoute).toList(),
+              topic.keyHash()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.chainlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.protocol.KeyHashType;
 import java.util.List;
 
 /**
@@ -21,7 +22,8 @@ public record TopicDescriptor(
     int minChainLength,
     long retentionBytes,
     long retentionMs,
-    @JsonProperty(defaultValue = "false") boolean ageLimitSuspended) {
+    @JsonProperty(defaultValue = "false") boolean ageLimitSuspended,
+    @JsonProperty(defaultValue = "\"CRC32C\"") KeyHashType keyHash) {
   @JsonCreator
   public TopicDescriptor {}
 
@@ -33,7 +35,16 @@ public record TopicDescriptor(
       int minChainLength,
       long retentionBytes,
       long retentionMs) {
-    this(name, topicId, logIds, chainLength, minChainLength, retentionBytes, retentionMs, false);
+    this(
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        false,
+        KeyHashType.CRC32C);
   }
 
   /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
@@ -50,11 +61,26 @@ public record TopicDescriptor(
         minChainLength,
         retentionBytes,
         retentionMs,
-        ageLimitSuspended);
+        ageLimitSuspended,
+        keyHash);
+  }
+
+  public TopicDescriptor withKeyHash(KeyHashType value) {
+    return new TopicDescriptor(
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        ageLimitSuspended,
+        value);
   }
 
   public TopicDescriptor withRetention(long bytes, long ageMs) {
-    return new TopicDescriptor(name, topicId, logIds, chainLength, minChainLength, bytes, ageMs);
+    return new TopicDescriptor(
+        name, topicId, logIds, chainLength, minChainLength, bytes, ageMs, false, keyHash);
   }
 
   public boolean hasActiveAgeLimit() {
@@ -63,6 +89,14 @@ public record TopicDescriptor(
 
   public TopicDescriptor suspendAgeLimit() {
     return new TopicDescriptor(
-        name, topicId, logIds, chainLength, minChainLength, retentionBytes, retentionMs, true);
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        true,
+        keyHash);
   }
 }

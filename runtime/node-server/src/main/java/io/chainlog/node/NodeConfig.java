@@ -1,6 +1,9 @@
 package io.chainlog.node;
 
+import io.chainlog.kafka.KafkaConfig;
+import io.chainlog.linux.DescriptorTable;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param host a placement label, or empty
  * @param rack a placement label, or empty
  * @param clientThreadCount the number of event loops for client sockets
+ * @param kafka null turns off the Kafka listener
  */
 public record NodeConfig(
     String nodeId,
@@ -29,7 +33,8 @@ public record NodeConfig(
     String rack,
     SecurityConfig security,
     int maxPayloadBytes,
-    int clientThreadCount) {
+    int clientThreadCount,
+    @Nullable KafkaConfig kafka) {
 
   public static final int DEFAULT_MAX_PAYLOAD_BYTES = 1 << 20;
 
@@ -53,6 +58,12 @@ public record NodeConfig(
     if (httpAddress != null) {
       httpAddress.checkExposure(security);
     }
+  }
+
+  public ConnectionLimits computeConnectionLimits() {
+    ConnectionLimits limits =
+        ConnectionLimits.computeLimits(DescriptorTable.getLimit(), httpAddress != null);
+    return kafka == null ? limits : limits.withKafka();
   }
 
   /** A loop serves about 35,000 appends/s. More loops than the load needs only add wake-ups. */

@@ -42,7 +42,8 @@ final class NodeDriver implements NodeEnvironment {
             config.peerAddress().advertised().toString(),
             httpAddress == null ? "" : httpAddress.advertised().toString(),
             config.host(),
-            config.rack());
+            config.rack(),
+            config.kafka() == null ? "" : config.kafka().address().advertised().toString());
     core =
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);

@@ -3,6 +3,8 @@ package io.chainlog.node;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
 import io.chainlog.http.api.ClientGateway;
+import io.chainlog.kafka.KafkaConfig;
+import io.chainlog.kafka.KafkaGateway;
 import io.chainlog.linux.BatchScheduling;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.control.DiskCatalogFile;
@@ -166,6 +168,16 @@ public final class NodeServer implements AutoCloseable {
       resources.push(
           NodeHttpServer.startServer(
               httpAddress, config.clientAddress().advertised(), security, probe));
+    }
+    KafkaConfig kafka = config.kafka();
+    if (kafka != null) {
+      var clients = new ClientGateway(config.clientAddress().advertised().toString(), security);
+      resources.push(clients);
+      var gateway =
+          new KafkaGateway(
+              kafka, clients::getClient, new KafkaViewCache(runtime, driver.getCore())::getView);
+      resources.push(gateway);
+      gateway.startListening(security, config.computeConnectionLimits().kafkaLimit());
     }
     var compactorGateway =
         new ClientGateway(config.clientAddress().advertised().toString(), security);

@@ -95,7 +95,8 @@ final class TestCluster implements AutoCloseable {
             "",
             security.getConfig(),
             maxPayloadBytes,
-            1);
+            1,
+            /* kafka= */ null);
     configs.put(nodeId, config);
     servers.put(nodeId, NodeServer.startServer(config, instrumentation));
   }

@@ -5,6 +5,7 @@ import static io.chainlog.server.CommonSettings.ID;
 import static io.chainlog.server.CommonSettings.INSECURE;
 import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 
+import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.node.NodeConfig;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.transport.HostPort;
@@ -50,6 +51,20 @@ public final class NodeSettings {
       new Setting(
           "client-threads", "COUNT", "Event loops for client sockets. Default: by processor count");
 
+  private static final Setting KAFKA_ADDRESS =
+      new Setting("kafka-address", "HOST:PORT", "Bind address for Kafka clients. Default: off");
+  private static final Setting ADVERTISED_KAFKA_ADDRESS = describeAdvertisedAddress(KAFKA_ADDRESS);
+  private static final Setting KAFKA_ALLOW_NON_IDEMPOTENT =
+      new Setting(
+          "kafka-allow-non-idempotent",
+          "",
+          "Accept Kafka producers whose retries can duplicate or reorder records.");
+  private static final Setting KAFKA_ALLOW_ANY_PARTITION =
+      new Setting(
+          "kafka-allow-any-partition",
+          "",
+          "Accept a keyed Kafka record in a partition other than its key's.");
+
   private NodeSettings() {}
 
   /** Returns empty settings that accept a node's keys. */
@@ -70,6 +85,10 @@ public final class NodeSettings {
             SECURITY_DIRECTORY,
             INSECURE,
             CommonSettings.SKIP_WARM_UP,
+            KAFKA_ADDRESS,
+            ADVERTISED_KAFKA_ADDRESS,
+            KAFKA_ALLOW_NON_IDEMPOTENT,
+            KAFKA_ALLOW_ANY_PARTITION,
             MAX_PAYLOAD,
             CLIENT_THREADS),
         "CHAINLOG_NODE_");
@@ -99,7 +118,17 @@ public final class NodeSettings {
             .orElse(NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES),
         settings
             .findValue(CLIENT_THREADS, Settings::parseInteger)
-            .orElseGet(NodeConfig::getDefaultClientThreadCount));
+            .orElseGet(NodeConfig::getDefaultClientThreadCount),
+        settings
+            .findValue(KAFKA_ADDRESS, HostPort::parseAddress)
+            .map(bind -> addresses.readAddress(KAFKA_ADDRESS, ADVERTISED_KAFKA_ADDRESS, bind))
+            .map(
+                address ->
+                    new KafkaConfig(
+                        address,
+                        settings.isEnabled(KAFKA_ALLOW_NON_IDEMPOTENT),
+                        settings.isEnabled(KAFKA_ALLOW_ANY_PARTITION)))
+            .orElse(null));
   }
 
   private static Setting describeAdvertisedAddress(Setting bindSetting) {

@@ -1,6 +1,5 @@
 package io.chainlog.examples;
 
-import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +28,7 @@ final class BillingLedger implements AutoCloseable {
     try (Statement statement = database.createStatement()) {
       statement.executeUpdate(
           """
+          PRAGMA busy_timeout = 60000;
           PRAGMA journal_mode = WAL;
           PRAGMA synchronous = FULL;
           CREATE TABLE IF NOT EXISTS charges (parcel_id TEXT, cents INTEGER);
@@ -59,36 +59,36 @@ final class BillingLedger implements AutoCloseable {
     return position;
   }
 
-  /** Charges consecutive entries whose payloads are {@code PARCEL_ID,CENTS}, all or none. */
-  void chargeEntries(LogName log, List<LogEntry> entries) throws SQLException {
-    long firstOffset = entries.get(0).getOffset();
+  /**
+   * Charges the events before {@code next}, whose payloads are {@code PARCEL_ID,CENTS}. It charges
+   * none, and returns false, if another process has already billed the first one.
+   */
+  boolean chargeEvents(LogName log, List<byte[]> payloads, ReadPosition next) throws SQLException {
+    long offset = next.offset() - payloads.size();
     int updatedRowCount =
         executeUpdate(
             "UPDATE positions SET next_offset = ? WHERE log = ? AND next_offset = ?",
-            firstOffset + entries.size(),
+            next.offset(),
             log.toString(),
-            firstOffset);
+            offset);
     if (updatedRowCount != 1) {
-      throw new SQLException("another process has billed log=" + log + " offset=" + firstOffset);
+      database.rollback();
+      return false;
     }
-    executeUpdate(
-        "REPLACE INTO fingerprints VALUES (?, ?)",
-        log.toString(),
-        entries.get(entries.size() - 1).getNextPosition().fingerprint());
-    for (LogEntry entry : entries) {
-      Matcher event = EVENT.matcher(new String(entry.getPayload(), StandardCharsets.UTF_8));
+    executeUpdate("REPLACE INTO fingerprints VALUES (?, ?)", log.toString(), next.fingerprint());
+    for (byte[] payload : payloads) {
+      Matcher event = EVENT.matcher(new String(payload, StandardCharsets.UTF_8));
       if (event.matches()) {
         executeUpdate(
             "INSERT INTO charges VALUES (?, ?)", event.group(1), Long.parseLong(event.group(2)));
       } else {
         executeUpdate(
-            "INSERT INTO invalid_events VALUES (?, ?, ?)",
-            log.toString(),
-            entry.getOffset(),
-            entry.getPayload());
+            "INSERT INTO invalid_events VALUES (?, ?, ?)", log.toString(), offset, payload);
       }
+      offset++;
     }
     database.commit();
+    return true;
   }
 
   /** Rolls back an unfinished transaction. */

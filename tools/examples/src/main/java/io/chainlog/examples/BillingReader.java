@@ -5,6 +5,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
@@ -116,9 +117,11 @@ public final class BillingReader {
         unbilledEntries.clear();
         subscription.resumeDelivery();
       }
-      ledger.chargeEntries(log, entries);
-      long nextOffset = entries.get(0).getOffset() + entries.size();
-      System.out.println("log=" + log + " next_offset=" + nextOffset);
+      ReadPosition next = entries.get(entries.size() - 1).getNextPosition();
+      if (!ledger.chargeEvents(log, entries.stream().map(LogEntry::getPayload).toList(), next)) {
+        throw new SQLException("another process bills log=" + log);
+      }
+      System.out.println("log=" + log + " next_offset=" + next.offset());
     }
   }
 }

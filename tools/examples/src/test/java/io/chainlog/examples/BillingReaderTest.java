@@ -8,10 +8,11 @@ import io.chainlog.client.Destination;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
 import java.io.BufferedReader;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BillingReaderTest {
@@ -34,7 +36,7 @@ class BillingReaderTest {
             .setLogCount(2)
             .build();
     try (LocalCluster cluster = LocalCluster.startCluster(options)) {
-      appendParcels(cluster);
+      appendParcels(cluster, 0, PARCEL_COUNT + 1);
       var random = new Random(1);
       for (int crash = 0; crash < 6; crash++) {
         runUntilKilled(cluster, () -> true, random.nextInt(20_000_000));
@@ -45,6 +47,49 @@ class BillingReaderTest {
           cluster, () -> queryNumber("SELECT sum(next_offset) FROM positions") > PARCEL_COUNT, 0);
     }
 
+    assertEachParcelBilledOnce();
+  }
+
+  @Test
+  @Timeout(180)
+  void billsEachParcelOnceWithThreeGroupMembersThatAreKilledInTurn() throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
+            .setNodeCount(1)
+            .setControllerCount(1)
+            .setLogCount(6)
+            .setServesKafka(true)
+            .build();
+    var members = new ArrayDeque<Process>();
+    try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+      new BillingLedger(directory.resolve("billing.db")).close();
+      int stepCount = 100;
+      for (int step = 0; step < stepCount; step++) {
+        while (members.size() < 3) {
+          members.add(
+              createReader(BillingGroupMember.class, cluster.getKafkaBootstrap())
+                  .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                  .start());
+        }
+        int endIndex = (PARCEL_COUNT + 1) * (step + 1) / stepCount;
+        appendParcels(cluster, (PARCEL_COUNT + 1) * step / stepCount, endIndex);
+        if (step % 25 == 12) {
+          members.remove().destroyForcibly().waitFor();
+        }
+        while (queryNumber("SELECT total(next_offset) FROM positions") < endIndex) {
+          assertThat(members).allMatch(Process::isAlive);
+          Thread.sleep(10);
+        }
+      }
+    } finally {
+      for (Process member : members) {
+        member.destroyForcibly().waitFor();
+      }
+    }
+    assertEachParcelBilledOnce();
+  }
+
+  private void assertEachParcelBilledOnce() throws SQLException {
     assertThat(queryNumber("SELECT count(*) FROM charges")).isEqualTo(PARCEL_COUNT);
     assertThat(queryNumber("SELECT count(DISTINCT parcel_id) FROM charges"))
         .isEqualTo(PARCEL_COUNT);
@@ -52,9 +97,9 @@ class BillingReaderTest {
     assertThat(queryNumber("SELECT count(*) FROM invalid_events")).isEqualTo(1);
   }
 
-  private static void appendParcels(LocalCluster cluster) {
+  private static void appendParcels(LocalCluster cluster, int firstIndex, int endIndex) {
     try (var client = ChainlogClient.connect(cluster.createClientOptions().build(), "scanner")) {
-      IntStream.rangeClosed(0, PARCEL_COUNT)
+      IntStream.range(firstIndex, endIndex)
           .mapToObj(index -> index == 7 ? "no price" : "parcel-" + index + ",250")
           .map(event -> client.append(Destination.ofKey("default", event), event.getBytes(UTF_8)))
           .toList()
@@ -65,7 +110,7 @@ class BillingReaderTest {
   /** Sends SIGKILL {@code delayNanos} after the first transaction at which the condition holds. */
   private void runUntilKilled(LocalCluster cluster, Callable<Boolean> condition, long delayNanos)
       throws Exception {
-    Process reader = startReader(cluster);
+    Process reader = createReader(BillingReader.class, cluster.getBootstrap()).start();
     var _ =
         CompletableFuture.runAsync(
             reader::destroyForcibly, CompletableFuture.delayedExecutor(60, TimeUnit.SECONDS));
@@ -79,19 +124,18 @@ class BillingReaderTest {
     }
   }
 
-  private Process startReader(LocalCluster cluster) throws IOException {
+  private ProcessBuilder createReader(Class<?> mainClass, List<String> bootstrap) {
     return new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
             "-Djava.io.tmpdir=" + directory,
             "-cp",
             System.getProperty("java.class.path"),
-            BillingReader.class.getName(),
-            String.join(",", cluster.getBootstrap()),
+            mainClass.getName(),
+            String.join(",", bootstrap),
             "default",
             directory.resolve("billing.db").toString())
-        .redirectErrorStream(true)
-        .start();
+        .redirectErrorStream(true);
   }
 
   private long queryNumber(String sql) throws SQLException {

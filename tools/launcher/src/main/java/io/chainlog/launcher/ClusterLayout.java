@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The controllers come first, so that nodes can be added without moving any port.
  */
 record ClusterLayout(
-    int nodeCount, int controllerCount, int logCount, int chainLength, int basePort) {
+    int nodeCount,
+    int controllerCount,
+    int logCount,
+    int chainLength,
+    int basePort,
+    int initialNodeCount) {
   static final int PORTS_PER_PROCESS = 3;
   private static final int MAX_NODE_COUNT = 1000;
   private static final int MAX_LOG_COUNT = 4096;
@@ -44,7 +49,8 @@ record ClusterLayout(
         requireNonNullElse(options.logCount(), 4),
         requireNonNullElse(options.chainLength(), Math.min(3, nodeCount)),
         requireNonNullElseGet(
-            options.basePort(), () -> Ports.reserveRange(countPorts(nodeCount, controllerCount))));
+            options.basePort(), () -> Ports.reserveRange(countPorts(nodeCount, controllerCount))),
+        nodeCount);
   }
 
   static boolean isStored(Path directory) {
@@ -62,18 +68,27 @@ record ClusterLayout(
         PropertiesFiles.getInt(properties, "controllers", file),
         PropertiesFiles.getInt(properties, "logs", file),
         PropertiesFiles.getInt(properties, "chain-length", file),
-        PropertiesFiles.getInt(properties, "base-port", file));
+        PropertiesFiles.getInt(properties, "base-port", file),
+        PropertiesFiles.getInt(
+            properties, properties.containsKey("initial-nodes") ? "initial-nodes" : "nodes", file));
   }
 
   void writeLayout(Path directory) {
     PropertiesFiles.writeProperties(
         directory.resolve(FILE_NAME),
         Map.of(
-            "nodes", Integer.toString(nodeCount),
-            "controllers", Integer.toString(controllerCount),
-            "logs", Integer.toString(logCount),
-            "chain-length", Integer.toString(chainLength),
-            "base-port", Integer.toString(basePort)));
+            "nodes",
+            Integer.toString(nodeCount),
+            "controllers",
+            Integer.toString(controllerCount),
+            "logs",
+            Integer.toString(logCount),
+            "chain-length",
+            Integer.toString(chainLength),
+            "base-port",
+            Integer.toString(basePort),
+            "initial-nodes",
+            Integer.toString(initialNodeCount)));
   }
 
   int getControllerPort(int index) {
@@ -81,7 +96,18 @@ record ClusterLayout(
   }
 
   int getNodePort(int index) {
-    return basePort + (controllerCount + index) * PORTS_PER_PROCESS;
+    return basePort
+        + (controllerCount + index) * PORTS_PER_PROCESS
+        + (index < initialNodeCount ? 0 : index);
+  }
+
+  /**
+   * The initial nodes' Kafka ports follow all their other ports. A later node's follows its own.
+   */
+  int getKafkaPort(int index) {
+    return basePort
+        + (controllerCount + Math.max(initialNodeCount, index + 1)) * PORTS_PER_PROCESS
+        + index;
   }
 
   private ClusterLayout resumeLayout(LocalClusterOptions options) {
@@ -94,11 +120,12 @@ record ClusterLayout(
     if (requestedNodeCount < nodeCount) {
       checkUnchanged(directory, "nodes", nodeCount, requestedNodeCount);
     }
-    return new ClusterLayout(requestedNodeCount, controllerCount, logCount, chainLength, basePort);
+    return new ClusterLayout(
+        requestedNodeCount, controllerCount, logCount, chainLength, basePort, initialNodeCount);
   }
 
   private static int countPorts(int nodeCount, int controllerCount) {
-    return (nodeCount + controllerCount) * PORTS_PER_PROCESS;
+    return (nodeCount + controllerCount) * PORTS_PER_PROCESS + nodeCount;
   }
 
   private static void checkUnchanged(

@@ -17,6 +17,9 @@ import java.util.function.Predicate;
 
 /** Waits for states of a cluster, all within one timeout. */
 final class ClusterWaiter {
+  /** Also the deadline after which the controllers refuse a change. */
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** How long a start waits for whole chains once they accept appends. A copy may take hours. */
@@ -31,7 +34,7 @@ final class ClusterWaiter {
   /** Each wait fails as soon as one of {@code requiredProcesses} exits. */
   ClusterWaiter(ChainlogClient client, List<LocalProcess> requiredProcesses, Duration timeout) {
     this.client = client;
-    this.admin = new AdminClient(client, Duration.ZERO);
+    this.admin = new AdminClient(client, ADMIN_TIMEOUT);
     this.requiredProcesses = requiredProcesses;
     this.timeout = timeout;
     this.deadlineNs = System.nanoTime() + timeout.toNanos();

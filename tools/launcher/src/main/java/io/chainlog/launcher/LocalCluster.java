@@ -96,6 +96,11 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().limit(MAX_BOOTSTRAP_ADDRESSES).map(LocalProcess::getAddress).toList();
   }
 
+  /** Returns the addresses at which the first 16 nodes serve Kafka clients, if they do. */
+  public List<String> getKafkaBootstrap() {
+    return nodes.stream().limit(MAX_BOOTSTRAP_ADDRESSES).map(this::getKafkaAddress).toList();
+  }
+
   public List<LocalProcess> getNodes() {
     return nodes;
   }
@@ -202,6 +207,9 @@ public final class LocalCluster implements AutoCloseable {
       nodeSettings.putIfAbsent("skip-warm-up", "true");
     }
     for (LocalProcess node : nodes) {
+      if (options.servesKafka()) {
+        nodeSettings.put("kafka-address", getKafkaAddress(node));
+      }
       ConfigurationFiles.writeNodeConfiguration(
           node, controllers, security.addSettings(nodeSettings));
     }
@@ -215,6 +223,10 @@ public final class LocalCluster implements AutoCloseable {
       killProcesses(stopped);
       throw e;
     }
+  }
+
+  private String getKafkaAddress(LocalProcess node) {
+    return Ports.formatAddress(layout.getKafkaPort(nodes.indexOf(node)));
   }
 
   private static void checkPortsAreFree(LocalProcess process) {

@@ -24,7 +24,8 @@ public record LocalClusterOptions(
     ProcessOptions node,
     ProcessOptions controller,
     boolean detached,
-    boolean secure) {
+    boolean secure,
+    boolean servesKafka) {
 
   /**
    * How to start the processes of one role.
@@ -56,6 +57,7 @@ public record LocalClusterOptions(
     private @Nullable String controllerMainClass;
     private boolean detached;
     private boolean secure;
+    private boolean servesKafka;
 
     private Builder(Path directory) {
       this.directory = directory;
@@ -117,6 +119,11 @@ public record LocalClusterOptions(
       return this;
     }
 
+    public Builder setServesKafka(boolean value) {
+      servesKafka = value;
+      return this;
+    }
+
     public Builder setSecure(boolean value) {
       secure = value;
       return this;
@@ -133,7 +140,8 @@ public record LocalClusterOptions(
           new ProcessOptions(nodeMainClass, Map.copyOf(nodeSettings), List.copyOf(nodeJvmOptions)),
           new ProcessOptions(controllerMainClass, Map.of(), List.of()),
           detached,
-          secure);
+          secure,
+          servesKafka);
     }
   }
 }

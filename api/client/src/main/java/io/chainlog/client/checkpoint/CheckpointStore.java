@@ -104,8 +104,13 @@ public final class CheckpointStore {
 
   /** Sets a checkpoint whatever its value is. Running readers cannot undo that. */
   public CompletableFuture<Void> resetOffset(String name, LogName log, long nextOffset) {
-    return getWriter(new CheckpointId(name, log))
-        .submitSave(new CheckpointWriter.Save(ReadPosition.ofOffset(nextOffset), "", true));
+    return resetRecord(new CheckpointId(name, log), ReadPosition.ofOffset(nextOffset), "");
+  }
+
+  /** Like {@link #resetOffset}, with a text that {@link #loadRecord} returns. */
+  public CompletableFuture<Void> resetRecord(
+      CheckpointId id, ReadPosition position, String metadata) {
+    return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, true));
   }
 
   /** Returns the checkpoint and the log's range after it, from which the lag follows. */

@@ -10,6 +10,7 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -84,9 +86,8 @@ public final class ClientCore {
     if (destination instanceof LogName log) {
       return log;
     }
-    int logCount = routes.findLogCount(destination.topic());
-    return new LogName(
-        destination.topic(), logCount == 0 ? -1 : destination.selectLogIndex(logCount));
+    TopicLayout layout = routes.findLayout(destination.topic());
+    return layout == null ? new LogName(destination.topic(), -1) : layout.selectLog(destination);
   }
 
   public void submitAppend(AppendSubmission submission) {
@@ -98,6 +99,18 @@ public final class ClientCore {
                 clientId,
                 id -> new Producer(pool, routes, failures, id, () -> gatewayProducers.remove(id)));
     producer.submitAppend(submission);
+  }
+
+  public CompletableFuture<Long> appendGroup(LogName log, long previousRequestId, byte[] entries) {
+    return resolveLog(log)
+        .thenCompose(
+            state ->
+                Query.startQuery(
+                    pool,
+                    state.targetHead(),
+                    id -> new Request.AppendGroup(id, state.getLogId(), previousRequestId, entries),
+                    Response.Acknowledged.class))
+        .thenApply(Response.Acknowledged::offset);
   }
 
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
@@ -131,6 +144,12 @@ public final class ClientCore {
 
   public CompletableFuture<Integer> getLogCount(String topic) {
     return routes.resolveTopic(topic).thenApply(List::size);
+  }
+
+  public CompletableFuture<TopicLayout> getTopicLayout(String topic) {
+    return routes
+        .resolveTopic(topic)
+        .thenApply(logs -> Objects.requireNonNull(routes.findLayout(topic)));
   }
 
   public CompletableFuture<Integer> getLogId(LogName log) {

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +115,8 @@ final class Producer {
   private void routeAppend(UnroutedAppend append, List<LogState> logs, long nowNanos) {
     AppendSubmission submission = append.submission();
     Destination destination = submission.destination();
-    int logIndex = destination.selectLogIndex(logs.size());
+    int logIndex =
+        Objects.requireNonNull(routes.findLayout(destination.topic())).selectLogIndex(destination);
     if (logIndex < 0 || logIndex >= logs.size()) {
       refuseAppend(
           append, RouteCache.createUnknownLogFailure(destination.topic(), logIndex, logs.size()));

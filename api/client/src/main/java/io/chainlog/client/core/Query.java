@@ -245,7 +245,9 @@ final class Query<T extends Response> extends Activity {
       }
       ChainlogException failure = session.createFailure(response);
       long nowNanos = context.getNowNanos();
-      if (failure.getErrorCode().isRetryable()) {
+      // Only the caller can supply a missing predecessor.
+      if (failure.getErrorCode().isRetryable()
+          && failure.getErrorCode() != ErrorCode.PREDECESSOR_MISSING) {
         if (target.log() != null) {
           target.log().learnRoute(response);
         }

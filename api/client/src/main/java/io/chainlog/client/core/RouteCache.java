@@ -2,7 +2,9 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.LogRoute;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +22,7 @@ final class RouteCache {
   private final CoreContext context;
   private final RouteResolver resolver;
   private final Map<String, List<LogState>> topics = new HashMap<>();
-  private final Map<String, Integer> logCounts = new ConcurrentHashMap<>();
+  private final Map<String, TopicLayout> layouts = new ConcurrentHashMap<>();
   private final Map<Integer, LogState> logsById = new HashMap<>();
   private final Map<String, List<CompletableFuture<List<LogState>>>> waiters =
       new LinkedHashMap<>();
@@ -41,9 +43,9 @@ final class RouteCache {
     return logs != null && logs.get(0).isResolved() ? logs : null;
   }
 
-  /** Returns the topic's log count, or 0 if it was never resolved. Safe on any thread. */
-  int findLogCount(String topic) {
-    return logCounts.getOrDefault(topic, 0);
+  /** Returns the topic's layout, or null if it was never resolved. Safe on any thread. */
+  @Nullable TopicLayout findLayout(String topic) {
+    return layouts.get(topic);
   }
 
   /** Callers that wait for the same topic resume in the order of their calls. */
@@ -121,7 +123,7 @@ final class RouteCache {
     return hasChanged;
   }
 
-  void applyTopic(String topic, List<LogRoute> routes, long generation) {
+  void applyTopic(String topic, List<LogRoute> routes, KeyHashType keyHash, long generation) {
     List<LogState> knownLogs = topics.getOrDefault(topic, List.of());
     if (!knownLogs.stream()
         .map(LogState::getLogId)
@@ -129,7 +131,7 @@ final class RouteCache {
         .equals(routes.stream().map(LogRoute::logId).toList())) {
       invalidateTopic(topic);
     }
-    logCounts.put(topic, routes.size());
+    layouts.put(topic, new TopicLayout(routes.size(), keyHash));
     List<LogState> logs = topics.computeIfAbsent(topic, key -> createLogs(topic, routes));
     for (LogState log : logs) {
       log.recordResolution(routes.get(log.getLogIndex()), generation);

@@ -1,5 +1,6 @@
 package io.chainlog.client.core;
 
+import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -88,17 +89,19 @@ final class RouteResolver {
                 Throwable cause = Objects.requireNonNull(failure.getCause());
                 caches.forEach(cache -> cache.runOnThread(() -> cache.failTopic(topic, cause)));
               } else {
-                publishTopic(topic, answer.logs(), queryGeneration);
+                publishTopic(topic, answer.logs(), answer.keyHash(), queryGeneration);
               }
             });
   }
 
-  private void publishTopic(String topic, List<LogRoute> routes, long topicGeneration) {
+  private void publishTopic(
+      String topic, List<LogRoute> routes, KeyHashType keyHash, long topicGeneration) {
     for (LogRoute route : routes) {
       knownAddresses.addAllAbsent(route.addresses());
     }
     caches.forEach(
-        cache -> cache.runOnThread(() -> cache.applyTopic(topic, routes, topicGeneration)));
+        cache ->
+            cache.runOnThread(() -> cache.applyTopic(topic, routes, keyHash, topicGeneration)));
   }
 
   void publishRoute(LogRoute route, RouteCache source) {

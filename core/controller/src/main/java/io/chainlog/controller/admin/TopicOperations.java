@@ -36,15 +36,16 @@ final class TopicOperations {
     int firstLogId = existing == null ? state.getNextLogId() : existing.logIds().getFirst();
     var topic =
         new TopicDescriptor(
-            request.topic(),
-            existing == null
-                ? TopicDescriptor.createTopicId(random.getAsLong())
-                : existing.topicId(),
-            IntStream.range(firstLogId, firstLogId + request.logCount()).boxed().toList(),
-            request.chainLength(),
-            request.minChainLength(),
-            request.retentionBytes(),
-            request.retentionMs());
+                request.topic(),
+                existing == null
+                    ? TopicDescriptor.createTopicId(random.getAsLong())
+                    : existing.topicId(),
+                IntStream.range(firstLogId, firstLogId + request.logCount()).boxed().toList(),
+                request.chainLength(),
+                request.minChainLength(),
+                request.retentionBytes(),
+                request.retentionMs())
+            .withKeyHash(request.keyHash());
     if (topic.equals(existing)) {
       return AdminOutcome.createResult(false, List.of(), List.of(formatTopic(topic)));
     }

@@ -1,6 +1,5 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -57,11 +56,20 @@ final class AppendAdmission {
               : createReuseRefusal(connection, append, originalOffset));
       return Outcome.FINISHED;
     }
-    if (!(ownLookup instanceof AppendLookup.Absent) && !append.isNewIn(replica.getLog())) {
+    for (int index = 1; index < append.getEntryCount(); index++) {
+      long offset = uncommitted.findOffset(append, append.getRequestId() + index);
+      if (offset != UncommittedEntries.NOT_FOUND) {
+        sequencer.addRetry(
+            connection, append, offset, createReuseRefusal(connection, append, offset));
+        return Outcome.FINISHED;
+      }
+    }
+    if (append.skipNewEntries(replica.getLog(), AppendLookup.countAbsentEntries(ownLookup))
+        < append.getEntryCount()) {
       return answerFromLookup(connection, append, ownLookup);
     }
     // Checked after deduplication, because the limit may have been lowered since the original.
-    int payloadBytes = EntryFormat.getPayloadLength(append.getBuffer(), append.getEntryIndex());
+    int payloadBytes = append.findMaxPayloadLength();
     if (payloadBytes > connection.getMaxPayloadBytes()) {
       return refuseAppend(
           connection,
@@ -84,7 +92,7 @@ final class AppendAdmission {
         && !append.isPredecessorCommittedIn(replica.getLog())) {
       // The retry of an expired id was refused, and may have followed a dropped append.
       if (predecessorLookup instanceof AppendLookup.Absent
-          || predecessorLookup instanceof AppendLookup.Expired) {
+          || (predecessorLookup instanceof AppendLookup.Expired && !append.isGroup())) {
         return refuseAppend(
             connection,
             append,

@@ -59,7 +59,19 @@ final class AppendSequencer {
     return openByteCount > RecordBatch.HEADER_BYTES;
   }
 
+  /** A group stays in one batch, which commits and is truncated as a whole. */
   void addAppend(ClientConnection connection, AppendView append) {
+    addEntry(connection, append.getEntry(0));
+    for (int index = 1; index < append.getEntryCount(); index++) {
+      addEntry(connection, append.getEntry(index));
+      entries.continueGroup();
+    }
+    if (openByteCount >= RecordBatch.TARGET_BYTES) {
+      sealBatch();
+    }
+  }
+
+  private void addEntry(ClientConnection connection, AppendView append) {
     int entryLength = append.getEntryLength();
     if (openByteCount + entryLength > openBuffer.length) {
       openBuffer =
@@ -74,9 +86,6 @@ final class AppendSequencer {
     entries.addEntry(connection, append, openBuffer, openByteCount);
     openByteCount += entryLength;
     account.addBytes(entryLength + SLOT_BYTES);
-    if (openByteCount >= RecordBatch.TARGET_BYTES) {
-      sealBatch();
-    }
   }
 
   /** Sends {@code answer} to a retry when its original, at {@code offset}, commits. */

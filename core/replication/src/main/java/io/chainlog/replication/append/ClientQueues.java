@@ -100,6 +100,7 @@ final class ClientQueues {
     var earlierRequestIds = new LinkedHashSet<Long>();
     queue.stream()
         .limit(LOOKAHEAD_COUNT)
+        .takeWhile(held -> !held.append.isGroup())
         .forEachOrdered(
             held -> {
               long requestId = held.append.getRequestId();
@@ -118,7 +119,17 @@ final class ClientQueues {
   }
 
   private void startOwnLookup(HeldAppend held) {
-    startLookup(held, held.append.getRequestId(), result -> held.ownLookup = result);
+    int absentCount = AppendLookup.countAbsentEntries(held.ownLookup);
+    if (absentCount == 0) {
+      startLookup(held, held.append.getRequestId(), result -> held.ownLookup = result);
+      return;
+    }
+    int index =
+        Math.min(held.append.skipNewEntries(log, absentCount), held.append.getEntryCount() - 1);
+    startLookup(
+        held,
+        held.append.getRequestId() + index,
+        result -> held.ownLookup = AppendLookup.convertGroupResult(result, index));
   }
 
   private void startLookup(HeldAppend held, long requestId, Consumer<AppendLookup> resultSetter) {

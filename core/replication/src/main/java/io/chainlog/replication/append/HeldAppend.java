@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** An append that waits in the head, and the results of the lookups made for it. */
 final class HeldAppend {
   private static final int OVERHEAD_BYTES = 128;
+  private static final int GROUP_ENTRY_BYTES = 48;
 
   final ClientConnection connection;
   final AppendView append;
@@ -23,6 +24,8 @@ final class HeldAppend {
   }
 
   int getByteCount() {
-    return append.getEntryLength() + OVERHEAD_BYTES;
+    return append.getEntryLength()
+        + OVERHEAD_BYTES
+        + (append.getEntryCount() - 1) * GROUP_ENTRY_BYTES;
   }
 }

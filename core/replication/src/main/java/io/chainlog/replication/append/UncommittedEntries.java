@@ -25,6 +25,10 @@ final class UncommittedEntries {
     @Nullable ClientConnection connection;
     int correlationId;
     long requestId;
+
+    /** Whether the first entry of its group answers for this one. */
+    boolean continuesGroup;
+
     int hash;
     long chainedOffset;
     byte[] buffer = NO_BUFFER;
@@ -62,6 +66,7 @@ final class UncommittedEntries {
     slot.connection = connection;
     slot.correlationId = append.getCorrelationId();
     slot.requestId = append.getRequestId();
+    slot.continuesGroup = false;
     slot.hash = computeHash(append, slot.requestId);
     slot.buffer = buffer;
     slot.entryIndex = entryIndex;
@@ -69,6 +74,11 @@ final class UncommittedEntries {
     slot.bulk = connection.getAppendLoad().isBulk(slot.entryLength);
     connection.getAppendLoad().addBytes(slot.entryLength);
     linkSlot(endOffset++);
+  }
+
+  /** Marks the last entry as part of the previous entry's group. */
+  void continueGroup() {
+    getSlot(endOffset - 1).continuesGroup = true;
   }
 
   /** Points the entries from {@code fromOffset} on at a copy of their buffer. */
@@ -97,9 +107,19 @@ final class UncommittedEntries {
   }
 
   boolean isSameEntry(long offset, AppendView append) {
-    Slot slot = getSlot(offset);
-    return EntryFormat.isSameEntry(
-        slot.buffer, slot.entryIndex, append.getBuffer(), append.getEntryIndex());
+    for (int index = 0; index < append.getEntryCount(); index++) {
+      Slot slot = getSlot(offset + index);
+      if (offset + index == endOffset
+          || (index > 0 && !slot.continuesGroup)
+          || !EntryFormat.isSameEntry(
+              slot.buffer,
+              slot.entryIndex,
+              append.getBuffer(),
+              append.getEntry(index).getEntryIndex())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   long countBulkBytes(long toOffset) {
@@ -117,7 +137,9 @@ final class UncommittedEntries {
       Slot slot = getSlot(firstOffset);
       ClientConnection connection = Objects.requireNonNull(slot.connection);
       connection.getAppendLoad().addBytes(-slot.entryLength);
-      connection.sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
+      if (!slot.continuesGroup) {
+        connection.sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
+      }
       byteCount += slot.entryLength;
       slot.connection = null;
       slot.buffer = NO_BUFFER;
@@ -130,8 +152,10 @@ final class UncommittedEntries {
       Slot slot = getSlot(offset);
       ClientConnection connection = Objects.requireNonNull(slot.connection);
       connection.getAppendLoad().addBytes(-slot.entryLength);
-      visitor.visitEntry(
-          connection, slot.correlationId, EntryFormat.getClientId(slot.buffer, slot.entryIndex));
+      if (!slot.continuesGroup) {
+        visitor.visitEntry(
+            connection, slot.correlationId, EntryFormat.getClientId(slot.buffer, slot.entryIndex));
+      }
     }
   }
 

@@ -1,8 +1,10 @@
 package io.chainlog.cluster.admin;
 
+import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.MalformedDataException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,7 +40,13 @@ public final class AdminJson {
   private static <T> T decodeJson(String json, Class<T> type) {
     T value;
     try {
-      value = MAPPER.readValue(json, type);
+      JsonNode tree = MAPPER.readTree(json);
+      // Release 1.0.0 sends no key hash.
+      if (tree instanceof ObjectNode object
+          && object.path("type").asString("").equals("CreateTopic")) {
+        object.putIfAbsent("key_hash", MAPPER.valueToTree(KeyHashType.CRC32C));
+      }
+      value = MAPPER.treeToValue(tree, type);
     } catch (JacksonException exception) {
       throw new MalformedDataException(
           "invalid %s: %s".formatted(type.getSimpleName(), exception.getOriginalMessage()));

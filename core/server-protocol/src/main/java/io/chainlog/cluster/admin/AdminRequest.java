@@ -1,6 +1,8 @@
 package io.chainlog.cluster.admin;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.chainlog.protocol.KeyHashType;
 
 /**
  * An operator's request to the controller leader. Any request may be answered by {@link
@@ -35,8 +37,29 @@ public sealed interface AdminRequest {
       int chainLength,
       int minChainLength,
       long retentionBytes,
-      long retentionMs)
-      implements AdminRequest {}
+      long retentionMs,
+      KeyHashType keyHash)
+      implements AdminRequest {
+    @JsonCreator
+    public CreateTopic {}
+
+    public CreateTopic(
+        String topic,
+        int logCount,
+        int chainLength,
+        int minChainLength,
+        long retentionBytes,
+        long retentionMs) {
+      this(
+          topic,
+          logCount,
+          chainLength,
+          minChainLength,
+          retentionBytes,
+          retentionMs,
+          KeyHashType.CRC32C);
+    }
+  }
 
   /** A limit of 0 turns that kind of retention off. */
   record SetRetention(String topic, long retentionBytes, long retentionMs, boolean preview)

@@ -27,7 +27,9 @@ public record MemoryBudget(long maxHeapBytes) {
     RESPONSES(3),
     COPIES(4),
     /** Parsed request bodies, and the entries of responses that HTTP clients do not read. */
-    HTTP(8);
+    HTTP(6),
+    /** Converted batches of Kafka producers, and fetch responses until they are written. */
+    KAFKA(2);
 
     private final int shareCount;
 

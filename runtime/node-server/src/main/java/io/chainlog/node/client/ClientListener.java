@@ -7,7 +7,6 @@ import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.NodeCore;
-import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.InputBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -36,10 +35,7 @@ public final class ClientListener {
 
   public ClientListener(NodeRuntime runtime, List<NodeLoop> nodeLoops, NodeCore core) {
     this.runtime = runtime;
-    this.connectionLimit =
-        ConnectionLimits.computeLimits(
-                DescriptorTable.getLimit(), runtime.config().httpAddress() != null)
-            .clientLimit();
+    this.connectionLimit = runtime.config().computeConnectionLimits().clientLimit();
     var dispatcher =
         new RequestDispatcher(runtime, core, () -> connectionCount.get() > connectionLimit / 4 * 3);
     var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());

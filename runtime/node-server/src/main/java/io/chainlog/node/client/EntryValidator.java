@@ -2,6 +2,7 @@ package io.chainlog.node.client;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBufUtil;
@@ -19,6 +20,17 @@ final class EntryValidator {
 
   EntryValidator(Permissions permissions) {
     this.permissions = permissions;
+  }
+
+  Response.@Nullable Refused findRefusal(Request.AppendGroup group) {
+    byte[] entries = group.entries();
+    Response.Refused refusal = null;
+    for (int index = 0;
+        index < entries.length && refusal == null;
+        index += EntryFormat.getEntryLength(entries, index)) {
+      refusal = findRefusal(group.correlationId(), entries, index);
+    }
+    return refusal;
   }
 
   /** Returns the refusal of the entry at {@code index}, or null if it is valid. */

@@ -2,6 +2,7 @@ package io.chainlog.node.client;
 
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;
@@ -120,6 +121,10 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     if (input.getByte(input.readerIndex() + FrameFormat.TYPE_INDEX) == RequestCodec.APPEND_TYPE) {
       return decodeAppend(input);
     }
+    if (input.getByte(input.readerIndex() + FrameFormat.TYPE_INDEX)
+        == RequestCodec.APPEND_GROUP_TYPE) {
+      return decodeGroup(input);
+    }
     int frameBytes = FrameFormat.findFrameBytes(input, MAX_REQUEST_BYTES);
     if (frameBytes < 0) {
       return false;
@@ -167,6 +172,25 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
       input.readerIndex(input.readerIndex() - frameBytes);
       loop.submitRefusal(client, logId, Objects.requireNonNull(findClientId(input)), refusal);
       input.skipBytes(frameBytes);
+    }
+    return true;
+  }
+
+  private boolean decodeGroup(ByteBuf input) {
+    int frameBytes =
+        FrameFormat.findFrameBytes(input, RequestCodec.APPEND_ENTRY_INDEX + EntryGroups.MAX_BYTES);
+    if (frameBytes < 0) {
+      inputAccount.recordInput(
+          input.readableBytes(), input.getInt(input.readerIndex()), System.nanoTime());
+      return false;
+    }
+    var group = (Request.AppendGroup) RequestCodec.decodeRequest(input, frameBytes);
+    Response.Refused refusal = validator.findRefusal(group);
+    if (refusal == null) {
+      loop.submitRequest(client, group, frameBytes);
+    } else {
+      loop.submitRefusal(
+          client, group.logId(), EntryFormat.getClientId(group.entries(), 0), refusal);
     }
     return true;
   }

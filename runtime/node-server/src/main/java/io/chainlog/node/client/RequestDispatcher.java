@@ -4,6 +4,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.node.control.AdminRelay;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
@@ -50,16 +51,28 @@ final class RequestDispatcher {
     }
     int logId = append.getLogId();
     // A log keeps its topic within a generation, so each connection is checked once for each log.
-    if (secured && (logId < 0 || !client.appendableLogIds.get(logId))) {
+    if (logId < 0 || !client.appendableLogIds.get(logId)) {
       Predicate<String> isAllowed =
           topic -> getPermissions(client).allowsAction(Action.APPEND, topic);
       Refuser refuser =
           (code, message) ->
               AppendRefusals.refuseAppend(client, append, Stage.ARRIVAL, code, message, null);
-      if (!authorizeLog(refuser, logId, isAllowed)) {
+      if (secured && !authorizeLog(refuser, logId, isAllowed)) {
         return;
       }
-      client.appendableLogIds.set(logId);
+      TopicDescriptor topic = core.getTable().findTopicOfLog(logId);
+      if (topic != null
+          && topic.keyHash() != KeyHashType.CRC32C
+          && !client.getProtocolOptions().hasExtendedResponses()) {
+        refuser.sendRefusal(
+            ErrorCode.UNSUPPORTED_VERSION,
+            "topic=%s has keyHash=%s, which this client cannot follow"
+                .formatted(topic.name(), topic.keyHash()));
+        return;
+      }
+      if (topic != null) {
+        client.appendableLogIds.set(logId);
+      }
     }
     core.handleAppend(client, append);
   }
@@ -67,6 +80,8 @@ final class RequestDispatcher {
   void dispatchRequest(ClientChannel client, Request request) {
     if (request instanceof Request.Append(int id, int logId, long previousId, byte[] entry)) {
       dispatchAppend(client, new AppendView().wrapEntry(id, logId, previousId, entry, 0));
+    } else if (request instanceof Request.AppendGroup group) {
+      dispatchAppend(client, AppendView.wrapGroup(group));
     } else if (request instanceof Request.Admin admin) {
       adminRelay.relayRequest(
           admin,

@@ -85,7 +85,8 @@ final class WarmUpCluster implements AutoCloseable {
             /* rack= */ "",
             securityConfig,
             NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
-            /* clientThreadCount= */ 1);
+            /* clientThreadCount= */ 1,
+            /* kafka= */ null);
     servers.add(NodeServer.startServer(config, IN_MEMORY));
     clientAddresses.add(clientAddress.advertised().toString());
   }

@@ -4,7 +4,7 @@ package io.chainlog.transport.security;
 public final class AuthenticationException extends Exception {
   private static final long serialVersionUID = 1L;
 
-  AuthenticationException(String message) {
+  public AuthenticationException(String message) {
     super(message, null, false, false);
   }
 }

@@ -41,6 +41,9 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
                     .toList())
             .claim("topics", permissions.topicPatterns())
             .claim("client_id", permissions.clientIdPattern())
+            .claim(
+                "groups",
+                permissions.groupPatterns().isEmpty() ? null : permissions.groupPatterns())
             .build();
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
     try {
@@ -103,7 +106,8 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
         new Permissions(
             actions,
             claims.getStringListClaim("topics"),
-            Objects.requireNonNullElse(claims.getStringClaim("client_id"), ""));
+            Objects.requireNonNullElse(claims.getStringClaim("client_id"), ""),
+            Objects.requireNonNullElse(claims.getStringListClaim("groups"), List.of()));
     return new Credential(
         Objects.requireNonNull(claims.getJWTID()),
         permissions,

@@ -8,8 +8,13 @@ import java.util.Set;
  *
  * @param topicPatterns the topics on which the actions are allowed
  * @param clientIdPattern the client ids that may be appended under; empty without {@code APPEND}
+ * @param groupPatterns the consumer groups that Kafka clients may use
  */
-public record Permissions(Set<Action> actions, List<String> topicPatterns, String clientIdPattern) {
+public record Permissions(
+    Set<Action> actions,
+    List<String> topicPatterns,
+    String clientIdPattern,
+    List<String> groupPatterns) {
   /** What every connection has when security is off. */
   public static final Permissions UNRESTRICTED =
       new Permissions(Set.of(Action.values()), List.of("*"), "*");
@@ -21,7 +26,12 @@ public record Permissions(Set<Action> actions, List<String> topicPatterns, Strin
     ADMIN
   }
 
+  public Permissions(Set<Action> actions, List<String> topicPatterns, String clientIdPattern) {
+    this(actions, topicPatterns, clientIdPattern, List.of());
+  }
+
   public Permissions {
+    groupPatterns = List.copyOf(groupPatterns);
     actions = Set.copyOf(actions);
     topicPatterns = List.copyOf(topicPatterns);
     if (actions.isEmpty() || topicPatterns.isEmpty()) {
@@ -50,6 +60,10 @@ public record Permissions(Set<Action> actions, List<String> topicPatterns, Strin
 
   public boolean coversClientId(String clientId) {
     return matchesPattern(clientIdPattern, clientId);
+  }
+
+  public boolean coversGroup(String groupId) {
+    return groupPatterns.stream().anyMatch(pattern -> matchesPattern(pattern, groupId));
   }
 
   private static boolean matchesPattern(String pattern, String name) {

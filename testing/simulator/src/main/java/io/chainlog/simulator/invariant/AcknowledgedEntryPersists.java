@@ -1,5 +1,7 @@
 package io.chainlog.simulator.invariant;
 
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.storage.LogStore;
@@ -31,6 +33,23 @@ final class AcknowledgedEntryPersists extends Invariant {
           key,
           entry);
       highestAcknowledgedOffsets.merge(append.logId(), acknowledged.offset(), Math::max);
+    } else if (sent.request() instanceof Request.AppendGroup group
+        && response instanceof Response.Acknowledged acknowledged) {
+      long offset = acknowledged.offset();
+      for (int index : EntryGroups.streamEntryIndexes(group.entries()).toArray()) {
+        CommittedEntry entry = sent.log().findEntry(RequestKey.parseKey(group.entries(), index));
+        requireThat(
+            entry != null
+                && entry.offset() == offset
+                && EntryFormat.isSameEntry(
+                    entry.batch().getBytes(), entry.entryIndex(), group.entries(), index),
+            "%s sent %s for a group whose entry for offset=%d is committed as %s",
+            node,
+            acknowledged,
+            offset,
+            entry);
+        highestAcknowledgedOffsets.merge(group.logId(), offset++, Math::max);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -97,6 +98,11 @@ public final class InvariantChecker {
     }
     if (request instanceof Request.Append append) {
       quorum.recordAppend(append.logId(), RequestKey.parseKey(append.entry(), 0));
+    } else if (request instanceof Request.AppendGroup group) {
+      EntryGroups.streamEntryIndexes(group.entries())
+          .forEach(
+              index ->
+                  quorum.recordAppend(group.logId(), RequestKey.parseKey(group.entries(), index)));
     }
     ReferenceLog log = getLog(logRequest.logId());
     return new SentRequest(logRequest, log, log.getCommitOffset());

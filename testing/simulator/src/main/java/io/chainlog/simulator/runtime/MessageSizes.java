@@ -17,6 +17,7 @@ final class MessageSizes {
           case PeerMessage.Replicate replicate -> replicate.batch().getByteCount();
           case PeerMessage.FetchReply reply -> RecordBatch.countBytes(reply.batches());
           case Response.Entries entries -> RecordBatch.countBytes(entries.batches());
+          case Request.AppendGroup group -> group.entries().length;
           case Request.Append append -> append.entry().length;
           default -> 0;
         };

@@ -2,6 +2,7 @@ package io.chainlog.simulator.workload;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.simulator.invariant.RequestKey;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 
@@ -23,5 +24,15 @@ public final class Payloads {
         key.clientId().getBytes(StandardCharsets.UTF_8),
         key.requestId(),
         createPayload(key, variant));
+  }
+
+  /** Returns a group of the original entries of {@code first} and the following request ids. */
+  public static byte[] encodeGroup(RequestKey first, int entryCount) {
+    var entries = new ByteArrayOutputStream();
+    for (int index = 0; index < entryCount; index++) {
+      entries.writeBytes(
+          encodeEntry(new RequestKey(first.clientId(), first.requestId() + index), 0));
+    }
+    return entries.toByteArray();
   }
 }

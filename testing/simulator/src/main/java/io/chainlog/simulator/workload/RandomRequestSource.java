@@ -59,9 +59,18 @@ final class RandomRequestSource {
     byte[] entry = Payloads.encodeEntry(key, reusesId ? 1 : 0);
     long previousRequestId =
         loop.drawChance(0.1) ? random.nextLong(REQUEST_ID_RANGE) : Request.NO_REQUEST_ID;
+    // Groups overlap each other and single appends, which the head must detect for every id.
+    byte[] group =
+        isOwnKey(key) && loop.drawChance(0.3)
+            ? Payloads.encodeGroup(key, random.nextInt(1, 6))
+            : null;
     for (int copies = loop.drawChance(0.2) ? 2 : 1; copies > 0; copies--) {
       client.sendRequest(
-          node, id -> new Request.Append(id, log.getLogId(), previousRequestId, entry));
+          node,
+          id ->
+              group == null
+                  ? new Request.Append(id, log.getLogId(), previousRequestId, entry)
+                  : new Request.AppendGroup(id, log.getLogId(), previousRequestId, group));
     }
   }
 

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 /** {@code chainlog cluster}. */
 @Command(description = "Start and stop a local cluster; inspect and balance any cluster.")
 public final class ClusterCommand {
-  record Started(String bootstrap, String dir, String http) {}
+  record Started(String bootstrap, String dir, String http, String kafkaBootstrap) {}
 
   record Stopped(String dir, long stoppedProcesses) {}
 
@@ -84,6 +84,9 @@ public final class ClusterCommand {
             .setBasePort(shape.basePort)
             .setSecure(shape.isSecure)
             .setDetached(true)
+            .setServesKafka(true)
+            // So that kcat and most non-Java producers work with their defaults in development.
+            .putNodeSetting("kafka-allow-non-idempotent", "true")
             .build();
     LocalCluster cluster = LocalCluster.startCluster(options);
     LocalDirectories.recordLastStart(cluster.getDirectory());
@@ -92,12 +95,14 @@ public final class ClusterCommand {
         new Started(
             String.join(",", cluster.getBootstrap()),
             cluster.getDirectory().toString(),
-            scheme + cluster.getNodes().getFirst().getHttpAddress());
+            scheme + cluster.getNodes().getFirst().getHttpAddress(),
+            String.join(",", cluster.getKafkaBootstrap()));
     output.printResult(
         started,
         () ->
             List.of(
                 "Bootstrap:   " + started.bootstrap(),
+                "Kafka:       " + started.kafkaBootstrap(),
                 "Directory:   " + started.dir(),
                 "HTTP API:    " + started.http(),
                 "Status page: " + started.http() + "/"));

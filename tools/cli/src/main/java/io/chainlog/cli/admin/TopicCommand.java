@@ -11,6 +11,7 @@ import io.chainlog.cli.support.TextTable;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.KeyHashType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -87,6 +88,13 @@ public final class TopicCommand {
         paramLabel = "COUNT",
         description = "Fewest members on which an append commits. Default: 2.")
     @Nullable Integer minChainLength;
+
+    @Option(
+        names = "--key-hash",
+        paramLabel = "HASH",
+        description =
+            "Maps keys to logs: crc32c, murmur2 (Kafka's Java client) or crc32 (librdkafka). Default: crc32c.")
+    String keyHash = KeyHashType.CRC32C.getSettingValue();
   }
 
   @Command(name = "create", description = "Create a topic, unless it exists with these settings.")
@@ -103,7 +111,8 @@ public final class TopicCommand {
             shape.chainLength,
             requireNonNullElse(shape.minChainLength, Math.min(2, shape.chainLength)),
             retention.getBytes(0),
-            retention.getAgeMs(0)),
+            retention.getAgeMs(0),
+            KeyHashType.parseType(shape.keyHash)),
         output);
   }
 

@@ -46,6 +46,13 @@ public final class CredentialCommand {
         paramLabel = "ID",
         description = "The client id, or a prefix that ends in *. Required for append.")
     String clientIdPattern = "";
+
+    @Option(
+        names = "--groups",
+        paramLabel = "GROUP",
+        split = ",",
+        description = "Consumer groups of Kafka clients: names, or prefixes that end in *.")
+    List<String> groupPatterns = new ArrayList<>();
   }
 
   @Command(name = "issue", description = "Print a new secret credential.")
@@ -65,7 +72,9 @@ public final class CredentialCommand {
           Duration validity,
       @Mixin OutputOptions output)
       throws IOException {
-    var permissions = new Permissions(grant.actions, grant.topicPatterns, grant.clientIdPattern);
+    var permissions =
+        new Permissions(
+            grant.actions, grant.topicPatterns, grant.clientIdPattern, grant.groupPatterns);
     var issued =
         ClusterAuthority.openAuthority(authorityDirectory).issueCredential(permissions, validity);
     Credential claims = issued.claims();

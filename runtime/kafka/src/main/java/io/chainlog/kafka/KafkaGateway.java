@@ -1,0 +1,139 @@
+package io.chainlog.kafka;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.kafka.admin.MetadataApi;
+import io.chainlog.kafka.admin.TopicAdmin;
+import io.chainlog.kafka.admin.TopicApis;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.data.Fetch;
+import io.chainlog.kafka.data.ListOffsetsApi;
+import io.chainlog.kafka.data.ProduceApi;
+import io.chainlog.kafka.data.ProducePolicy;
+import io.chainlog.kafka.group.GroupCoordinator;
+import io.chainlog.kafka.group.MembershipApis;
+import io.chainlog.kafka.group.OffsetApis;
+import io.chainlog.kafka.server.ApiTable;
+import io.chainlog.kafka.server.KafkaListener;
+import io.chainlog.kafka.server.MemoryGate;
+import io.chainlog.platform.EventLoops;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** A node's port for Kafka clients. It serves them through the native client. */
+public final class KafkaGateway implements AutoCloseable {
+  private final EventLoopGroup group = EventLoops.createGroup("kafka", 1);
+  private final KafkaConfig config;
+  private final ClusterAccess cluster;
+  private final MemoryGate produceMemory;
+  private final MemoryGate fetchMemory;
+
+  public KafkaGateway(
+      KafkaConfig config,
+      Supplier<ChainlogClient> clientSupplier,
+      Supplier<CompletableFuture<ClusterView>> viewSupplier) {
+    this.config = config;
+    this.cluster = new ClusterAccess(group.next(), clientSupplier, viewSupplier);
+    long heapBytes = MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.KAFKA);
+    produceMemory = new MemoryGate(heapBytes / 2);
+    fetchMemory = new MemoryGate(heapBytes / 2);
+  }
+
+  public void startListening(SecurityContext security, int maxConnectionCount) throws IOException {
+    var apis = new ApiTable();
+    var topicAdmin = new TopicAdmin(cluster);
+    addDataApis(apis);
+    addTopicApis(apis, new TopicApis(topicAdmin));
+    addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin));
+    new KafkaListener(apis, cluster, security, produceMemory, maxConnectionCount)
+        .startListening(config.address());
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+  }
+
+  private void addDataApis(ApiTable apis) {
+    var produce =
+        new ProduceApi(
+            cluster,
+            produceMemory,
+            new ProducePolicy(config.allowsNonIdempotent(), config.allowsAnyPartition()));
+    // Versions below 3 are not accepted, but librdkafka compresses only if they are advertised.
+    apis.addApi(ApiKeys.PRODUCE, 0, 8, ProduceRequestData.class, produce::produceRecords);
+    apis.addApi(
+        ApiKeys.INIT_PRODUCER_ID,
+        0,
+        1,
+        InitProducerIdRequestData.class,
+        (_, request) -> produce.createProducerId(request));
+    apis.addApi(
+        ApiKeys.FETCH,
+        4,
+        11,
+        FetchRequestData.class,
+        (exchange, request) -> new Fetch(cluster, fetchMemory, exchange, request).runFetch());
+    apis.addApi(
+        ApiKeys.LIST_OFFSETS,
+        1,
+        5,
+        ListOffsetsRequestData.class,
+        new ListOffsetsApi(cluster)::listOffsets);
+  }
+
+  private static void addTopicApis(ApiTable apis, TopicApis topics) {
+    apis.addApi(ApiKeys.METADATA, 0, 8, MetadataRequestData.class, MetadataApi::describeCluster);
+    apis.addApi(ApiKeys.CREATE_TOPICS, 2, 4, CreateTopicsRequestData.class, topics::createTopics);
+    apis.addApi(ApiKeys.DELETE_TOPICS, 1, 5, DeleteTopicsRequestData.class, topics::deleteTopics);
+    apis.addApi(
+        ApiKeys.DESCRIBE_CONFIGS,
+        1,
+        2,
+        DescribeConfigsRequestData.class,
+        TopicApis::describeConfigs);
+  }
+
+  private static void addGroupApis(ApiTable apis, GroupCoordinator coordinator) {
+    var members = new MembershipApis(coordinator);
+    var offsets = new OffsetApis(coordinator);
+    apis.addApi(
+        ApiKeys.FIND_COORDINATOR,
+        0,
+        2,
+        FindCoordinatorRequestData.class,
+        coordinator::findCoordinator);
+    apis.addApi(ApiKeys.JOIN_GROUP, 0, 5, JoinGroupRequestData.class, members::joinGroup);
+    apis.addApi(ApiKeys.SYNC_GROUP, 0, 3, SyncGroupRequestData.class, members::syncGroup);
+    apis.addApi(ApiKeys.HEARTBEAT, 0, 3, HeartbeatRequestData.class, members::handleHeartbeat);
+    apis.addApi(ApiKeys.LEAVE_GROUP, 0, 3, LeaveGroupRequestData.class, members::leaveGroup);
+    apis.addApi(
+        ApiKeys.DESCRIBE_GROUPS, 0, 4, DescribeGroupsRequestData.class, members::describeGroups);
+    apis.addApi(ApiKeys.LIST_GROUPS, 0, 4, ListGroupsRequestData.class, coordinator::listGroups);
+    apis.addApi(ApiKeys.OFFSET_COMMIT, 2, 7, OffsetCommitRequestData.class, offsets::commitOffsets);
+    apis.addApi(ApiKeys.OFFSET_FETCH, 1, 5, OffsetFetchRequestData.class, offsets::fetchOffsets);
+  }
+}

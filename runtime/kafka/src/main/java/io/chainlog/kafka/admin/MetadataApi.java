@@ -1,0 +1,87 @@
+package io.chainlog.kafka.admin;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.kafka.cluster.Broker;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.server.Exchange;
+import io.chainlog.protocol.TopicNames;
+import io.chainlog.transport.security.Permissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Describes brokers and topics from the node's chain table. It never creates a topic. */
+public final class MetadataApi {
+  private MetadataApi() {}
+
+  public static CompletableFuture<MetadataResponseData> describeCluster(
+      Exchange exchange, MetadataRequestData request) {
+    ClusterView view = exchange.getView();
+    Broker localBroker = view.findLocalBroker();
+    if (!view.isCurrent() || localBroker == null) {
+      // The response has no error code. A closed connection makes the client ask another broker.
+      throw Errors.BROKER_NOT_AVAILABLE.exception();
+    }
+    // Any node relays an administrative request to the controllers.
+    var response =
+        new MetadataResponseData()
+            .setClusterId(Long.toUnsignedString(view.getClusterId()))
+            .setControllerId(localBroker.id());
+    for (Broker broker : view.getBrokers()) {
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(broker.id())
+                  .setHost(broker.address().host())
+                  .setPort(broker.address().port())
+                  .setRack(broker.rack().isEmpty() ? null : broker.rack()));
+    }
+    Permissions permissions = exchange.getPrincipal().getPermissions();
+    boolean listsAll =
+        request.topics() == null || (exchange.getVersion() == 0 && request.topics().isEmpty());
+    Stream<String> names =
+        listsAll
+            ? view.getTopics().stream().map(TopicDescriptor::name).filter(permissions::coversTopic)
+            : request.topics().stream().map(MetadataRequestTopic::name).distinct();
+    names.forEach(name -> response.topics().add(describeTopic(view, permissions, name)));
+    return CompletableFuture.completedFuture(response);
+  }
+
+  private static MetadataResponseTopic describeTopic(
+      ClusterView view, Permissions permissions, String name) {
+    var description =
+        new MetadataResponseTopic()
+            .setName(name)
+            .setIsInternal(name.equals(TopicNames.CHECKPOINTS));
+    TopicDescriptor topic = view.findTopic(name);
+    if (!permissions.coversTopic(name)) {
+      return description.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    }
+    if (topic == null) {
+      return description.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    }
+    for (int partition = 0; partition < topic.logIds().size(); partition++) {
+      List<Integer> replicaIds =
+          view.listReplicas(topic, partition).stream().map(Broker::id).toList();
+      description
+          .partitions()
+          .add(
+              new MetadataResponsePartition()
+                  .setPartitionIndex(partition)
+                  .setErrorCode(
+                      (replicaIds.isEmpty() ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
+                  .setLeaderId(replicaIds.isEmpty() ? -1 : replicaIds.getFirst())
+                  .setReplicaNodes(replicaIds)
+                  .setIsrNodes(replicaIds));
+    }
+    return description;
+  }
+}

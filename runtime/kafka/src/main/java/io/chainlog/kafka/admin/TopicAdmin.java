@@ -1,0 +1,117 @@
+package io.chainlog.kafka.admin;
+
+import io.chainlog.cluster.admin.AdminCondition;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.protocol.TopicNames;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Creates and deletes topics through the controllers, and waits until this node has the change. */
+public final class TopicAdmin {
+  private static final int DEFAULT_CHAIN_LENGTH = 3;
+  private static final int DEFAULT_MIN_CHAIN_LENGTH = 2;
+  private static final int CHECKPOINT_LOG_COUNT = 2;
+  private static final long CHANGE_TIMEOUT_MS = 10_000;
+  private static final long VIEW_POLL_INTERVAL_MS = 20;
+  private static final int MAX_VIEW_POLL_COUNT = 250;
+
+  private final ClusterAccess cluster;
+  private final SecureRandom random = new SecureRandom();
+
+  public TopicAdmin(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  static int computeMinChainLength(int chainLength) {
+    return Math.min(DEFAULT_MIN_CHAIN_LENGTH, chainLength);
+  }
+
+  public CompletableFuture<ClusterView> createCheckpointTopic() {
+    return findDefaultChainLength()
+        .thenCompose(
+            chainLength ->
+                createTopic(
+                    new AdminRequest.CreateTopic(
+                        TopicNames.CHECKPOINTS,
+                        CHECKPOINT_LOG_COUNT,
+                        chainLength,
+                        computeMinChainLength(chainLength),
+                        0,
+                        0)));
+  }
+
+  /** Nodes that are down count, so that an outage does not create a topic with fewer copies. */
+  CompletableFuture<Integer> findDefaultChainLength() {
+    return sendRequest(
+            AdminJson.encodeJson(new AdminRequest.GetStatus(Long.MAX_VALUE)),
+            AdminResponse.Status.class)
+        .thenApply(answer -> Math.min(DEFAULT_CHAIN_LENGTH, answer.status().nodes().size()));
+  }
+
+  CompletableFuture<ClusterView> createTopic(AdminRequest.CreateTopic request) {
+    return applyChange(request, view -> view.findTopic(request.topic()) != null);
+  }
+
+  CompletableFuture<ClusterView> deleteTopic(String name) {
+    return applyChange(
+        new AdminRequest.DeleteTopic(name, false), view -> view.findTopic(name) == null);
+  }
+
+  private CompletableFuture<ClusterView> applyChange(
+      AdminRequest change, Predicate<ClusterView> isVisible) {
+    return sendRequest(
+            AdminJson.encodeJson(new AdminRequest.GetRevision()), AdminResponse.Revision.class)
+        .thenApply(
+            base ->
+                new AdminCondition(
+                    random.nextLong(1, 1L << 53),
+                    base.revision(),
+                    base.timeMs() + CHANGE_TIMEOUT_MS))
+        .thenCompose(
+            condition ->
+                sendRequest(AdminJson.encodeRequest(change, condition), AdminResponse.Result.class))
+        .thenCompose(_ -> waitForView(isVisible, MAX_VIEW_POLL_COUNT));
+  }
+
+  private CompletableFuture<ClusterView> waitForView(
+      Predicate<ClusterView> condition, int remainingPollCount) {
+    return cluster
+        .getView()
+        .thenCompose(
+            view ->
+                condition.test(view) || remainingPollCount == 0
+                    ? CompletableFuture.completedFuture(view)
+                    : cluster
+                        .startTimer(VIEW_POLL_INTERVAL_MS)
+                        .thenCompose(_ -> waitForView(condition, remainingPollCount - 1)));
+  }
+
+  private <T extends AdminResponse> CompletableFuture<T> sendRequest(
+      String json, Class<T> responseType) {
+    return cluster
+        .getClient()
+        .sendAdminRequest(json)
+        .thenApply(AdminJson::decodeResponse)
+        .thenApply(
+            response -> {
+              if (response instanceof AdminResponse.Failure failure) {
+                throw convertCode(failure.code()).exception(failure.message());
+              }
+              return responseType.cast(response);
+            });
+  }
+
+  private static Errors convertCode(AdminResponse.Code code) {
+    return switch (code) {
+      case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
+      default -> Errors.INVALID_REQUEST;
+    };
+  }
+}

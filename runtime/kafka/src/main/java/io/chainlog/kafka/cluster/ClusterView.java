@@ -1,0 +1,144 @@
+package io.chainlog.kafka.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainlog.client.LogName;
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.KeyHash;
+import io.chainlog.transport.HostPort;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of a node's chain table in Kafka's terms. A partition is a log, and its leader
+ * is the first member of its chain that listens for Kafka clients, normally the head.
+ */
+public final class ClusterView {
+  private final long clusterId;
+  private final String localNodeId;
+  private final boolean isCurrent;
+  private final Map<String, TopicDescriptor> topics = new TreeMap<>();
+  private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
+
+  private final Map<String, Broker> brokersByNodeId = new LinkedHashMap<>();
+  private final List<Broker> brokers;
+
+  /** What a view reads of the chain table. It keeps no reference to it. */
+  public record Table(
+      List<TopicDescriptor> topics,
+      IntFunction<@Nullable ChainConfiguration> chainFinder,
+      Function<String, @Nullable NodeDescriptor> nodeFinder) {}
+
+  /** {@code isCurrent} says whether the local node has contact with the controllers. */
+  public ClusterView(long clusterId, String localNodeId, boolean isCurrent, Table table) {
+    this.clusterId = clusterId;
+    this.localNodeId = localNodeId;
+    this.isCurrent = isCurrent;
+    // Tools contact every listed broker, so a failed node must disappear with its memberships.
+    var nodeIds = new TreeSet<>(Set.of(localNodeId));
+    for (TopicDescriptor topic : table.topics()) {
+      topics.put(topic.name(), topic);
+      for (int logId : topic.logIds()) {
+        ChainConfiguration chain = table.chainFinder().apply(logId);
+        if (chain != null) {
+          chains.put(logId, chain);
+          chain.members().forEach(member -> nodeIds.add(member.identity().nodeId()));
+        }
+      }
+    }
+    var usedIds = new HashSet<Integer>();
+    for (String nodeId : nodeIds) {
+      NodeDescriptor node = table.nodeFinder().apply(nodeId);
+      if (node != null && !node.kafkaAddress().isEmpty()) {
+        brokersByNodeId.put(
+            nodeId,
+            new Broker(
+                allocateBrokerId(nodeId, usedIds),
+                nodeId,
+                HostPort.parseAddress(node.kafkaAddress()),
+                node.rack()));
+      }
+    }
+    brokers = List.copyOf(brokersByNodeId.values());
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public boolean isCurrent() {
+    return isCurrent;
+  }
+
+  public List<Broker> getBrokers() {
+    return brokers;
+  }
+
+  public Collection<TopicDescriptor> getTopics() {
+    return topics.values();
+  }
+
+  public @Nullable TopicDescriptor findTopic(String name) {
+    return topics.get(name);
+  }
+
+  public @Nullable Broker findLocalBroker() {
+    return brokersByNodeId.get(localNodeId);
+  }
+
+  /** Returns the brokers of a partition with its leader first, or none while the log recovers. */
+  public List<Broker> listReplicas(TopicDescriptor topic, int partition) {
+    int logId = topic.logIds().get(partition);
+    ChainConfiguration chain = chains.get(logId);
+    if (chain == null || chain.mode() == ChainConfiguration.Mode.FENCED || brokers.isEmpty()) {
+      return List.of();
+    }
+    List<Broker> replicas =
+        chain.members().stream()
+            .flatMap(member -> Stream.ofNullable(brokersByNodeId.get(member.identity().nodeId())))
+            .toList();
+    return replicas.isEmpty() ? List.of(brokers.get(logId % brokers.size())) : replicas;
+  }
+
+  public boolean isLocalLeader(TopicDescriptor topic, int partition) {
+    List<Broker> replicas = listReplicas(topic, partition);
+    return !replicas.isEmpty() && replicas.getFirst().nodeId().equals(localNodeId);
+  }
+
+  /** Returns the topic of a partition that this node leads, or throws {@link ApiException}. */
+  public TopicDescriptor checkLeadership(LogName log) {
+    TopicDescriptor topic = topics.get(log.topic());
+    if (topic == null || log.index() < 0 || log.index() >= topic.logIds().size()) {
+      throw (isCurrent ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NOT_LEADER_OR_FOLLOWER)
+          .exception();
+    }
+    if (!isLocalLeader(topic, log.index())) {
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+    }
+    return topic;
+  }
+
+  /** A hash of the node id is the same on every node and across restarts, without stored state. */
+  private static int allocateBrokerId(String nodeId, Set<Integer> usedIds) {
+    int id = (int) (KeyHash.computeHash(nodeId.getBytes(UTF_8)) % 1_000_000_000);
+    while (!usedIds.add(id)) {
+      id++;
+    }
+    return id;
+  }
+}

@@ -1,0 +1,163 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.Subscription;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.MemoryGate;
+import io.chainlog.kafka.server.Results;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+
+/**
+ * One Fetch request. It queries each partition's range and reads those that have entries. If that
+ * yields too little, it waits for a new entry and starts again. There are no fetch sessions.
+ */
+public final class Fetch {
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final int MAX_WAIT_MS = 30_000;
+
+  /** Bounds the memory of reads whose entries no longer fit into the response. */
+  private static final int MAX_CONCURRENT_READ_COUNT = 8;
+
+  /** The size at which a node ends a read. */
+  private static final int READ_BYTES = 1 << 20;
+
+  /** A request with a large minimum size reads its entries again at most this often. */
+  private static final int REREAD_INTERVAL_MS = 50;
+
+  private final ClusterAccess cluster;
+  private final MemoryGate memory;
+  private final Exchange exchange;
+  private final int minBytes;
+  private final int maxBytes;
+  private final long deadlineNanos;
+  private final List<PartitionFetch> partitions = new ArrayList<>();
+
+  public Fetch(
+      ClusterAccess cluster, MemoryGate memory, Exchange exchange, FetchRequestData request) {
+    this.cluster = cluster;
+    this.memory = memory;
+    this.exchange = exchange;
+    minBytes = request.minBytes();
+    maxBytes = Math.clamp(request.maxBytes(), 1, MAX_RESPONSE_BYTES);
+    deadlineNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(Math.min(request.maxWaitMs(), MAX_WAIT_MS));
+    ChainlogClient client = cluster.getClient();
+    request
+        .topics()
+        .forEach(
+            topic ->
+                topic
+                    .partitions()
+                    .forEach(
+                        partition ->
+                            partitions.add(new PartitionFetch(client, topic.topic(), partition))));
+  }
+
+  public CompletableFuture<FetchResponseData> runFetch() {
+    return Results.mapAll(partitions, partition -> partition.queryRange(exchange))
+        .thenComposeAsync(
+            _ ->
+                readPartitions(
+                    partitions.stream().filter(PartitionFetch::hasUnreadEntries).toList(), 0),
+            cluster.loop())
+        .thenCompose(this::respondOrWait);
+  }
+
+  /**
+   * Adds entries of {@code unread} to a response of {@code recordBytes}, and returns its new size.
+   */
+  private CompletableFuture<Integer> readPartitions(List<PartitionFetch> unread, int recordBytes) {
+    if (unread.isEmpty() || recordBytes >= maxBytes) {
+      exchange.holdMemory(memory, recordBytes);
+      return CompletableFuture.completedFuture(recordBytes);
+    }
+    List<PartitionFetch> group =
+        unread.subList(0, Math.min(unread.size(), MAX_CONCURRENT_READ_COUNT));
+    var admission = new CompletableFuture<Boolean>();
+    Runnable admitGroup =
+        () -> {
+          exchange.holdMemory(memory, recordBytes + (long) group.size() * READ_BYTES);
+          admission.complete(true);
+        };
+    if (recordBytes == 0) {
+      // A request never waits while it holds memory, or all could wait for each other.
+      exchange.holdMemory(memory, 0);
+      memory.runWhenOpen(admitGroup);
+    } else {
+      admitGroup.run();
+    }
+    return admission
+        .thenCompose(_ -> Results.mapAll(group, PartitionFetch::readEntries))
+        .thenComposeAsync(
+            results ->
+                readPartitions(
+                    unread.subList(group.size(), unread.size()),
+                    addEntries(group, results, recordBytes)),
+            cluster.loop());
+  }
+
+  private int addEntries(
+      List<PartitionFetch> group, List<List<LogEntry>> results, int previousBytes) {
+    int recordBytes = previousBytes;
+    for (int index = 0; index < group.size() && recordBytes < maxBytes; index++) {
+      List<LogEntry> entries = results.get(index);
+      // Only the first record of a response may exceed its limit.
+      if (recordBytes > 0
+          && !entries.isEmpty()
+          && entries.getFirst().getPayloadLength() > maxBytes - recordBytes) {
+        return maxBytes;
+      }
+      group.get(index).addEntries(entries, maxBytes - recordBytes);
+      recordBytes += group.get(index).getRecordBytes();
+    }
+    return recordBytes;
+  }
+
+  private CompletableFuture<FetchResponseData> respondOrWait(int recordBytes) {
+    long remainingMs = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+    if (recordBytes >= minBytes
+        || remainingMs <= 0
+        || !exchange.getChannel().isActive()
+        || (recordBytes > 0 && !memory.isOpen())
+        || partitions.stream()
+            .anyMatch(partition -> partition.hasFailed() || partition.hasUnreadEntries())) {
+      return CompletableFuture.completedFuture(createResponse());
+    }
+    if (recordBytes > 0) {
+      return cluster
+          .startTimer(Math.min(remainingMs, REREAD_INTERVAL_MS))
+          .thenCompose(_ -> runFetch());
+    }
+    CompletableFuture<Boolean> timeout = cluster.startTimer(remainingMs);
+    List<Subscription> subscriptions =
+        partitions.stream().map(partition -> partition.watchLog(timeout)).toList();
+    return timeout.thenComposeAsync(
+        hasTimedOut -> {
+          subscriptions.forEach(Subscription::close);
+          return hasTimedOut ? CompletableFuture.completedFuture(createResponse()) : runFetch();
+        },
+        cluster.loop());
+  }
+
+  private FetchResponseData createResponse() {
+    var topics = new LinkedHashMap<String, FetchableTopicResponse>();
+    for (PartitionFetch partition : partitions) {
+      topics
+          .computeIfAbsent(
+              partition.getTopic(), name -> new FetchableTopicResponse().setTopic(name))
+          .partitions()
+          .add(partition.getResponse());
+    }
+    return new FetchResponseData().setResponses(List.copyOf(topics.values()));
+  }
+}

@@ -1,0 +1,97 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.Permissions;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Finds offsets by position and time. Every answer passes the log's read barrier. */
+public final class ListOffsetsApi {
+  private static final long LATEST = -1;
+  private static final long EARLIEST = -2;
+
+  private final ClusterAccess cluster;
+
+  public ListOffsetsApi(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  public CompletableFuture<ListOffsetsResponseData> listOffsets(
+      Exchange exchange, ListOffsetsRequestData request) {
+    return Results.mapAll(request.topics(), topic -> listTopicOffsets(exchange, topic))
+        .thenApply(topics -> new ListOffsetsResponseData().setTopics(topics));
+  }
+
+  private CompletableFuture<ListOffsetsTopicResponse> listTopicOffsets(
+      Exchange exchange, ListOffsetsTopic topic) {
+    return Results.mapAll(
+            topic.partitions(), partition -> listPartitionOffset(exchange, topic.name(), partition))
+        .thenApply(
+            partitions ->
+                new ListOffsetsTopicResponse().setName(topic.name()).setPartitions(partitions));
+  }
+
+  private CompletableFuture<ListOffsetsPartitionResponse> listPartitionOffset(
+      Exchange exchange, String topic, ListOffsetsPartition partition) {
+    var log = new LogName(topic, partition.partitionIndex());
+    return Results.callAsync(() -> findOffset(exchange, log, partition.timestamp()))
+        .exceptionally(
+            failure ->
+                new ListOffsetsPartitionResponse()
+                    .setErrorCode(
+                        Results.convertFailure(failure, _ -> Errors.NOT_LEADER_OR_FOLLOWER).code()))
+        .thenApply(response -> response.setPartitionIndex(log.index()));
+  }
+
+  private CompletableFuture<ListOffsetsPartitionResponse> findOffset(
+      Exchange exchange, LogName log, long timestampMs) {
+    exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
+    exchange.getView().checkLeadership(log);
+    ChainlogClient client = cluster.getClient();
+    if (timestampMs == LATEST || timestampMs == EARLIEST) {
+      return client
+          .getOffsetRange(log)
+          .thenApply(
+              range ->
+                  new ListOffsetsPartitionResponse()
+                      .setOffset(
+                          timestampMs == LATEST ? range.latestOffset() : range.startOffset()));
+    }
+    if (timestampMs < 0) {
+      throw Errors.UNSUPPORTED_VERSION.exception();
+    }
+    return client
+        .findOffsetByTime(log, timestampMs)
+        // Kafka defines the answer as the first retained record, whatever was deleted before it.
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
+                    ? client.getOffsetRange(log).thenApply(LogRange::startOffset)
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(offset -> client.read(log, offset, 1))
+        .thenApply(
+            result ->
+                result.entries().stream()
+                    .filter(entry -> entry.getTimestampMs() >= timestampMs)
+                    .map(
+                        entry ->
+                            new ListOffsetsPartitionResponse()
+                                .setOffset(entry.getOffset())
+                                .setTimestamp(entry.getTimestampMs()))
+                    .findFirst()
+                    .orElseGet(ListOffsetsPartitionResponse::new));
+  }
+}

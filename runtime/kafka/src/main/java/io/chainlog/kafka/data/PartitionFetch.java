@@ -1,0 +1,141 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.ReadResult;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.Permissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One partition of a {@link Fetch}. Its steps never overlap, and none of them fails. */
+final class PartitionFetch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFetch.class);
+
+  private final ChainlogClient client;
+  private final LogName log;
+  private final FetchPartition request;
+  private PartitionData response = new PartitionData();
+  private long nextOffset;
+
+  PartitionFetch(ChainlogClient client, String topic, FetchPartition request) {
+    this.client = client;
+    this.log = new LogName(topic, request.partition());
+    this.request = request;
+  }
+
+  String getTopic() {
+    return log.topic();
+  }
+
+  PartitionData getResponse() {
+    return response;
+  }
+
+  boolean hasFailed() {
+    return response.errorCode() != Errors.NONE.code();
+  }
+
+  boolean hasUnreadEntries() {
+    return !hasFailed() && nextOffset < response.highWatermark();
+  }
+
+  int getRecordBytes() {
+    return response.records().sizeInBytes();
+  }
+
+  /** Starts a new response with the log's range, which passes the read barrier. */
+  CompletableFuture<Void> queryRange(Exchange exchange) {
+    response =
+        new PartitionData()
+            .setPartitionIndex(log.index())
+            .setHighWatermark(-1)
+            .setRecords(MemoryRecords.EMPTY);
+    nextOffset = request.fetchOffset();
+    return Results.callAsync(
+            () -> {
+              exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
+              exchange.getView().checkLeadership(log);
+              return client.getOffsetRange(log);
+            })
+        .thenAccept(
+            range -> {
+              response
+                  .setLogStartOffset(range.startOffset())
+                  .setHighWatermark(range.latestOffset())
+                  .setLastStableOffset(range.latestOffset());
+              if (nextOffset < range.startOffset() || nextOffset > range.latestOffset()) {
+                response.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+              }
+            })
+        .exceptionallyCompose(this::recordFailure);
+  }
+
+  /** Returns the entries that {@link #addEntries} takes, or none after a failure. */
+  CompletableFuture<List<LogEntry>> readEntries() {
+    int entryCount = (int) Math.min(Integer.MAX_VALUE, response.highWatermark() - nextOffset);
+    return client
+        .read(log, nextOffset, entryCount)
+        .thenApply(ReadResult::entries)
+        .exceptionallyCompose(failure -> recordFailure(failure).thenApply(_ -> List.of()));
+  }
+
+  void addEntries(List<LogEntry> entries, int maxBytes) {
+    MemoryRecords records =
+        RecordEncoder.encodeRecords(entries, Math.min(maxBytes, request.partitionMaxBytes()));
+    response.setRecords(records);
+    records.lastBatch().ifPresent(batch -> nextOffset = batch.nextOffset());
+  }
+
+  /** Completes {@code change} when the log has a further entry, or the subscription fails. */
+  Subscription watchLog(CompletableFuture<Boolean> change) {
+    return client.subscribe(
+        log,
+        StartPosition.atOffset(nextOffset),
+        new SubscriptionListener() {
+          @Override
+          public void handleEntry(LogEntry entry) {
+            change.complete(false);
+          }
+
+          @Override
+          public void handleError(ChainlogException error) {
+            change.complete(false);
+          }
+        });
+  }
+
+  private CompletableFuture<Void> recordFailure(Throwable failure) {
+    if (ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST) {
+      LOGGER.warn(
+          "A Kafka consumer of log {} must seek past lost offsets: {}", log, failure.getMessage());
+    }
+    response.setErrorCode(Results.convertFailure(failure, PartitionFetch::convertCode).code());
+    return CompletableFuture.allOf();
+  }
+
+  /**
+   * OFFSET_OUT_OF_RANGE makes a consumer skip to either end of the log, so it must be true. Of the
+   * codes for a temporary failure, only NOT_LEADER_OR_FOLLOWER is retried by every client.
+   */
+  private static Errors convertCode(ErrorCode code) {
+    return switch (code) {
+      case OFFSET_TRIMMED, OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
+      case OFFSET_LOST -> Errors.CORRUPT_MESSAGE;
+      default -> Errors.NOT_LEADER_OR_FOLLOWER;
+    };
+  }
+}

@@ -1,0 +1,203 @@
+package io.chainlog.kafka.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainlog.client.LogName;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.MemoryGate;
+import io.chainlog.kafka.server.Principal;
+import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.EntryGroups;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.TopicNames;
+import io.chainlog.transport.security.Permissions;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * Produce and InitProducerId. A record is an entry of the client id {@code USER_NAME#PRODUCER_ID},
+ * and a batch is an atomic group. Every value of {@code acks} waits for the whole chain's sync.
+ */
+public final class ProduceApi {
+  private static final int MAX_STREAMS_PER_CONNECTION = 4096;
+
+  /** A request's further batches are retried once its entries have this size. */
+  private static final int MAX_REQUEST_ENTRY_BYTES = 16 << 20;
+
+  private static final AttributeKey<SequencedMap<StreamKey, ProducerStream>> STREAMS =
+      AttributeKey.valueOf("producerStreams");
+
+  private record StreamKey(String userName, long producerId, long topicId, int partition) {}
+
+  private final ClusterAccess cluster;
+  private final MemoryGate memory;
+  private final ProducePolicy policy;
+  private final SecureRandom random = new SecureRandom();
+
+  /** The bytes of the request that is being converted, which happens in one call. */
+  private long requestBytes;
+
+  public ProduceApi(ClusterAccess cluster, MemoryGate memory, ProducePolicy policy) {
+    this.cluster = cluster;
+    this.memory = memory;
+    this.policy = policy;
+  }
+
+  public CompletableFuture<InitProducerIdResponseData> createProducerId(
+      InitProducerIdRequestData request) {
+    var response = new InitProducerIdResponseData();
+    return CompletableFuture.completedFuture(
+        request.transactionalId() == null
+            ? response.setProducerId(chooseProducerId())
+            : response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
+  }
+
+  public CompletableFuture<ProduceResponseData> produceRecords(
+      Exchange exchange, ProduceRequestData request) {
+    requestBytes = 0;
+    var topics =
+        Results.mapAll(
+            request.topicData(), topic -> produceToTopic(exchange, topic, request.acks()));
+    exchange.holdMemory(memory, requestBytes);
+    return topics.thenApply(
+        results -> {
+          var response = new ProduceResponseData();
+          response.responses().addAll(results);
+          return response;
+        });
+  }
+
+  private CompletableFuture<TopicProduceResponse> produceToTopic(
+      Exchange exchange, TopicProduceData topic, short acks) {
+    return Results.mapAll(
+            topic.partitionData(),
+            partition -> produceToPartition(exchange, topic.name(), partition, acks))
+        .thenApply(
+            partitions ->
+                new TopicProduceResponse().setName(topic.name()).setPartitionResponses(partitions));
+  }
+
+  private CompletableFuture<PartitionProduceResponse> produceToPartition(
+      Exchange exchange, String topic, PartitionProduceData partition, short acks) {
+    var response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
+    if (acks < -1 || acks > 1) {
+      return CompletableFuture.completedFuture(
+          response.setErrorCode(Errors.INVALID_REQUIRED_ACKS.code()));
+    }
+    MemoryRecords records =
+        partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
+    return Results.callAsync(
+            () -> appendBatch(exchange, new LogName(topic, partition.index()), records))
+        .thenApply(response::setBaseOffset)
+        .exceptionally(
+            failure -> {
+              Errors error = Results.convertFailure(failure, ProduceApi::convertCode);
+              if (acks == 0) {
+                // Such a producer learns of a failure only from a closed connection.
+                throw error.exception();
+              }
+              return response
+                  .setErrorCode(error.code())
+                  .setErrorMessage(Results.unwrapFailure(failure).getMessage());
+            });
+  }
+
+  private CompletableFuture<Long> appendBatch(
+      Exchange exchange, LogName log, MemoryRecords records) {
+    Principal principal = exchange.getPrincipal();
+    principal.checkAction(Permissions.Action.APPEND, log.topic());
+    if (!principal.getPermissions().coversClientId(principal.userName())) {
+      throw Errors.TOPIC_AUTHORIZATION_FAILED.exception(
+          "the SASL user name must be a client id of the credential");
+    }
+    if (log.topic().equals(TopicNames.CHECKPOINTS)) {
+      throw Errors.INVALID_TOPIC_EXCEPTION.exception("the topic is internal");
+    }
+    TopicDescriptor topic = exchange.getView().checkLeadership(log);
+    if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
+      throw Errors.NOT_ENOUGH_REPLICAS.exception(
+          "the request's earlier batches have entryBytes=" + requestBytes);
+    }
+    ProducedBatch batch = ProducedBatch.parseBatch(records);
+    DefaultRecordBatch header = batch.getHeader();
+    policy.checkIdempotence(header.hasProducerId());
+
+    var key =
+        new StreamKey(principal.userName(), header.producerId(), topic.topicId(), log.index());
+    Map<StreamKey, ProducerStream> streams = getStreams(exchange.getChannel());
+    ProducerStream stream = streams.computeIfAbsent(key, _ -> createStream(key, log));
+    byte[] entries =
+        batch.convertRecords(
+            stream.getClientId().getBytes(UTF_8),
+            recordKey -> policy.checkKey(topic, log.index(), recordKey),
+            EntryGroups.MAX_BYTES);
+    requestBytes += records.sizeInBytes() + entries.length;
+    if (header.hasProducerId()) {
+      return stream.appendBatch(header.producerEpoch(), header.baseSequence(), entries);
+    }
+    // A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream.
+    return stream
+        .appendBatch((short) 0, stream.allocateSequences(header.countOrNull()), entries)
+        .exceptionallyComposeAsync(
+            failure -> {
+              streams.remove(key, stream);
+              return CompletableFuture.failedFuture(failure);
+            },
+            cluster.loop());
+  }
+
+  private ProducerStream createStream(StreamKey key, LogName log) {
+    return new ProducerStream(
+        cluster,
+        log,
+        key.userName() + "#" + (key.producerId() < 0 ? chooseProducerId() : key.producerId()));
+  }
+
+  private long chooseProducerId() {
+    return random.nextLong() >>> 1;
+  }
+
+  /** Returns the connection's streams, after evicting the least recently used one if necessary. */
+  private static Map<StreamKey, ProducerStream> getStreams(Channel channel) {
+    if (!channel.hasAttr(STREAMS)) {
+      channel.attr(STREAMS).set(new LinkedHashMap<>(4, 0.75f, /* accessOrder= */ true));
+    }
+    SequencedMap<StreamKey, ProducerStream> streams = channel.attr(STREAMS).get();
+    if (streams.size() > MAX_STREAMS_PER_CONNECTION) {
+      streams.pollFirstEntry();
+    }
+    return streams;
+  }
+
+  /**
+   * Never OUT_OF_ORDER_SEQUENCE_NUMBER: librdkafka then raises its epoch and sends batches of
+   * unknown outcome again under new sequences, which duplicates them.
+   */
+  private static Errors convertCode(ErrorCode code) {
+    return switch (code) {
+      case PREDECESSOR_MISSING -> Errors.NOT_ENOUGH_REPLICAS;
+      case PAYLOAD_TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
+      case REQUEST_ID_REUSED, REQUEST_EXPIRED, INVALID_ARGUMENT -> Errors.INVALID_RECORD;
+      case UNKNOWN_TOPIC, UNKNOWN_LOG -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      default -> Errors.REQUEST_TIMED_OUT;
+    };
+  }
+}

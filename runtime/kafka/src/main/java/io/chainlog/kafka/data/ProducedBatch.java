@@ -1,0 +1,112 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.Header;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/** The one record batch of a partition in a Produce request. Methods throw {@link ApiException}. */
+final class ProducedBatch {
+  private final DefaultRecordBatch header;
+  private final ByteBuffer records;
+
+  private ProducedBatch(DefaultRecordBatch header, ByteBuffer records) {
+    this.header = header;
+    this.records = records;
+  }
+
+  /** Verifies the batch's header and checksum, without decompressing it. */
+  static ProducedBatch parseBatch(MemoryRecords input) {
+    if (!(input.firstBatch() instanceof DefaultRecordBatch header)
+        || header.sizeInBytes() != input.sizeInBytes()) {
+      throw Errors.INVALID_RECORD.exception(
+          "expected exactly one record batch of format version 2");
+    }
+    header.ensureValid();
+    if (header.isTransactional() || header.isControlBatch()) {
+      throw Errors.INVALID_RECORD.exception("chainlog does not support transactions");
+    }
+    if (header.countOrNull() <= 0
+        || (header.hasProducerId() && (header.baseSequence() < 0 || header.producerEpoch() < 0))) {
+      throw Errors.INVALID_RECORD.exception(
+          "the batch has no records, or a negative sequence or epoch");
+    }
+    ByteBuffer bytes = input.buffer();
+    return new ProducedBatch(
+        header, bytes.position(bytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+  }
+
+  DefaultRecordBatch getHeader() {
+    return header;
+  }
+
+  /**
+   * Converts each record to an entry, and returns them concatenated, without request ids.
+   *
+   * @param keyChecker receives each record's key, and may refuse it
+   */
+  byte[] convertRecords(byte[] clientId, Consumer<byte[]> keyChecker, int maxBytes) {
+    try {
+      ByteBuffer input =
+          Decompressor.decompressRecords(header.compressionType(), records, maxBytes);
+      long expectedBytes =
+          input.remaining()
+              + (long) header.countOrNull() * (EntryFormat.HEADER_BYTES + clientId.length);
+      var entries = new ByteArrayOutputStream((int) Math.min(expectedBytes, maxBytes));
+      for (int index = 0; index < header.countOrNull(); index++) {
+        byte[] entry =
+            convertRecord(DefaultRecord.readFrom(input, 0, 0, 0, null), clientId, keyChecker);
+        if (entries.size() + entry.length > maxBytes) {
+          throw Errors.MESSAGE_TOO_LARGE.exception(
+              "the batch's entries exceed maxBytes=" + maxBytes);
+        }
+        entries.writeBytes(entry);
+      }
+      if (input.hasRemaining()) {
+        throw Errors.INVALID_RECORD.exception("the batch has more records than its header says");
+      }
+      return entries.toByteArray();
+    } catch (ApiException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw Errors.INVALID_RECORD.exception("the batch cannot be decoded: " + e.getMessage());
+    }
+  }
+
+  private static byte[] convertRecord(
+      DefaultRecord record, byte[] clientId, Consumer<byte[]> keyChecker) {
+    byte[] key = record.hasKey() ? copyBytes(record.key()) : null;
+    if (key != null) {
+      keyChecker.accept(key);
+    }
+    List<Header> headers =
+        record.headers().length == 0
+            ? List.of()
+            : Stream.of(record.headers())
+                .map(header -> new Header(header.key(), header.value()))
+                .toList();
+    byte[] payload = record.hasValue() ? copyBytes(record.value()) : new byte[0];
+    try {
+      return EntryFormat.encodeEntry(
+          clientId, 0, payload, new EntryExtension(key, headers, !record.hasValue(), 0, 0));
+    } catch (IllegalArgumentException e) {
+      throw Errors.MESSAGE_TOO_LARGE.exception(e.getMessage());
+    }
+  }
+
+  private static byte[] copyBytes(ByteBuffer buffer) {
+    var bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    return bytes;
+  }
+}

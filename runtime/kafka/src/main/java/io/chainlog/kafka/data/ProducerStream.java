@@ -1,0 +1,90 @@
+package io.chainlog.kafka.data;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.protocol.EntryGroups;
+import io.chainlog.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer's batches to one log on one connection. The log holds all state that correctness
+ * needs; this object only saves queries. Confined to the gateway's loop.
+ */
+final class ProducerStream {
+  private final ClusterAccess cluster;
+  private final LogName log;
+  private final String clientId;
+
+  /** The highest request id that is known to be committed, or null before the first query. */
+  private @Nullable CompletableFuture<Long> highestRequestId;
+
+  private CompletableFuture<Long> lastResult = CompletableFuture.completedFuture(0L);
+
+  /** The sequence of the next batch of a producer that has no sequences of its own. */
+  private int nextSequence;
+
+  ProducerStream(ClusterAccess cluster, LogName log, String clientId) {
+    this.cluster = cluster;
+    this.log = log;
+    this.clientId = clientId;
+  }
+
+  String getClientId() {
+    return clientId;
+  }
+
+  int allocateSequences(int recordCount) {
+    int sequence = nextSequence;
+    nextSequence = (sequence + recordCount) & Integer.MAX_VALUE;
+    return sequence;
+  }
+
+  /** Appends {@code entries} at consecutive offsets, and returns the first offset. */
+  CompletableFuture<Long> appendBatch(short epoch, int sequence, byte[] entries) {
+    if (highestRequestId == null || highestRequestId.isCompletedExceptionally()) {
+      highestRequestId = cluster.getClient().getHighestRequestId(log, clientId);
+    }
+    CompletableFuture<Long> previousResult = lastResult;
+    lastResult =
+        highestRequestId.thenCompose(
+            highestId ->
+                appendGroup(
+                    SequenceNumbers.computeRequestId(epoch, sequence, highestId),
+                    entries,
+                    previousResult));
+    return lastResult;
+  }
+
+  private CompletableFuture<Long> appendGroup(
+      long requestId, byte[] entries, CompletableFuture<Long> previousResult) {
+    EntryGroups.assignRequestIds(entries, requestId);
+    Supplier<CompletableFuture<Long>> attempt =
+        () ->
+            cluster
+                .getClient()
+                .appendGroup(log, SequenceNumbers.findPreviousId(requestId), entries);
+    return attempt
+        .get()
+        // After a failover, this batch may have reached the new head before the previous one.
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) != ErrorCode.PREDECESSOR_MISSING
+                    ? CompletableFuture.failedFuture(failure)
+                    : previousResult
+                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
+                        .thenCompose(_ -> attempt.get()))
+        .thenApplyAsync(
+            offset -> {
+              highestRequestId =
+                  requireNonNull(highestRequestId)
+                      .thenApply(highestId -> Math.max(highestId, requestId));
+              return offset;
+            },
+            cluster.loop());
+  }
+}

@@ -1,0 +1,84 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.client.LogEntry;
+import io.chainlog.protocol.EntryExtension;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+
+/** Converts entries to uncompressed Kafka record batches, one for each run of equal timestamps. */
+final class RecordEncoder {
+  /** More than the length fields and deltas of one record. */
+  private static final int RECORD_OVERHEAD_BYTES = 20;
+
+  private RecordEncoder() {}
+
+  /** Encodes the first entry, and the following ones until {@code maxBytes} is reached. */
+  static MemoryRecords encodeRecords(List<LogEntry> entries, int maxBytes) {
+    long expectedBytes =
+        entries.stream().mapToLong(entry -> entry.getPayloadLength() + RECORD_OVERHEAD_BYTES).sum();
+    var output =
+        new ByteBufferOutputStream(
+            Math.clamp(expectedBytes, 0, Math.max(0, maxBytes))
+                + DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    int index = 0;
+    while (index < entries.size()
+        && (index == 0 || fitsLimit(output, entries.get(index), maxBytes))) {
+      LogEntry first = entries.get(index);
+      try (MemoryRecordsBuilder batch = startBatch(output, first)) {
+        do {
+          appendRecord(batch, entries.get(index++));
+        } while (index < entries.size()
+            && entries.get(index).getTimestampMs() == first.getTimestampMs()
+            && fitsLimit(output, entries.get(index), maxBytes));
+      }
+    }
+    return MemoryRecords.readableRecords(output.buffer().flip());
+  }
+
+  private static boolean fitsLimit(ByteBufferOutputStream output, LogEntry entry, int maxBytes) {
+    return output.position() + entry.getPayloadLength() + RECORD_OVERHEAD_BYTES <= maxBytes;
+  }
+
+  /**
+   * The batch has no producer and no leader epoch, because committed entries are never truncated.
+   */
+  private static MemoryRecordsBuilder startBatch(ByteBufferOutputStream output, LogEntry first) {
+    return new MemoryRecordsBuilder(
+        output,
+        DefaultRecordBatch.MAGIC_VALUE_V2,
+        Compression.NONE,
+        TimestampType.LOG_APPEND_TIME,
+        first.getOffset(),
+        first.getTimestampMs(),
+        DefaultRecordBatch.NO_PRODUCER_ID,
+        DefaultRecordBatch.NO_PRODUCER_EPOCH,
+        DefaultRecordBatch.NO_SEQUENCE,
+        /* isTransactional= */ false,
+        /* isControlBatch= */ false,
+        DefaultRecordBatch.NO_PARTITION_LEADER_EPOCH,
+        Integer.MAX_VALUE);
+  }
+
+  private static void appendRecord(MemoryRecordsBuilder batch, LogEntry entry) {
+    EntryExtension extension = entry.getExtension();
+    var headers = new RecordHeader[extension.headers().size()];
+    Arrays.setAll(
+        headers,
+        index ->
+            new RecordHeader(
+                extension.headers().get(index).name(), extension.headers().get(index).value()));
+    batch.append(
+        entry.getTimestampMs(),
+        extension.key() == null ? null : ByteBuffer.wrap(extension.key()),
+        extension.hasNullValue() ? null : entry.getPayloadBuffer(),
+        headers);
+  }
+}

@@ -1,0 +1,33 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.protocol.Request;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Maps a producer's epoch and 31-bit sequence to a request id: {@code epoch << 48 | wrapCount << 31
+ * | sequence}. Ids stay consecutive when the sequence wraps.
+ */
+final class SequenceNumbers {
+  private static final int EPOCH_SHIFT = 48;
+  private static final long COUNTER_MASK = (1L << EPOCH_SHIFT) - 1;
+  private static final long SEQUENCE_COUNT = 1L << 31;
+
+  private SequenceNumbers() {}
+
+  /** Chooses the wrap count that is closest to {@code highestRequestId}, which may be -1. */
+  static long computeRequestId(short epoch, int sequence, long highestRequestId) {
+    long highestEpoch = highestRequestId >> EPOCH_SHIFT;
+    if (epoch < highestEpoch) {
+      throw Errors.INVALID_PRODUCER_EPOCH.exception();
+    }
+    long highestCounter = epoch == highestEpoch ? highestRequestId & COUNTER_MASK : 0;
+    long wrapCount =
+        Math.max(0, Math.floorDiv(highestCounter - sequence + SEQUENCE_COUNT / 2, SEQUENCE_COUNT));
+    return ((long) epoch << EPOCH_SHIFT) + wrapCount * SEQUENCE_COUNT + sequence;
+  }
+
+  /** Returns the id that must be in the log before {@code requestId}, or -1 at an epoch's start. */
+  static long findPreviousId(long requestId) {
+    return (requestId & COUNTER_MASK) == 0 ? Request.NO_REQUEST_ID : requestId - 1;
+  }
+}

@@ -1,0 +1,415 @@
+package io.chainlog.kafka.group;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The membership of one group in Kafka's classic protocol, without I/O or threads. Methods throw
+ * {@link ApiException} for a refusal.
+ *
+ * <pre>
+ * EMPTY, STABLE or COMPLETING -> PREPARING   a member joins, changes, leaves or expires
+ * PREPARING -> COMPLETING or EMPTY           every member has joined again or was removed
+ * COMPLETING -> STABLE                       the leader's assignment is stored
+ * </pre>
+ *
+ * No member learns an assignment before it is stored, so the next coordinator knows every owner.
+ */
+final class ConsumerGroup {
+  private static final int MIN_SESSION_TIMEOUT_MS = 1000;
+  private static final int MAX_SESSION_TIMEOUT_MS = 1_800_000;
+  private static final int MAX_MEMBER_COUNT = 1000;
+
+  enum State {
+    EMPTY("Empty"),
+    PREPARING("PreparingRebalance"),
+    COMPLETING("CompletingRebalance"),
+    STABLE("Stable");
+
+    final String wireName;
+
+    State(String wireName) {
+      this.wireName = wireName;
+    }
+  }
+
+  /**
+   * Stores snapshots in the order of the calls, and runs each callback once its snapshot is stored.
+   */
+  interface SnapshotWriter {
+    void writeSnapshot(GroupSnapshot snapshot, Runnable callback);
+  }
+
+  private final String groupId;
+  private final SnapshotWriter writer;
+  private final LongSupplier clockMs;
+  private final SequencedMap<String, GroupMember> members = new LinkedHashMap<>();
+
+  /** The deadline of each member id that was issued and has not joined yet. */
+  private final Map<String, Long> issuedMemberIds = new HashMap<>();
+
+  private State state;
+  private int generation;
+  private String protocolType;
+  private String protocolName;
+  private String leaderId;
+  private long rebalanceDeadlineMs;
+
+  ConsumerGroup(GroupSnapshot snapshot, SnapshotWriter writer, LongSupplier clockMs) {
+    this.groupId = snapshot.groupId();
+    this.writer = writer;
+    this.clockMs = clockMs;
+    generation = snapshot.generation();
+    protocolType = snapshot.protocolType();
+    protocolName = snapshot.protocolName();
+    leaderId = snapshot.leaderId();
+    for (GroupSnapshot.Member stored : snapshot.members()) {
+      members.put(
+          stored.memberId(), GroupMember.restoreMember(stored, protocolName, clockMs.getAsLong()));
+    }
+    state = members.isEmpty() ? State.EMPTY : State.STABLE;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  long estimateBytes() {
+    return members.values().stream().mapToLong(GroupMember::estimateBytes).sum()
+        + issuedMemberIds.keySet().stream().mapToLong(String::length).sum();
+  }
+
+  /** With {@code requiresMemberId}, a new dynamic member first gets its id and then joins again. */
+  CompletableFuture<JoinGroupResponseData> joinGroup(
+      JoinGroupRequestData request, GroupMember.Identity identity, boolean requiresMemberId) {
+    checkJoin(request);
+    String memberId = request.memberId();
+    GroupMember member;
+    boolean replacesInstance = false;
+    if (memberId.isEmpty()) {
+      memberId =
+          Objects.requireNonNullElse(identity.instanceId(), identity.clientId())
+              + "-"
+              + UUID.randomUUID();
+      if (identity.instanceId() == null && requiresMemberId) {
+        issuedMemberIds.put(memberId, clockMs.getAsLong() + request.sessionTimeoutMs());
+        return CompletableFuture.completedFuture(
+            new JoinGroupResponseData()
+                .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
+                .setMemberId(memberId));
+      }
+      member = new GroupMember(memberId, identity);
+      replacesInstance = replaceInstance(member);
+    } else if (issuedMemberIds.remove(memberId) != null) {
+      member = new GroupMember(memberId, identity);
+    } else {
+      member = getMember(memberId, identity.instanceId());
+    }
+    members.put(memberId, member);
+    boolean hasChanged = member.applyJoin(request, clockMs.getAsLong());
+    member.failRequests(Errors.REBALANCE_IN_PROGRESS, clockMs.getAsLong());
+    var response = new CompletableFuture<JoinGroupResponseData>();
+    member.pendingJoin = response;
+
+    if (replacesInstance
+        && state == State.STABLE
+        && member.getProtocolNames().contains(protocolName)) {
+      resumeInstance(member);
+    } else if (!hasChanged
+        && (state == State.COMPLETING || (state == State.STABLE && !memberId.equals(leaderId)))) {
+      member.completeJoin(createJoinResponse(member), clockMs.getAsLong());
+    } else {
+      startRebalance();
+    }
+    return response;
+  }
+
+  CompletableFuture<SyncGroupResponseData> syncGroup(SyncGroupRequestData request) {
+    GroupMember member =
+        getCurrentMember(request.memberId(), request.groupInstanceId(), request.generationId());
+    if (state == State.PREPARING) {
+      throw Errors.REBALANCE_IN_PROGRESS.exception();
+    }
+    member.completeSync(Errors.REBALANCE_IN_PROGRESS, clockMs.getAsLong());
+    var response = new CompletableFuture<SyncGroupResponseData>();
+    member.pendingSync = response;
+    if (state == State.STABLE) {
+      member.completeSync(Errors.NONE, clockMs.getAsLong());
+    } else if (member.memberId.equals(leaderId)) {
+      storeAssignments(request);
+    }
+    return response;
+  }
+
+  Errors handleHeartbeat(HeartbeatRequestData request) {
+    getCurrentMember(request.memberId(), request.groupInstanceId(), request.generationId());
+    return state == State.PREPARING ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE;
+  }
+
+  /** An operator removes a static member by its instance id alone. */
+  void leaveGroup(String memberId, @Nullable String instanceId) {
+    GroupMember instance = findInstance(instanceId);
+    GroupMember member =
+        memberId.isEmpty() && instance != null ? instance : getMember(memberId, instanceId);
+    removeMembers(member::equals);
+  }
+
+  /** Only the current generation commits, or any client while the group has no members. */
+  void checkCommit(String memberId, @Nullable String instanceId, int memberGeneration) {
+    if (memberGeneration >= 0 || state != State.EMPTY) {
+      getCurrentMember(memberId, instanceId, memberGeneration);
+      if (state == State.COMPLETING) {
+        throw Errors.REBALANCE_IN_PROGRESS.exception();
+      }
+    }
+  }
+
+  void expireMembers() {
+    long nowMs = clockMs.getAsLong();
+    issuedMemberIds.values().removeIf(deadlineMs -> nowMs >= deadlineMs);
+    boolean hasRebalanceTimedOut =
+        (state == State.PREPARING || state == State.COMPLETING) && nowMs >= rebalanceDeadlineMs;
+    removeMembers(
+        member ->
+            member.isExpired(nowMs)
+                || (hasRebalanceTimedOut
+                    && member.pendingJoin == null
+                    && member.pendingSync == null));
+  }
+
+  void failRequests(Errors error) {
+    members.values().forEach(member -> member.failRequests(error, clockMs.getAsLong()));
+  }
+
+  DescribedGroup describeGroup() {
+    boolean isStable = state == State.STABLE;
+    var description =
+        new DescribedGroup()
+            .setGroupState(state.wireName)
+            .setProtocolType(protocolType)
+            .setProtocolData(isStable ? protocolName : "");
+    for (GroupMember member : members.values()) {
+      description
+          .members()
+          .add(
+              new DescribedGroupMember()
+                  .setMemberId(member.memberId)
+                  .setGroupInstanceId(member.identity.instanceId())
+                  .setClientId(member.identity.clientId())
+                  .setClientHost(member.identity.host())
+                  .setMemberMetadata(isStable ? member.getMetadata(protocolName) : new byte[0])
+                  .setMemberAssignment(isStable ? member.assignment : new byte[0]));
+    }
+    return description;
+  }
+
+  private void checkJoin(JoinGroupRequestData request) {
+    if (request.sessionTimeoutMs() < MIN_SESSION_TIMEOUT_MS
+        || request.sessionTimeoutMs() > MAX_SESSION_TIMEOUT_MS) {
+      throw Errors.INVALID_SESSION_TIMEOUT.exception();
+    }
+    if (request.protocolType().isEmpty()
+        || (!members.isEmpty() && !request.protocolType().equals(protocolType))
+        || request.protocols().stream().noneMatch(protocol -> isSupportedByAll(protocol.name()))) {
+      throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+    }
+    if (request.memberId().isEmpty()
+        && members.size() + issuedMemberIds.size() >= MAX_MEMBER_COUNT) {
+      throw Errors.GROUP_MAX_SIZE_REACHED.exception();
+    }
+    protocolType = request.protocolType();
+  }
+
+  private boolean isSupportedByAll(String name) {
+    return members.values().stream().allMatch(member -> member.getProtocolNames().contains(name));
+  }
+
+  private @Nullable GroupMember findInstance(@Nullable String instanceId) {
+    return instanceId == null
+        ? null
+        : members.values().stream()
+            .filter(member -> instanceId.equals(member.identity.instanceId()))
+            .findAny()
+            .orElse(null);
+  }
+
+  private GroupMember getMember(String memberId, @Nullable String instanceId) {
+    GroupMember member = instanceId == null ? members.get(memberId) : findInstance(instanceId);
+    if (member == null) {
+      throw Errors.UNKNOWN_MEMBER_ID.exception();
+    }
+    if (!member.memberId.equals(memberId)) {
+      throw Errors.FENCED_INSTANCE_ID.exception();
+    }
+    return member;
+  }
+
+  /** Returns a member of this generation, and renews its session. */
+  private GroupMember getCurrentMember(
+      String memberId, @Nullable String instanceId, int memberGeneration) {
+    GroupMember member = getMember(memberId, instanceId);
+    if (memberGeneration != generation) {
+      throw Errors.ILLEGAL_GENERATION.exception();
+    }
+    member.renewSession(clockMs.getAsLong());
+    return member;
+  }
+
+  /** Fences the previous process of a static member, and returns whether there was one. */
+  private boolean replaceInstance(GroupMember successor) {
+    GroupMember previous = findInstance(successor.identity.instanceId());
+    if (previous == null) {
+      return false;
+    }
+    members.remove(previous.memberId);
+    previous.failRequests(Errors.FENCED_INSTANCE_ID, clockMs.getAsLong());
+    successor.assignment = previous.assignment;
+    return true;
+  }
+
+  /** The response names the former leader, so that a restarted leader computes no assignment. */
+  private void resumeInstance(GroupMember member) {
+    JoinGroupResponseData response = createJoinResponse(member);
+    leaderId = members.containsKey(leaderId) ? leaderId : member.memberId;
+    writeSnapshot(State.STABLE, () -> member.completeJoin(response, clockMs.getAsLong()));
+  }
+
+  private void removeMembers(Predicate<GroupMember> filter) {
+    List<GroupMember> removed = members.values().stream().filter(filter).toList();
+    for (GroupMember member : removed) {
+      members.remove(member.memberId);
+      member.failRequests(Errors.UNKNOWN_MEMBER_ID, clockMs.getAsLong());
+    }
+    if (!removed.isEmpty()) {
+      startRebalance();
+    }
+  }
+
+  /** Enters PREPARING unless the group is in it, and leaves it if every member has joined. */
+  private void startRebalance() {
+    if (state != State.PREPARING) {
+      enterRebalanceState(State.PREPARING);
+      members
+          .values()
+          .forEach(
+              member -> member.completeSync(Errors.REBALANCE_IN_PROGRESS, clockMs.getAsLong()));
+    }
+    if (members.values().stream().anyMatch(member -> member.pendingJoin == null)) {
+      return;
+    }
+    generation++;
+    if (members.isEmpty()) {
+      state = State.EMPTY;
+      writeSnapshot(State.EMPTY, () -> {});
+      return;
+    }
+    enterRebalanceState(State.COMPLETING);
+    leaderId = members.containsKey(leaderId) ? leaderId : members.firstEntry().getKey();
+    protocolName = electProtocol();
+    members
+        .values()
+        .forEach(member -> member.completeJoin(createJoinResponse(member), clockMs.getAsLong()));
+  }
+
+  private void enterRebalanceState(State nextState) {
+    state = nextState;
+    rebalanceDeadlineMs =
+        clockMs.getAsLong()
+            + members.values().stream()
+                .mapToInt(GroupMember::getRebalanceTimeoutMs)
+                .max()
+                .orElse(0);
+  }
+
+  /** Each member votes for the first of its protocols that all support. */
+  private String electProtocol() {
+    var candidates = new HashSet<>(members.firstEntry().getValue().getProtocolNames());
+    members.values().forEach(member -> candidates.retainAll(member.getProtocolNames()));
+    var voteCounts = new LinkedHashMap<String, Integer>();
+    for (GroupMember member : members.values()) {
+      voteCounts.merge(
+          member.getProtocolNames().stream().filter(candidates::contains).findFirst().orElseThrow(),
+          1,
+          Integer::sum);
+    }
+    return Collections.max(voteCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  private JoinGroupResponseData createJoinResponse(GroupMember receiver) {
+    var response =
+        new JoinGroupResponseData()
+            .setGenerationId(generation)
+            .setProtocolName(protocolName)
+            .setLeader(leaderId);
+    if (receiver.memberId.equals(leaderId)) {
+      for (GroupMember member : members.values()) {
+        response
+            .members()
+            .add(
+                new JoinGroupResponseMember()
+                    .setMemberId(member.memberId)
+                    .setGroupInstanceId(member.identity.instanceId())
+                    .setMetadata(member.getMetadata(protocolName)));
+      }
+    }
+    return response;
+  }
+
+  private void storeAssignments(SyncGroupRequestData request) {
+    var assignments = new HashMap<String, byte[]>();
+    request
+        .assignments()
+        .forEach(assignment -> assignments.put(assignment.memberId(), assignment.assignment()));
+    members
+        .values()
+        .forEach(
+            member -> member.assignment = assignments.getOrDefault(member.memberId, new byte[0]));
+    writeSnapshot(
+        State.COMPLETING,
+        () -> {
+          state = State.STABLE;
+          members.values().forEach(member -> member.completeSync(Errors.NONE, clockMs.getAsLong()));
+        });
+  }
+
+  /** Runs {@code callback} after the write, unless another rebalance has started by then. */
+  private void writeSnapshot(State expectedState, Runnable callback) {
+    var snapshot =
+        new GroupSnapshot(
+            groupId,
+            0,
+            generation,
+            protocolType,
+            protocolName,
+            leaderId,
+            members.values().stream().map(member -> member.createSnapshot(protocolName)).toList());
+    writer.writeSnapshot(
+        snapshot,
+        () -> {
+          if (generation == snapshot.generation() && state == expectedState) {
+            callback.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,332 @@
+package io.chainlog.kafka.group;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.NewEntry;
+import io.chainlog.client.checkpoint.CheckpointId;
+import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.kafka.admin.TopicAdmin;
+import io.chainlog.kafka.cluster.Broker;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.TopicNames;
+import io.chainlog.transport.security.Permissions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The groups that this node coordinates: those whose register is in a checkpoint log that it leads.
+ * A group is loaded at its first request, and dropped when it is idle, has moved or cannot be
+ * stored. Confined to the gateway's loop.
+ */
+public final class GroupCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupCoordinator.class);
+  private static final long TICK_INTERVAL_MS = 100;
+  private static final long IDLE_TIMEOUT_MS = 60_000;
+  private static final int MAX_GROUP_ID_LENGTH = 1024;
+  private static final int GROUP_OVERHEAD_BYTES = 4096;
+  private static final long MAX_TOTAL_BYTES = 32 << 20;
+  private static final byte GROUP_KEY_TYPE = 0;
+
+  /** A group's membership together with its storage. */
+  record LoadedGroup(ConsumerGroup membership, GroupStore store) {}
+
+  private static final class Slot {
+    final ChainlogClient client;
+    final CompletableFuture<LoadedGroup> group = new CompletableFuture<>();
+    long lastRequestMs;
+
+    Slot(ChainlogClient client) {
+      this.client = client;
+    }
+
+    Optional<ConsumerGroup> findMembership() {
+      return group.state() == Future.State.SUCCESS
+          ? Optional.of(group.resultNow().membership())
+          : Optional.empty();
+    }
+  }
+
+  private final ClusterAccess cluster;
+  private final TopicAdmin topicAdmin;
+  private final Map<String, Slot> slots = new HashMap<>();
+  private @Nullable CompletableFuture<ClusterView> topicCreation;
+  private boolean isTickScheduled;
+
+  /** Computed at each tick, and raised by the requests since. */
+  private long estimatedBytes;
+
+  public GroupCoordinator(ClusterAccess cluster, TopicAdmin topicAdmin) {
+    this.cluster = cluster;
+    this.topicAdmin = topicAdmin;
+  }
+
+  /** A failure of the storage makes the client look for the coordinator again. */
+  static short convertFailure(Throwable failure) {
+    return Results.convertFailure(failure, _ -> Errors.COORDINATOR_NOT_AVAILABLE).code();
+  }
+
+  public CompletableFuture<FindCoordinatorResponseData> findCoordinator(
+      Exchange exchange, FindCoordinatorRequestData request) {
+    return Results.callAsync(
+            () -> {
+              if (request.keyType() != GROUP_KEY_TYPE) {
+                // librdkafka retries every other code until its timeout.
+                throw Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception(
+                    "chainlog does not support transactions; remove transactional.id");
+              }
+              checkAccess(exchange, request.key());
+              return ensureCheckpointTopic(exchange.getView());
+            })
+        .thenApply(
+            view ->
+                selectCoordinator(view, request.key())
+                    .orElseThrow(Errors.COORDINATOR_NOT_AVAILABLE::exception))
+        .thenApply(
+            broker ->
+                new FindCoordinatorResponseData()
+                    .setNodeId(broker.id())
+                    .setHost(broker.address().host())
+                    .setPort(broker.address().port()))
+        .exceptionally(
+            failure ->
+                new FindCoordinatorResponseData()
+                    .setErrorCode(convertFailure(failure))
+                    .setErrorMessage(Results.unwrapFailure(failure).getMessage())
+                    .setNodeId(-1)
+                    .setPort(-1));
+  }
+
+  /** Also lists native readers, whose checkpoints lag tools can then show. */
+  public CompletableFuture<ListGroupsResponseData> listGroups(
+      Exchange exchange, ListGroupsRequestData request) {
+    ClusterView view = exchange.getView();
+    TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
+    if (topic == null
+        || IntStream.range(0, topic.logIds().size())
+            .noneMatch(index -> view.isLocalLeader(topic, index))) {
+      return CompletableFuture.completedFuture(new ListGroupsResponseData());
+    }
+    Predicate<ListedGroup> filter =
+        group ->
+            isLocalCoordinator(view, group.groupId())
+                && isAllowed(exchange, group.groupId())
+                && (request.statesFilter().isEmpty()
+                    || request.statesFilter().stream()
+                        .anyMatch(group.groupState()::equalsIgnoreCase));
+    return new CheckpointTopic(cluster.getClient(), TopicNames.CHECKPOINTS)
+        .readAllRegisters()
+        .thenApplyAsync(
+            registers ->
+                new ListGroupsResponseData()
+                    .setGroups(describeRegisters(registers).filter(filter).toList()),
+            cluster.loop())
+        .exceptionally(
+            failure -> new ListGroupsResponseData().setErrorCode(convertFailure(failure)));
+  }
+
+  /** Runs {@code operation} on the loop, once the group is loaded. */
+  <T> CompletableFuture<T> callGroup(
+      Exchange exchange, String groupId, Function<LoadedGroup, CompletableFuture<T>> operation) {
+    return Results.callAsync(
+        () -> {
+          checkAccess(exchange, groupId);
+          if (!isLocalCoordinator(exchange.getView(), groupId)) {
+            throw Errors.NOT_COORDINATOR.exception();
+          }
+          Slot slot = slots.computeIfAbsent(groupId, this::loadGroup);
+          slot.lastRequestMs = getNowMs();
+          scheduleTick();
+          return slot.group.thenCompose(operation);
+        });
+  }
+
+  /** Accounts for state that a request may add, or throws if the coordinator's memory is full. */
+  void reserveBytes(long byteCount) {
+    if (estimatedBytes + byteCount > MAX_TOTAL_BYTES) {
+      throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+    }
+    estimatedBytes += byteCount;
+  }
+
+  private static long getNowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private static void checkAccess(Exchange exchange, String groupId) {
+    if (groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH) {
+      throw Errors.INVALID_GROUP_ID.exception();
+    }
+    if (!isAllowed(exchange, groupId)) {
+      throw Errors.GROUP_AUTHORIZATION_FAILED.exception("issue the credential with --groups");
+    }
+  }
+
+  /** A credential that may save the group's checkpoints natively needs no further grant. */
+  private static boolean isAllowed(Exchange exchange, String groupId) {
+    Permissions permissions = exchange.getPrincipal().getPermissions();
+    return permissions.coversGroup(groupId)
+        || (permissions.allowsAction(Permissions.Action.APPEND, TopicNames.CHECKPOINTS)
+            && permissions.coversClientId(GroupNames.toRegister(groupId)));
+  }
+
+  private static Optional<Broker> selectCoordinator(ClusterView view, String groupId) {
+    TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
+    if (topic == null || !view.isCurrent()) {
+      return Optional.empty();
+    }
+    return view
+        .listReplicas(
+            topic,
+            CheckpointTopic.selectLogIndex(GroupNames.toRegister(groupId), topic.logIds().size()))
+        .stream()
+        .findFirst();
+  }
+
+  private static boolean isLocalCoordinator(ClusterView view, String groupId) {
+    return selectCoordinator(view, groupId)
+        .filter(broker -> broker.equals(view.findLocalBroker()))
+        .isPresent();
+  }
+
+  private CompletableFuture<ClusterView> ensureCheckpointTopic(ClusterView view) {
+    if (view.findTopic(TopicNames.CHECKPOINTS) != null || !view.isCurrent()) {
+      return CompletableFuture.completedFuture(view);
+    }
+    if (topicCreation == null || topicCreation.isDone()) {
+      topicCreation =
+          topicAdmin
+              .createCheckpointTopic()
+              .exceptionally(
+                  failure -> {
+                    LOGGER.warn(
+                        "Cannot create the topic for consumer groups: {}", failure.getMessage());
+                    return view;
+                  });
+    }
+    return topicCreation;
+  }
+
+  private Stream<ListedGroup> describeRegisters(Map<String, NewEntry> registers) {
+    return registers.keySet().stream()
+        .flatMap(clientId -> CheckpointId.findName(clientId).stream())
+        .distinct()
+        .map(
+            name -> {
+              NewEntry stored = registers.get(CheckpointId.formatGroupClientId(name));
+              GroupSnapshot snapshot =
+                  stored == null
+                      ? GroupSnapshot.createEmpty(name)
+                      : GroupSnapshot.decodeSnapshot(stored.payload());
+              ConsumerGroup.State state =
+                  Optional.ofNullable(slots.get(snapshot.groupId()))
+                      .flatMap(Slot::findMembership)
+                      .map(ConsumerGroup::getState)
+                      .orElse(
+                          snapshot.members().isEmpty()
+                              ? ConsumerGroup.State.EMPTY
+                              : ConsumerGroup.State.STABLE);
+              return new ListedGroup()
+                  .setGroupId(snapshot.groupId())
+                  .setProtocolType(snapshot.protocolType())
+                  .setGroupState(state.wireName);
+            });
+  }
+
+  private Slot loadGroup(String groupId) {
+    reserveBytes(GROUP_OVERHEAD_BYTES);
+    var slot = new Slot(cluster.getClient());
+    var store =
+        new GroupStore(
+            slot.client,
+            cluster.loop(),
+            groupId,
+            failure -> handleStoreFailure(groupId, slot, failure));
+    ConsumerGroup.SnapshotWriter writer =
+        (snapshot, callback) -> {
+          var _ = store.writeSnapshot(snapshot).thenRun(callback);
+        };
+    var _ =
+        store
+            .loadSnapshot()
+            .thenAccept(
+                snapshot ->
+                    slot.group.complete(
+                        new LoadedGroup(
+                            new ConsumerGroup(snapshot, writer, GroupCoordinator::getNowMs),
+                            store)));
+    return slot;
+  }
+
+  private void handleStoreFailure(String groupId, Slot slot, Throwable failure) {
+    LOGGER.warn(
+        "Cannot load or store group {}: {}",
+        GroupNames.toCheckpointName(groupId),
+        failure.getMessage());
+    boolean isTooLarge = ChainlogException.findErrorCode(failure) == ErrorCode.PAYLOAD_TOO_LARGE;
+    unloadGroup(groupId, slot, isTooLarge ? Errors.GROUP_MAX_SIZE_REACHED : Errors.NOT_COORDINATOR);
+  }
+
+  private void unloadGroup(String groupId, Slot slot, Errors error) {
+    slots.remove(groupId, slot);
+    slot.group.completeExceptionally(error.exception());
+    slot.findMembership().ifPresent(membership -> membership.failRequests(error));
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && !slots.isEmpty()) {
+      isTickScheduled = true;
+      var _ =
+          cluster
+              .startTimer(TICK_INTERVAL_MS)
+              .thenCompose(_ -> cluster.getView())
+              .thenAcceptAsync(this::handleTick, cluster.loop());
+    }
+  }
+
+  private void handleTick(ClusterView view) {
+    isTickScheduled = false;
+    estimatedBytes = 0;
+    // The node replaces its client when the security files change.
+    ChainlogClient client = cluster.getClient();
+    Map.copyOf(slots)
+        .forEach(
+            (groupId, slot) -> {
+              Optional<ConsumerGroup> membership = slot.findMembership();
+              boolean isIdle =
+                  getNowMs() - slot.lastRequestMs > IDLE_TIMEOUT_MS
+                      && membership
+                          .filter(group -> group.getState() == ConsumerGroup.State.EMPTY)
+                          .isPresent();
+              if (isIdle || slot.client != client || !isLocalCoordinator(view, groupId)) {
+                unloadGroup(groupId, slot, Errors.NOT_COORDINATOR);
+              } else {
+                membership.ifPresent(ConsumerGroup::expireMembers);
+                estimatedBytes +=
+                    GROUP_OVERHEAD_BYTES + membership.map(ConsumerGroup::estimateBytes).orElse(0L);
+              }
+            });
+    scheduleTick();
+  }
+}

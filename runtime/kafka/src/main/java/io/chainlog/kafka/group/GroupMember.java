@@ -1,0 +1,135 @@
+package io.chainlog.kafka.group;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a {@link ConsumerGroup}, with the requests for which it awaits a response. */
+final class GroupMember {
+  private static final int OVERHEAD_BYTES = 256;
+
+  /**
+   * {@code instanceId} is present for a static member, which keeps its assignment across restarts.
+   */
+  record Identity(@Nullable String instanceId, String clientId, String host) {}
+
+  final String memberId;
+  final Identity identity;
+  byte[] assignment = {};
+  @Nullable CompletableFuture<JoinGroupResponseData> pendingJoin;
+  @Nullable CompletableFuture<SyncGroupResponseData> pendingSync;
+
+  /** The metadata of each supported protocol, in order of preference. */
+  private Map<String, ByteBuffer> protocols = Map.of();
+
+  private int sessionTimeoutMs;
+  private int rebalanceTimeoutMs;
+  private long sessionDeadlineMs;
+
+  GroupMember(String memberId, Identity identity) {
+    this.memberId = memberId;
+    this.identity = identity;
+  }
+
+  static GroupMember restoreMember(GroupSnapshot.Member stored, String protocolName, long nowMs) {
+    var member = new GroupMember(stored.memberId(), stored.identity());
+    member.protocols = Map.of(protocolName, ByteBuffer.wrap(stored.metadata()));
+    member.assignment = stored.assignment();
+    member.sessionTimeoutMs = stored.sessionTimeoutMs();
+    member.rebalanceTimeoutMs = stored.rebalanceTimeoutMs();
+    member.renewSession(nowMs);
+    return member;
+  }
+
+  GroupSnapshot.Member createSnapshot(String protocolName) {
+    return new GroupSnapshot.Member(
+        memberId,
+        identity,
+        sessionTimeoutMs,
+        rebalanceTimeoutMs,
+        getMetadata(protocolName),
+        assignment);
+  }
+
+  /**
+   * Takes the timeouts and protocols of {@code request}, and returns whether the protocols changed.
+   */
+  boolean applyJoin(JoinGroupRequestData request, long nowMs) {
+    Map<String, ByteBuffer> previousProtocols = protocols;
+    protocols = new LinkedHashMap<>();
+    for (JoinGroupRequestProtocol protocol : request.protocols()) {
+      protocols.put(protocol.name(), ByteBuffer.wrap(protocol.metadata()));
+    }
+    sessionTimeoutMs = request.sessionTimeoutMs();
+    rebalanceTimeoutMs =
+        request.rebalanceTimeoutMs() < 0 ? sessionTimeoutMs : request.rebalanceTimeoutMs();
+    renewSession(nowMs);
+    return !protocols.equals(previousProtocols);
+  }
+
+  Set<String> getProtocolNames() {
+    return protocols.keySet();
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
+  byte[] getMetadata(String protocolName) {
+    ByteBuffer metadata = protocols.get(protocolName);
+    return metadata == null ? new byte[0] : metadata.array();
+  }
+
+  int getRebalanceTimeoutMs() {
+    return rebalanceTimeoutMs;
+  }
+
+  long estimateBytes() {
+    return OVERHEAD_BYTES
+        + memberId.length()
+        + assignment.length
+        + protocols.entrySet().stream()
+            .mapToLong(
+                protocol ->
+                    OVERHEAD_BYTES + protocol.getKey().length() + protocol.getValue().limit())
+            .sum();
+  }
+
+  void renewSession(long nowMs) {
+    sessionDeadlineMs = nowMs + sessionTimeoutMs;
+  }
+
+  /** A member that awaits a response cannot send heartbeats. */
+  boolean isExpired(long nowMs) {
+    return pendingJoin == null && pendingSync == null && nowMs >= sessionDeadlineMs;
+  }
+
+  void completeJoin(JoinGroupResponseData response, long nowMs) {
+    if (pendingJoin != null) {
+      renewSession(nowMs);
+      pendingJoin.complete(response.setMemberId(memberId));
+      pendingJoin = null;
+    }
+  }
+
+  void completeSync(Errors error, long nowMs) {
+    if (pendingSync != null) {
+      renewSession(nowMs);
+      pendingSync.complete(
+          new SyncGroupResponseData()
+              .setErrorCode(error.code())
+              .setAssignment(error == Errors.NONE ? assignment : new byte[0]));
+      pendingSync = null;
+    }
+  }
+
+  void failRequests(Errors error, long nowMs) {
+    completeJoin(new JoinGroupResponseData().setErrorCode(error.code()), nowMs);
+    completeSync(error, nowMs);
+  }
+}

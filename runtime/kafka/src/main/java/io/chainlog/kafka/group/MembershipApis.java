@@ -1,0 +1,156 @@
+package io.chainlog.kafka.group;
+
+import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.Results;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+
+/** The requests that a {@link ConsumerGroup} answers, with its refusals as error codes. */
+public final class MembershipApis {
+  private static final short FIRST_VERSION_WITH_REQUIRED_MEMBER_ID = 4;
+  private static final short FIRST_VERSION_WITH_LEAVING_MEMBER_LIST = 3;
+
+  /** A member id is one of these ids and a suffix, and must fit into a string field. */
+  private static final int MAX_ID_LENGTH = 255;
+
+  private final GroupCoordinator coordinator;
+
+  public MembershipApis(GroupCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  public CompletableFuture<JoinGroupResponseData> joinGroup(
+      Exchange exchange, JoinGroupRequestData request) {
+    String clientId = exchange.getClientId();
+    var identity =
+        new GroupMember.Identity(
+            request.groupInstanceId(),
+            clientId.substring(0, Math.min(clientId.length(), MAX_ID_LENGTH)),
+            exchange.getChannel().remoteAddress() instanceof InetSocketAddress address
+                ? address.getAddress().toString()
+                : "");
+    return coordinator
+        .callGroup(
+            exchange,
+            request.groupId(),
+            group -> {
+              if (request.groupInstanceId() != null
+                  && request.groupInstanceId().length() > MAX_ID_LENGTH) {
+                throw Errors.INVALID_REQUEST.exception();
+              }
+              reserveRequestBytes(exchange, request);
+              return group
+                  .membership()
+                  .joinGroup(
+                      request,
+                      identity,
+                      exchange.getVersion() >= FIRST_VERSION_WITH_REQUIRED_MEMBER_ID);
+            })
+        .exceptionally(
+            failure ->
+                new JoinGroupResponseData()
+                    .setErrorCode(GroupCoordinator.convertFailure(failure))
+                    .setMemberId(request.memberId()));
+  }
+
+  public CompletableFuture<SyncGroupResponseData> syncGroup(
+      Exchange exchange, SyncGroupRequestData request) {
+    return coordinator
+        .callGroup(
+            exchange,
+            request.groupId(),
+            group -> {
+              reserveRequestBytes(exchange, request);
+              return group.membership().syncGroup(request);
+            })
+        .exceptionally(
+            failure ->
+                new SyncGroupResponseData().setErrorCode(GroupCoordinator.convertFailure(failure)));
+  }
+
+  public CompletableFuture<HeartbeatResponseData> handleHeartbeat(
+      Exchange exchange, HeartbeatRequestData request) {
+    return queryGroup(exchange, request.groupId(), group -> group.handleHeartbeat(request).code())
+        .exceptionally(GroupCoordinator::convertFailure)
+        .thenApply(new HeartbeatResponseData()::setErrorCode);
+  }
+
+  public CompletableFuture<LeaveGroupResponseData> leaveGroup(
+      Exchange exchange, LeaveGroupRequestData request) {
+    return queryGroup(
+            exchange,
+            request.groupId(),
+            group -> {
+              if (exchange.getVersion() < FIRST_VERSION_WITH_LEAVING_MEMBER_LIST) {
+                group.leaveGroup(request.memberId(), null);
+              }
+              return new LeaveGroupResponseData()
+                  .setMembers(
+                      request.members().stream()
+                          .map(member -> removeMember(group, member))
+                          .toList());
+            })
+        .exceptionally(
+            failure ->
+                new LeaveGroupResponseData()
+                    .setErrorCode(GroupCoordinator.convertFailure(failure)));
+  }
+
+  public CompletableFuture<DescribeGroupsResponseData> describeGroups(
+      Exchange exchange, DescribeGroupsRequestData request) {
+    return Results.mapAll(
+            new LinkedHashSet<>(request.groups()),
+            groupId ->
+                queryGroup(exchange, groupId, ConsumerGroup::describeGroup)
+                    .exceptionally(
+                        failure ->
+                            new DescribedGroup()
+                                .setErrorCode(GroupCoordinator.convertFailure(failure)))
+                    .thenApply(description -> description.setGroupId(groupId)))
+        .thenApply(new DescribeGroupsResponseData()::setGroups);
+  }
+
+  private void reserveRequestBytes(Exchange exchange, ApiMessage request) {
+    coordinator.reserveBytes(request.size(new ObjectSerializationCache(), exchange.getVersion()));
+  }
+
+  private <T> CompletableFuture<T> queryGroup(
+      Exchange exchange, String groupId, Function<ConsumerGroup, T> query) {
+    return coordinator.callGroup(
+        exchange,
+        groupId,
+        group -> CompletableFuture.completedFuture(query.apply(group.membership())));
+  }
+
+  private static MemberResponse removeMember(ConsumerGroup group, MemberIdentity member) {
+    var response =
+        new MemberResponse()
+            .setMemberId(member.memberId())
+            .setGroupInstanceId(member.groupInstanceId());
+    try {
+      group.leaveGroup(member.memberId(), member.groupInstanceId());
+      return response;
+    } catch (ApiException refusal) {
+      return response.setErrorCode(Errors.forException(refusal).code());
+    }
+  }
+}

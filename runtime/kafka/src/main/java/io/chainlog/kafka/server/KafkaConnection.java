@@ -1,0 +1,252 @@
+package io.chainlog.kafka.server;
+
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.security.AuthenticationException;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's framing, authentication and flow control. Requests run one at a time, as on a Kafka
+ * broker, except that consecutive Produce requests overlap so that they share syncs.
+ */
+final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.Receiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
+
+  /** The API key, its version and the correlation id. */
+  private static final int MIN_FRAME_BYTES = 8;
+
+  private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 16 << 10;
+  private static final int MAX_FRAME_BYTES = 1 << 20;
+  private static final int MAX_PRODUCE_FRAME_BYTES = EntryFormat.MAX_PAYLOAD_BYTES + (1 << 20);
+  private static final int MAX_CONCURRENT_PRODUCE_COUNT = 16;
+  private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** What all connections of a listener share. */
+  record Shared(
+      ApiTable apis,
+      ClusterAccess cluster,
+      SecurityContext security,
+      InputBudget inputBudget,
+      MemoryGate produceMemory) {}
+
+  private final Channel channel;
+  private final Shared shared;
+  private final SaslAuthenticator authenticator;
+  private final InputBudget.Account inputAccount;
+  private final ResponseQueue responses;
+  private final long connectNanos = System.nanoTime();
+
+  /** Whether a whole frame waits for earlier requests, for memory or for the cluster view. */
+  private boolean hasWaitingFrame;
+
+  private boolean isResumeRegistered;
+  private boolean wasLastRequestProduce;
+
+  KafkaConnection(Channel channel, Shared shared) {
+    this.channel = channel;
+    this.shared = shared;
+    authenticator = new SaslAuthenticator(shared.security());
+    inputAccount = shared.inputBudget().openAccount(this);
+    responses = new ResponseQueue(channel, this::resumeReading);
+  }
+
+  /** Closes the connection if a deadline has passed or its credential is no longer valid. */
+  void checkConnection(long nowNanos) {
+    try {
+      authenticator.checkCredential();
+    } catch (AuthenticationException e) {
+      closeConnection(String.valueOf(e.getMessage()));
+    }
+    if (authenticator.getPrincipal() == null
+        && nowNanos - connectNanos > AUTHENTICATION_TIMEOUT_NANOS) {
+      closeConnection("timed out waiting for SASL authentication");
+    } else if (responses.isStalled(nowNanos)) {
+      closeStalledConnection();
+    }
+  }
+
+  @Override
+  public void resumeReading() {
+    if (!channel.config().isAutoRead()) {
+      channel.eventLoop().execute(this::decodeBufferedFrames);
+    }
+  }
+
+  @Override
+  public void closeStalledConnection() {
+    closeConnection("its stalled transfer holds memory that other connections need");
+  }
+
+  /** Unlike the superclass, requests no further read while reading is paused. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    inputAccount.releaseMessage();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing Kafka client {}: {}", channel.remoteAddress(), cause.toString());
+    var _ = context.close();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    hasWaitingFrame = false;
+    try {
+      while (channel.isActive() && decodeFrame(input)) {
+        inputAccount.releaseMessage();
+      }
+    } catch (AuthenticationException | RuntimeException e) {
+      // The protocol has no response to a request that cannot be parsed.
+      closeConnection(e.toString());
+    }
+    if (channel.isActive()) {
+      channel.config().setAutoRead(!hasWaitingFrame && !inputAccount.isWaiting());
+    } else {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  private void decodeBufferedFrames() {
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    try {
+      if (context != null) {
+        channelRead(context, Unpooled.EMPTY_BUFFER);
+      }
+    } catch (Exception e) {
+      closeConnection(e.toString());
+    }
+  }
+
+  /** Returns whether it consumed a frame. */
+  private boolean decodeFrame(ByteBuf input) throws AuthenticationException {
+    if (input.readableBytes() < KafkaCodec.LENGTH_BYTES + Short.BYTES) {
+      return false;
+    }
+    int frameBytes = input.getInt(input.readerIndex());
+    boolean isProduce =
+        input.getShort(input.readerIndex() + KafkaCodec.LENGTH_BYTES) == ApiKeys.PRODUCE.id;
+    checkFrameBytes(frameBytes, isProduce);
+    boolean isComplete = input.readableBytes() - KafkaCodec.LENGTH_BYTES >= frameBytes;
+    ClusterView view = isComplete ? prepareRequest(isProduce) : null;
+    if (view == null) {
+      hasWaitingFrame = isComplete;
+      if (frameBytes > MAX_UNAUTHENTICATED_FRAME_BYTES) {
+        inputAccount.recordInput(input.readableBytes(), frameBytes, System.nanoTime());
+      }
+      return false;
+    }
+    var frame = new byte[frameBytes];
+    input.skipBytes(KafkaCodec.LENGTH_BYTES).readBytes(frame);
+    wasLastRequestProduce = isProduce;
+    if (authenticator.expectsRawToken()) {
+      authenticator.authenticateClient(frame);
+      var _ = channel.writeAndFlush(Unpooled.copyInt(0));
+    } else {
+      startRequest(ByteBuffer.wrap(frame), view);
+    }
+    return true;
+  }
+
+  private void checkFrameBytes(int frameBytes, boolean isProduce) {
+    int minBytes = authenticator.expectsRawToken() ? 0 : MIN_FRAME_BYTES;
+    int maxBytes = isProduce ? MAX_PRODUCE_FRAME_BYTES : MAX_FRAME_BYTES;
+    maxBytes = authenticator.getPrincipal() == null ? MAX_UNAUTHENTICATED_FRAME_BYTES : maxBytes;
+    if (frameBytes < minBytes || frameBytes > maxBytes) {
+      throw new MalformedDataException(
+          "frameBytes=%d is outside %d..%d".formatted(frameBytes, minBytes, maxBytes));
+    }
+  }
+
+  /** Returns the view with which the next request can start, or null if it must wait. */
+  private @Nullable ClusterView prepareRequest(boolean isProduce) {
+    int maxUnfinishedCount = isProduce && wasLastRequestProduce ? MAX_CONCURRENT_PRODUCE_COUNT : 1;
+    if (isResumeRegistered || responses.getUnfinishedCount() >= maxUnfinishedCount) {
+      return null;
+    }
+    Runnable resume =
+        () -> {
+          isResumeRegistered = false;
+          resumeReading();
+        };
+    CompletableFuture<ClusterView> view = shared.cluster().getView();
+    if (!view.isDone()) {
+      var _ = view.whenCompleteAsync((_, _) -> resume.run(), channel.eventLoop());
+    } else if (isProduce && !shared.produceMemory().isOpen()) {
+      shared.produceMemory().runWhenOpen(resume);
+    } else {
+      return view.join();
+    }
+    isResumeRegistered = true;
+    return null;
+  }
+
+  private void startRequest(ByteBuffer frame, ClusterView view) throws AuthenticationException {
+    short apiKey = frame.getShort(0);
+    short version = frame.getShort(2);
+    boolean isSupported = shared.apis().isSupported(apiKey, version);
+    if (!isSupported && apiKey != ApiKeys.API_VERSIONS.id) {
+      throw new MalformedDataException(
+          "apiKey=%d with version=%d is not supported".formatted(apiKey, version));
+    }
+    // A newer client learns the supported versions from a response of version 0.
+    KafkaCodec.DecodedRequest request =
+        isSupported
+            ? KafkaCodec.decodeRequest(frame)
+            : new KafkaCodec.DecodedRequest(
+                new RequestHeaderData().setRequestApiKey(apiKey).setCorrelationId(frame.getInt(4)),
+                new ApiVersionsRequestData());
+    var exchange = new Exchange(channel, request.header(), authenticator.getPrincipal(), view);
+    CompletableFuture<ApiMessage> response =
+        switch (request.body()) {
+          case ApiVersionsRequestData _ ->
+              CompletableFuture.completedFuture(
+                  shared
+                      .apis()
+                      .describeVersions()
+                      .setErrorCode(
+                          (isSupported ? Errors.NONE : Errors.UNSUPPORTED_VERSION).code()));
+          case SaslHandshakeRequestData handshake ->
+              CompletableFuture.completedFuture(authenticator.handleHandshake(handshake, version));
+          case SaslAuthenticateRequestData token ->
+              CompletableFuture.completedFuture(authenticator.handleToken(token));
+          case ApiMessage _ when authenticator.getPrincipal() == null ->
+              throw new AuthenticationException("this cluster requires security.protocol=SASL_SSL");
+          case ApiMessage body -> shared.apis().handleRequest(exchange, body);
+        };
+    responses.addResponse(exchange, request, response);
+  }
+
+  private void closeConnection(String reason) {
+    LOGGER.info("Closing Kafka client {}: {}", channel.remoteAddress(), reason);
+    var _ = channel.close();
+  }
+}

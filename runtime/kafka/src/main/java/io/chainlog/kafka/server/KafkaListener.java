@@ -1,0 +1,58 @@
+package io.chainlog.kafka.server;
+
+import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.Sockets;
+import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Accepts Kafka clients up to a limit, and checks their connections once a second. */
+public final class KafkaListener {
+  private final KafkaConnection.Shared shared;
+  private final int maxConnectionCount;
+  private final Set<KafkaConnection> connections = new LinkedHashSet<>();
+
+  public KafkaListener(
+      ApiTable apis,
+      ClusterAccess cluster,
+      SecurityContext security,
+      MemoryGate produceMemory,
+      int maxConnectionCount) {
+    var inputBudget = new InputBudget(MemoryBudget.getProcessBudget().getPartialInputBytes());
+    this.shared = new KafkaConnection.Shared(apis, cluster, security, inputBudget, produceMemory);
+    this.maxConnectionCount = maxConnectionCount;
+  }
+
+  /** Listens until the loop is shut down. */
+  public void startListening(ListenAddress address) throws IOException {
+    EventLoop loop = shared.cluster().loop();
+    var _ =
+        new Sockets(shared.security()).listenForClients(address, loop, loop, this::acceptChannel);
+    var _ = loop.scheduleWithFixedDelay(this::checkConnections, 1, 1, TimeUnit.SECONDS);
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (connections.size() >= maxConnectionCount) {
+      var _ = channel.close();
+      return;
+    }
+    var connection = new KafkaConnection(channel, shared);
+    connections.add(connection);
+    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    channel.pipeline().addLast(connection);
+  }
+
+  private void checkConnections() {
+    long nowNanos = System.nanoTime();
+    shared.inputBudget().closeStalledConnections(nowNanos);
+    List.copyOf(connections).forEach(connection -> connection.checkConnection(nowNanos));
+  }
+}

@@ -1,0 +1,180 @@
+package io.chainlog.kafka.group;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class ConsumerGroupTest {
+  private static final int SESSION_TIMEOUT_MS = 10_000;
+  private static final int REBALANCE_TIMEOUT_MS = 25_000;
+
+  private final List<Runnable> pendingWrites = new ArrayList<>();
+  private GroupSnapshot stored = GroupSnapshot.createEmpty("billing");
+  private long nowMs;
+  private ConsumerGroup group = loadGroup();
+
+  @Test
+  void revealsAnAssignmentOnlyOnceItIsStored() {
+    JoinGroupResponseData member = joinGroup("", null).resultNow();
+
+    var response = syncGroup(member);
+
+    assertThat(response).isNotDone();
+    completeWrites();
+    assertThat(response.resultNow().assignment()).isEqualTo(member.memberId().getBytes(UTF_8));
+  }
+
+  @Test
+  void keepsItsGenerationAtTheNextCoordinator() {
+    JoinGroupResponseData member = createStableGroup(null);
+
+    group = loadGroup();
+
+    assertThat(sendHeartbeat(member)).isEqualTo(Errors.NONE);
+    assertThat(syncGroup(member).resultNow().assignment()).isNotEmpty();
+  }
+
+  @Test
+  void discardsAnAssignmentThatIsStoredAfterTheNextRebalanceBegan() {
+    var response = syncGroup(joinGroup("", null).resultNow());
+
+    var secondJoin = joinGroup("", null);
+    completeWrites();
+
+    assertThat(response.resultNow().errorCode()).isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+    assertThat(secondJoin).isNotDone();
+    assertThat(group.getState()).isEqualTo(ConsumerGroup.State.PREPARING);
+  }
+
+  @Test
+  void acceptsCommitsOnlyFromTheCurrentGeneration() {
+    JoinGroupResponseData first = createStableGroup(null);
+    var second = joinGroup("", null);
+    assertThat(sendHeartbeat(first)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    group.checkCommit(first.memberId(), null, first.generationId());
+
+    assertThat(joinGroup(first.memberId(), null).resultNow().members()).hasSize(2);
+
+    assertThat(second.resultNow().members()).isEmpty();
+    assertRefusal(
+        () -> group.checkCommit(first.memberId(), null, first.generationId()),
+        Errors.ILLEGAL_GENERATION);
+    assertRefusal(() -> group.checkCommit("", null, -1), Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void removesASilentMemberAfterItsSessionTimeout() {
+    JoinGroupResponseData member = createStableGroup(null);
+
+    advanceClock(SESSION_TIMEOUT_MS);
+    completeWrites();
+
+    assertRefusal(() -> sendHeartbeat(member), Errors.UNKNOWN_MEMBER_ID);
+    assertThat(stored.members()).isEmpty();
+  }
+
+  @Test
+  void removesAMemberThatSendsHeartbeatsAndDoesNotJoinAgain() {
+    JoinGroupResponseData first = createStableGroup(null);
+    var second = joinGroup("", null);
+
+    while (nowMs < REBALANCE_TIMEOUT_MS) {
+      assertThat(second).isNotDone();
+      sendHeartbeat(first);
+      advanceClock(SESSION_TIMEOUT_MS / 2);
+    }
+
+    assertThat(second.resultNow().members()).hasSize(1);
+  }
+
+  @Test
+  void givesARestartedStaticMemberItsAssignmentAndFencesItsPredecessor() {
+    JoinGroupResponseData first = createStableGroup("instance-1");
+
+    var restart = joinGroup("", "instance-1");
+    completeWrites();
+
+    assertThat(restart.resultNow().generationId()).isEqualTo(first.generationId());
+    assertThat(syncGroup(restart.resultNow()).resultNow().assignment())
+        .isEqualTo(first.memberId().getBytes(UTF_8));
+    assertRefusal(
+        () -> group.checkCommit(first.memberId(), "instance-1", first.generationId()),
+        Errors.FENCED_INSTANCE_ID);
+  }
+
+  private ConsumerGroup loadGroup() {
+    return new ConsumerGroup(
+        GroupSnapshot.decodeSnapshot(stored.encodeSnapshot(1)),
+        (snapshot, callback) -> pendingWrites.addAll(List.of(() -> stored = snapshot, callback)),
+        () -> nowMs);
+  }
+
+  private JoinGroupResponseData createStableGroup(String instanceId) {
+    JoinGroupResponseData member = joinGroup("", instanceId).resultNow();
+    var _ = syncGroup(member);
+    completeWrites();
+    return member;
+  }
+
+  private CompletableFuture<JoinGroupResponseData> joinGroup(String memberId, String instanceId) {
+    var request =
+        new JoinGroupRequestData()
+            .setMemberId(memberId)
+            .setProtocolType("consumer")
+            .setSessionTimeoutMs(SESSION_TIMEOUT_MS)
+            .setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MS);
+    request.protocols().add(new JoinGroupRequestProtocol().setName("range"));
+    return group.joinGroup(request, new GroupMember.Identity(instanceId, "client", "host"), false);
+  }
+
+  /** Assigns each member its own id. */
+  private CompletableFuture<SyncGroupResponseData> syncGroup(JoinGroupResponseData member) {
+    var assignments =
+        member.members().stream()
+            .map(
+                other ->
+                    new SyncGroupRequestAssignment()
+                        .setMemberId(other.memberId())
+                        .setAssignment(other.memberId().getBytes(UTF_8)))
+            .toList();
+    return group.syncGroup(
+        new SyncGroupRequestData()
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId())
+            .setAssignments(assignments));
+  }
+
+  private Errors sendHeartbeat(JoinGroupResponseData member) {
+    return group.handleHeartbeat(
+        new HeartbeatRequestData()
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId()));
+  }
+
+  private void completeWrites() {
+    pendingWrites.forEach(Runnable::run);
+    pendingWrites.clear();
+  }
+
+  private void advanceClock(long durationMs) {
+    nowMs += durationMs;
+    group.expireMembers();
+  }
+
+  private static void assertRefusal(Runnable request, Errors expected) {
+    assertThatThrownBy(request::run).isInstanceOf(expected.exception().getClass());
+  }
+}

@@ -1,0 +1,46 @@
+package io.chainlog.node;
+
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.NodeCore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the Kafka gateway views of the chain table. The core thread builds one only on demand. */
+final class KafkaViewCache {
+  /** The contact with the controllers can end without a change of the table. */
+  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final NodeRuntime runtime;
+  private final NodeCore core;
+  private @Nullable CompletableFuture<ClusterView> view;
+  private long tableVersion;
+  private long requestNanos;
+
+  KafkaViewCache(NodeRuntime runtime, NodeCore core) {
+    this.runtime = runtime;
+    this.core = core;
+  }
+
+  synchronized CompletableFuture<ClusterView> getView() {
+    long currentVersion = core.getTable().getVersion();
+    if (view == null
+        || currentVersion != tableVersion
+        || System.nanoTime() - requestNanos > MAX_AGE_NANOS) {
+      tableVersion = currentVersion;
+      requestNanos = System.nanoTime();
+      view = CompletableFuture.supplyAsync(this::createView, runtime.coreLoop());
+    }
+    return view;
+  }
+
+  private ClusterView createView() {
+    ChainTable table = core.getTable();
+    return new ClusterView(
+        runtime.clusterId().get(),
+        runtime.identity().nodeId(),
+        core.isReady(),
+        new ClusterView.Table(table.getTopics(), table::findChain, table::findNode));
+  }
+}

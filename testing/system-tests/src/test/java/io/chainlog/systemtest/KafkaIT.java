@@ -1,0 +1,267 @@
+package io.chainlog.systemtest;
+
+import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
+import static io.chainlog.systemtest.support.Clusters.createInput;
+import static io.chainlog.systemtest.support.Clusters.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalClusterOptions;
+import io.chainlog.launcher.LocalProcess;
+import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.KafkaLoad;
+import io.chainlog.transport.HostPort;
+import java.io.File;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kafka's Java client and kcat against a running cluster. */
+final class KafkaIT {
+  private static final TopicPartition PARTITION = new TopicPartition("default", 0);
+
+  @TempDir Path directory;
+  private final Map<String, Object> settings = new HashMap<>();
+  private LocalCluster cluster;
+
+  @AfterEach
+  void killCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void keepsTheHistoryWhileHeadsAndCoordinatorsAreKilledAndPaused() throws Exception {
+    startCluster(createOptions(directory, 4, 1));
+    try (Admin admin = Admin.create(settings)) {
+      admin.createTopics(List.of(new NewTopic("parcels", 4, (short) 3))).all().get();
+    }
+    try (var load = new KafkaLoad(cluster, "parcels")) {
+      load.waitForProgress();
+      for (String topic : List.of("parcels", "checkpoints")) {
+        LocalProcess killed = findHead(topic);
+        killed.killProcess();
+        load.waitForProgress();
+        killed.startProcess();
+
+        LocalProcess paused = findHead(topic);
+        paused.pauseProcess();
+        Clusters.createWait("another head")
+            .ignoreExceptions()
+            .until(() -> !findHead(topic).equals(paused));
+        paused.resumeProcess();
+        load.waitForProgress();
+      }
+      load.verifyHistory();
+    }
+  }
+
+  @Test
+  void servesKcatAsProducerAndGroupMember() throws Exception {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .anyMatch(path -> Files.isExecutable(Path.of(path, "kcat"))),
+        "kcat is not installed");
+    startCluster(createOptions(directory, 1, 1));
+    Cli cli = Cli.createCli(cluster);
+
+    for (String codec : List.of("gzip", "snappy", "lz4", "zstd")) {
+      runKcat(
+          "-P -t default -k parcel-1 -H site=oslo -X enable.idempotence=true -z " + codec,
+          createInput(100));
+    }
+
+    assertThat(runKcat("-G alerts -e -X auto.offset.reset=earliest default", ""))
+        .isEqualTo(createInput(100).repeat(4));
+    assertThat(cli.runCommand("read --key parcel-1 --count 1 --json").output())
+        .contains("\"value\":\"oslo\"");
+    cli.runCommand("append --key parcel-2 --header site=rome", "native\n").assertSuccess();
+    assertThat(runKcat("-G alerts -e -f %o,%k,%h,%s default", ""))
+        .isEqualTo("400,parcel-2,site=rome,native");
+  }
+
+  @Test
+  void refusesUnsafeAndUnsupportedRequestsByName() throws Exception {
+    startCluster(createOptions(directory, 1, 4));
+    for (String frame :
+        List.of(
+            "7fffffff0000",
+            "ffffffff0003",
+            "0000000e00030001000000010000" + "7fffffff",
+            "0000000803e7000000000001")) {
+      HostPort address = HostPort.parseAddress(cluster.getKafkaBootstrap().getFirst());
+      try (var socket = new Socket(address.host(), address.port())) {
+        socket.setSoTimeout((int) TIMEOUT.toMillis());
+        socket.getOutputStream().write(HexFormat.of().parseHex(frame));
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+
+    assertThatThrownBy(() -> produceRecord(Map.of("enable.idempotence", false), null))
+        .hasMessageContaining("set enable.idempotence=true");
+    assertThatThrownBy(() -> produceRecord(Map.of(), "parcel-1"))
+        .hasMessageContainingAll("partition 2, not 0", "partitioner.class");
+    try (var producer = createProducer(Map.of("transactional.id", "t"))) {
+      assertThatThrownBy(producer::initTransactions)
+          .hasStackTraceContaining("TransactionalIdAuthorization");
+    }
+    try (Admin admin = Admin.create(settings)) {
+      NewTopic compacted =
+          new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+      assertThatThrownBy(() -> admin.createTopics(List.of(compacted)).all().get())
+          .hasMessageContaining("does not support {cleanup.policy=compact}");
+      assertThatThrownBy(() -> commitOffset(admin, "alerts", 1))
+          .hasMessageContaining("OffsetOutOfRange");
+    }
+  }
+
+  @Test
+  void administersTopicsAndOffsets() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    produceRecord(Map.of(), "a");
+    produceRecord(Map.of(), "b");
+    try (Admin admin = Admin.create(settings)) {
+      commitOffset(admin, "night shift", 2);
+      commitOffset(admin, "night shift", 1);
+
+      assertThat(
+              admin.listConsumerGroupOffsets("night shift").partitionsToOffsetAndMetadata().get())
+          .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1, "note")));
+      assertThat(admin.listGroups().all().get())
+          .extracting(group -> group.groupId())
+          .containsExactly("night shift");
+      assertThat(
+              Stream.of(
+                  OffsetSpec.latest(),
+                  OffsetSpec.forTimestamp(1),
+                  OffsetSpec.forTimestamp(Long.MAX_VALUE)))
+          .extracting(
+              spec ->
+                  admin
+                      .listOffsets(Map.of(PARTITION, spec))
+                      .partitionResult(PARTITION)
+                      .get()
+                      .offset())
+          .containsExactly(2L, 0L, -1L);
+
+      admin.deleteTopics(List.of("default")).all().get();
+      assertThat(admin.listTopics().names().get()).isEmpty();
+    }
+  }
+
+  @Test
+  void enforcesCredentialsOverSasl() throws Exception {
+    startCluster(createOptions(directory, 1, 1).setSecure(true));
+    String credential =
+        Cli.createCli(cluster)
+            .runCommand(
+                "credential issue --allow append,read --topics default --client-id truck-* --groups alerts --authority "
+                    + cluster.getAuthorityDirectory())
+            .getLines()
+            .getFirst();
+    settings.putAll(
+        Map.of(
+            "security.protocol", "SASL_SSL",
+            "sasl.mechanism", "PLAIN",
+            "ssl.truststore.type", "PEM",
+            "ssl.truststore.location",
+                cluster.getAuthorityDirectory().resolve("ca.crt").toString()));
+    settings.putAll(createLogin("truck-7", credential));
+
+    assertThat(produceRecord(Map.of(), null)).isZero();
+    assertThatThrownBy(() -> produceRecord(createLogin("scanner-1", credential), null))
+        .hasStackTraceContaining("TopicAuthorization");
+    assertThatThrownBy(() -> produceRecord(createLogin("truck-7", "wrong"), null))
+        .hasStackTraceContaining("credential is malformed");
+    assertThatThrownBy(
+            () -> produceRecord(Map.of("security.protocol", "SSL", "max.block.ms", 1000), null))
+        .hasStackTraceContaining("TimeoutException");
+    try (Admin admin = Admin.create(settings)) {
+      commitOffset(admin, "alerts", 1);
+      assertThatThrownBy(() -> commitOffset(admin, "billing", 1))
+          .hasMessageContaining("GroupAuthorization");
+      assertThatThrownBy(() -> admin.deleteTopics(List.of("default")).all().get())
+          .hasMessageContaining("TopicAuthorization");
+    }
+  }
+
+  private void startCluster(LocalClusterOptions.Builder options) {
+    cluster = LocalCluster.startCluster(options.setControllerCount(1).setServesKafka(true).build());
+    settings.put("bootstrap.servers", cluster.getKafkaBootstrap());
+  }
+
+  private LocalProcess findHead(String topic) {
+    LogStatus log =
+        cluster.waitUntilWhole(TIMEOUT).logs().stream()
+            .filter(status -> status.topic().equals(topic) && status.log() == 1)
+            .findAny()
+            .orElseThrow();
+    return cluster.getProcess(log.members().getFirst().node());
+  }
+
+  private KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
+    var merged = new HashMap<>(settings);
+    merged.putAll(overrides);
+    return new KafkaProducer<>(merged, new StringSerializer(), new StringSerializer());
+  }
+
+  private long produceRecord(Map<String, Object> overrides, String key) throws Exception {
+    try (var producer = createProducer(overrides)) {
+      return producer
+          .send(new ProducerRecord<>(PARTITION.topic(), PARTITION.partition(), key, "scan"))
+          .get()
+          .offset();
+    }
+  }
+
+  private static void commitOffset(Admin admin, String group, long offset) throws Exception {
+    admin
+        .alterConsumerGroupOffsets(group, Map.of(PARTITION, new OffsetAndMetadata(offset, "note")))
+        .all()
+        .get();
+  }
+
+  private static Map<String, Object> createLogin(String userName, String password) {
+    return Map.of(
+        "sasl.jaas.config",
+        "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"%s\" password=\"%s\";"
+            .formatted(userName, password));
+  }
+
+  private String runKcat(String arguments, String input) throws IOException {
+    Path inputFile = Files.writeString(directory.resolve("kcat.in"), input);
+    Path outputFile = directory.resolve("kcat.out");
+    Path errorFile = directory.resolve("kcat.err");
+    Process process =
+        new ProcessBuilder(
+                ("kcat -b " + cluster.getKafkaBootstrap().getFirst() + " " + arguments).split(" "))
+            .redirectInput(inputFile.toFile())
+            .redirectOutput(outputFile.toFile())
+            .redirectError(errorFile.toFile())
+            .start();
+    assertThat(Cli.waitForExit(process)).as("%s", Files.readString(errorFile)).isZero();
+    return Files.readString(outputFile);
+  }
+}
