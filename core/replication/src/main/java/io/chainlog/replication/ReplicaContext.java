@@ -9,6 +9,7 @@ import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.DroppedAppends.Stage;
+import io.chainlog.replication.chain.HeadTerm;
 import io.chainlog.replication.copy.CopySources;
 import io.chainlog.replication.dedup.HolderDirectory;
 import io.chainlog.replication.dedup.RequestIdExchange;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaContext implements HolderDirectory {
   private final NodeContext node;
   private final LogStore log;
+  private final HeadTerm headTerm = new HeadTerm();
   private final Runnable flushRequester;
   private final RateMeter appendedBytes;
   private final RateMeter appendedEntries;
@@ -37,6 +39,10 @@ public final class ReplicaContext implements HolderDirectory {
 
   public NodeContext getNode() {
     return node;
+  }
+
+  public HeadTerm getHeadTerm() {
+    return headTerm;
   }
 
   public LogStore getLog() {

@@ -20,24 +20,48 @@ public sealed interface PeerMessage {
   /** A message of a copy. It uses a separate connection, so that it never delays an append. */
   sealed interface CopyMessage extends PeerMessage {}
 
-  /** Asks the predecessor, or a learner's source, to stream what the sender's log lacks. */
+  /**
+   * Asks the predecessor, or a learner's source, to stream what follows {@code term} in its log.
+   *
+   * @param term the sender's last term, except those that the source is known to lack
+   */
   @Tag(1)
-  record Follow(int logId, long epoch, EpochHistory history, long endOffset)
+  record Follow(int logId, long epoch, EpochHistory.Term term) implements PeerMessage {}
+
+  /**
+   * Answers a {@link Follow}, and starts the stream if the source has the requested term.
+   *
+   * @param term the source's last term that starts at or before {@code requestedTermStart}
+   */
+  @Tag(2)
+  record FollowReply(int logId, long epoch, LogPosition requestedTermStart, EpochHistory.Term term)
       implements PeerMessage {}
 
   /**
-   * Starts a stream. The follower truncates what differs from {@code headHistory}.
-   *
-   * @param joinOffset a committed offset at which the stream starts, so that the follower must copy
-   *     the range before it; or {@link #NO_OFFSET} if it starts at the end of the common prefix
+   * Replaces the committed records from {@code fromPosition} to {@code toOffset} with their
+   * markers.
    */
-  @Tag(2)
-  record FollowReply(int logId, long epoch, EpochHistory headHistory, long joinOffset)
+  @Tag(15)
+  record Skip(
+      int logId,
+      long epoch,
+      LogPosition fromPosition,
+      List<EpochHistory.Marker> markers,
+      long toOffset)
       implements PeerMessage {}
 
-  /** The record that follows the position {@code (previousEpoch, batch.getFirstOffset())}. */
+  /** From a learner that has moved to another source. */
+  @Tag(16)
+  record Unfollow(int logId, long epoch) implements PeerMessage {}
+
+  /**
+   * The record that follows the position {@code (previousEpoch, batch.getFirstOffset())}.
+   *
+   * @param continuesTerm whether {@code batch} is a marker of the same head as the previous one
+   */
   @Tag(3)
-  record Replicate(int logId, long epoch, long previousEpoch, RecordBatch batch)
+  record Replicate(
+      int logId, long epoch, long previousEpoch, RecordBatch batch, boolean continuesTerm)
       implements PeerMessage {}
 
   /**

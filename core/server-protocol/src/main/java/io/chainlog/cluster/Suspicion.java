@@ -6,6 +6,7 @@ package io.chainlog.cluster;
  *
  * @param severity how far the present delay is past the reporter's timeout
  * @param reason what the present delay consists of; meaningless if {@code severity} is {@code NONE}
+ * @param meanDelayMs the mean delay of the last seconds
  * @param recentSeverity the highest severity, up to {@code STALLED}, whose probation has not ended
  * @param unfitAsHead whether the reporter recently took over from the suspect as head, because it
  *     was slow or its clients were late
@@ -17,7 +18,11 @@ public record Suspicion(
     int delayMs,
     Severity recentSeverity,
     Slowness slowness,
-    boolean unfitAsHead) {
+    boolean unfitAsHead,
+    int meanDelayMs) {
+
+  /** A busy head is removed at a delay within {@code STALLED}, so that is reported in steps. */
+  private static final int DELAY_STEP_MS = 10;
 
   /**
    * In ascending order. The more a reconfiguration costs, the higher the severity that it needs.
@@ -61,10 +66,21 @@ public record Suspicion(
     }
   }
 
+  public Suspicion(
+      NodeIdentity suspect,
+      Severity severity,
+      Reason reason,
+      int delayMs,
+      Severity recentSeverity,
+      Slowness slowness,
+      boolean unfitAsHead) {
+    this(suspect, severity, reason, delayMs, recentSeverity, slowness, unfitAsHead, 0);
+  }
+
   /** Returns the suspicion of a peer without a history. */
   public static Suspicion createSuspicion(NodeIdentity suspect, Severity severity, Reason reason) {
     Severity recentSeverity = severity == Severity.FAILED ? Severity.STALLED : severity;
-    return new Suspicion(suspect, severity, reason, 0, recentSeverity, Slowness.NONE, false);
+    return new Suspicion(suspect, severity, reason, 0, recentSeverity, Slowness.NONE, false, 0);
   }
 
   /** Returns whether the suspect is delayed now, and not only on probation. */
@@ -77,6 +93,8 @@ public record Suspicion(
     return suspect.equals(other.suspect)
         && severity == other.severity
         && (reason == other.reason || !isCurrent())
+        && (severity != Severity.STALLED
+            || delayMs / DELAY_STEP_MS == other.delayMs / DELAY_STEP_MS)
         && recentSeverity == other.recentSeverity
         && slowness == other.slowness
         && unfitAsHead == other.unfitAsHead;

@@ -47,7 +47,7 @@ public interface LogStore extends RequestIndex {
    * names.
    */
   default boolean containsPosition(LogPosition position) {
-    return position.offset() <= getEndOffset() && getPositionAt(position.offset()).equals(position);
+    return getEpochHistory().findCommonOffset(position, getEndOffset()) == position.offset();
   }
 
   /** Returns the end of the prefix of the present log that would survive a power loss. */
@@ -59,8 +59,11 @@ public interface LogStore extends RequestIndex {
   /** Returns the bytes of the batches from the commit offset on. */
   long getUncommittedBytes();
 
-  /** Appends a marker of a higher epoch, or a batch of the last epoch, at the end offset. */
+  /** Appends the first marker of a term, or a batch of the last epoch, at the end offset. */
   void appendBatch(RecordBatch batch);
+
+  /** Appends the marker of the higher {@code epoch}, which has the same head as the last one. */
+  void continueTerm(long epoch);
 
   /**
    * Removes all markers and entries after {@code position}, which is not below the commit offset.

@@ -31,7 +31,7 @@ record LogModel(List<RecordBatch> records) {
   }
 
   EpochHistory getHistory() {
-    return new EpochHistory(
+    return EpochHistory.createHistory(
         records.stream().filter(RecordBatch::isMarker).map(LogModel::getPositionAfter).toList());
   }
 

@@ -160,7 +160,7 @@ final class StoreTest {
 
   @Test
   void isCompleteOnlyOnceCopyIsDurable() {
-    log.skipTo(new EpochHistory(List.of(new LogPosition(1, 0))), 20);
+    log.skipTo(EpochHistory.createHistory(List.of(new LogPosition(1, 0))), 20);
     fixture.fillMissingRanges(log);
     assertThat(log.isComplete()).isFalse();
     fixture.runUntil(log::isComplete);
@@ -172,7 +172,7 @@ final class StoreTest {
 
   @Test
   void ignoresCopiedBatchOfAnotherEpoch() {
-    log.skipTo(new EpochHistory(List.of(new LogPosition(2, 0))), 1);
+    log.skipTo(EpochHistory.createHistory(List.of(new LogPosition(2, 0))), 1);
     fixture.fillBatches(log, List.of(TestBatches.createBatch(1, 0)));
 
     assertThat(log.getMissingRanges()).hasSize(1);

@@ -271,7 +271,23 @@ final class ChainPlanner {
     } else {
       kind = hasJoined ? Reconfiguration.Kind.JOIN : Reconfiguration.Kind.PLANNED;
     }
-    return new Change.PutLog(view.log().editLog().startEpoch(next).buildLog(), createCause(kind));
+    return new Change.PutLog(
+        view.log().editLog().setLearners(listLearners()).startEpoch(next).buildLog(),
+        createCause(kind));
+  }
+
+  /** A member that is removed for its delay follows on, so that it can soon return. */
+  private List<NodeIdentity> listLearners() {
+    var learners = new ArrayList<>(view.getChain().learners());
+    for (ReplicaView member : view.getRegisteredMembers()) {
+      boolean isDelayed =
+          health.getFailures().containsKey(member.getId())
+              || health.isSlow(member, Slowness.PRESENT);
+      if (isDelayed && member.node().isUsable() && !member.isDiverged()) {
+        learners.add(member.getIdentity());
+      }
+    }
+    return learners;
   }
 
   private Change.@Nullable PutLog planFence() {

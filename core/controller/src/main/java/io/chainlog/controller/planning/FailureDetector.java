@@ -81,7 +81,10 @@ public final class FailureDetector {
     var graph = new SuspicionGraph(view, remaining);
     if (isStalled || !isFullyPartitioned(graph)) {
       for (ReplicaView culprit; (culprit = findCulprit(graph)) != null; ) {
-        Severity required = isStalled ? Severity.LATE : getRequiredSeverity(culprit);
+        Severity required =
+            isStalled
+                ? Severity.LATE
+                : getRequiredSeverity(culprit, graph.getLongestDelayMs(culprit));
         if (graph.assessEvidence(culprit).isAtLeast(required)) {
           markFailed(culprit, graph.formatEvidence(culprit));
         }
@@ -115,7 +118,7 @@ public final class FailureDetector {
         .orElse(null);
   }
 
-  private Severity getRequiredSeverity(ReplicaView member) {
+  private Severity getRequiredSeverity(ReplicaView member, long delayMs) {
     List<ReplicaView> others =
         remaining.stream().filter(other -> !other.isSameNode(member)).toList();
     int learnerCount = Admission.listLearners(view, others, Severity.STALLED).size();
@@ -125,6 +128,7 @@ public final class FailureDetector {
     if (view.isHead(member)) {
       // A new head is slow while it absorbs the clients and the backlog of the previous one.
       return view.headAgeMs() < Timeouts.NEW_HEAD_MS
+              || delayMs < HandoverPlanner.computeMinimumDelayMs(member)
               || others.stream().noneMatch(other -> ChainPlanner.canBecomeHead(view, other))
           ? Severity.FAILED
           : Severity.STALLED;

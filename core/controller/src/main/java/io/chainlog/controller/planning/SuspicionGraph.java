@@ -96,6 +96,10 @@ final class SuspicionGraph {
     return stalledLinkReportCount >= 2 ? Severity.LATE : Severity.NONE;
   }
 
+  long getLongestDelayMs(ReplicaView member) {
+    return listSuspicionsOf(member).stream().mapToInt(Suspicion::delayMs).max().orElse(0);
+  }
+
   String formatEvidence(ReplicaView member) {
     return listEdges(member)
         .map(

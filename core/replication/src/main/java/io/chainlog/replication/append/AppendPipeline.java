@@ -146,11 +146,11 @@ public final class AppendPipeline {
   }
 
   /**
-   * In an active epoch all entries of earlier heads are committed, so the store's deduplication
+   * In an active term all entries of earlier heads are committed, so the store's deduplication
    * state and the sequencer together cover the whole log.
    */
   private boolean canAdmit() {
-    return role.isActive()
+    return role.isTermActive()
         && sequencer.hasCapacity()
         && role.isActingHead()
         && node.hasMajorityContact();

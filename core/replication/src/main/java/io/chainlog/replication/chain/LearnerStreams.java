@@ -7,29 +7,33 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The streams from the first member of an epoch to the learners. */
+/** The streams from one member of an epoch to the learners that have chosen it as their source. */
 final class LearnerStreams {
   private final ReplicaContext replica;
   private final long epoch;
   private final Map<NodeIdentity, StreamSender> senders = new LinkedHashMap<>();
+  private List<NodeIdentity> learners = List.of();
 
   LearnerStreams(ReplicaContext replica, long epoch) {
     this.replica = replica;
     this.epoch = epoch;
   }
 
-  void updateLearners(List<NodeIdentity> learners) {
+  void updateLearners(List<NodeIdentity> nextLearners) {
+    learners = nextLearners;
     senders.keySet().retainAll(learners);
-    for (NodeIdentity learner : learners) {
-      senders.computeIfAbsent(learner, identity -> new StreamSender(replica, epoch, identity));
-    }
   }
 
   void handleFollow(NodeIdentity learner, PeerMessage.Follow request) {
-    StreamSender sender = senders.get(learner);
-    if (sender != null) {
-      sender.handleFollow(request);
+    if (learners.contains(learner)) {
+      senders
+          .computeIfAbsent(learner, _ -> new StreamSender(replica, epoch, learner))
+          .handleFollow(request);
     }
+  }
+
+  void handleUnfollow(NodeIdentity learner) {
+    senders.remove(learner);
   }
 
   void handleTick() {
@@ -38,7 +42,7 @@ final class LearnerStreams {
 
   void flushStreams() {
     for (StreamSender sender : senders.values()) {
-      sender.flushStream(replica.getLog().getEpochHistory(), PeerMessage.NO_OFFSET);
+      sender.flushStream(PeerMessage.NO_OFFSET);
     }
   }
 

@@ -2,7 +2,6 @@ package io.chainlog.replication.chain;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
-import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -45,6 +44,11 @@ public final class MemberRole implements EpochRole {
 
   private final @Nullable StreamSender successorStream;
 
+  /** Whether this process was the head of the directly preceding epoch too. */
+  private final boolean continuesTerm;
+
+  private final HeadTerm term;
+
   private final long earliestMarkerNanos;
   private boolean markerTimerPending;
   private boolean markerAppended;
@@ -68,9 +72,11 @@ public final class MemberRole implements EpochRole {
                 replica, epoch, members.get(index - 1).identity(), /* learner= */ false);
     successor = index == members.size() - 1 ? null : members.get(index + 1).identity();
     successorStream = successor == null ? null : new StreamSender(replica, epoch, successor);
+    term = replica.getHeadTerm();
+    continuesTerm = index == 0 && term.isContinuedBy(epoch);
     earliestMarkerNanos =
         node.getNowNanos()
-            + (configuration.requiresLeaseWait()
+            + (configuration.requiresLeaseWait() && !continuesTerm
                 ? LeaseGrants.computeGrantNanos(LeaseGrants.MAX_LEASE_MS)
                 : 0);
     if (receiver != null) {
@@ -89,6 +95,11 @@ public final class MemberRole implements EpochRole {
   /** Returns whether this member has seen the epoch's marker commit. */
   public boolean isActive() {
     return active;
+  }
+
+  /** Returns whether a marker of this head has committed, and so all entries of earlier heads. */
+  public boolean isTermActive() {
+    return markerAppended && term.isActive();
   }
 
   /** Returns whether this is the head and it has begun the epoch, so that batches may follow. */
@@ -122,6 +133,7 @@ public final class MemberRole implements EpochRole {
       case PeerMessage.Follow request when successorStream != null && sender.equals(successor) ->
           successorStream.handleFollow(request);
       case PeerMessage.Follow request -> learnerStreams.handleFollow(sender, request);
+      case PeerMessage.Unfollow _ -> learnerStreams.handleUnfollow(sender);
       case PeerMessage.Commit commit -> recordCommit(commit.commitOffset());
       case PeerMessage.Heartbeat heartbeat ->
           heartbeats.handleHeartbeat(
@@ -152,7 +164,7 @@ public final class MemberRole implements EpochRole {
     }
     learnerStreams.handleTick();
     if (receiver != null) {
-      receiver.handleTick();
+      receiver.handleTick(active);
     }
     if (successorStream != null) {
       successorStream.handleTick();
@@ -161,15 +173,17 @@ public final class MemberRole implements EpochRole {
 
   @Override
   public void updateLearners(List<NodeIdentity> learners) {
-    if (isHead()) {
-      learnerStreams.updateLearners(learners);
-    }
+    learnerStreams.updateLearners(learners);
   }
 
   @Override
   public void flushMessages() {
-    EpochHistory headHistory = receiver == null ? startEpoch() : receiver.getHeadHistory();
-    if (headHistory == null) {
+    if (receiver == null && !markerAppended) {
+      startEpoch();
+    }
+    // Only with the marker does this log have all the terms of the head's.
+    if (log.getEpochHistory().getLastEpoch() != epoch
+        || (receiver == null ? !markerAppended : !receiver.isAligned())) {
       return;
     }
     LogPosition durablePosition = log.getDurablePosition();
@@ -179,7 +193,7 @@ public final class MemberRole implements EpochRole {
       durableOffset = Math.min(durableOffset, receiver.getSourceDurableOffset());
     }
     if (successorStream != null) {
-      successorStream.flushStream(headHistory, durableOffset);
+      successorStream.flushStream(durableOffset);
     } else if (durableOffset > announcedCommitOffset) {
       announcedCommitOffset = durableOffset;
       heartbeats.sendToMembers(new PeerMessage.Commit(log.getLogId(), epoch, durableOffset));
@@ -201,20 +215,18 @@ public final class MemberRole implements EpochRole {
     return active ? ReplicaReport.Status.ACTIVE : ReplicaReport.Status.ACTIVATING;
   }
 
-  /** Returns the head's history with this epoch's marker, or null while the head must wait. */
-  private @Nullable EpochHistory startEpoch() {
-    if (!markerAppended) {
-      long nowNanos = node.getNowNanos();
-      long waitNanos =
-          Math.max(earliestMarkerNanos - nowNanos, grants.computeRemainingNanos(nowNanos));
-      if (waitNanos > 0) {
-        scheduleMarker(waitNanos);
-        return null;
-      }
-      replica.appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
-      markerAppended = true;
+  /** Appends the marker, or waits until no earlier head can hold a lease. */
+  private void startEpoch() {
+    long nowNanos = node.getNowNanos();
+    long waitNanos =
+        Math.max(earliestMarkerNanos - nowNanos, grants.computeRemainingNanos(nowNanos));
+    if (waitNanos > 0) {
+      scheduleMarker(waitNanos);
+      return;
     }
-    return log.getEpochHistory();
+    replica.appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
+    markerAppended = true;
+    term.recordMarker(epoch);
   }
 
   private void scheduleMarker(long waitNanos) {
@@ -242,6 +254,7 @@ public final class MemberRole implements EpochRole {
     replica.raiseCommitOffset(commitOffset);
     if (!active) {
       active = true;
+      term.recordActivation(epoch);
       log.clearDamagedSuffix();
       node.requestUrgentPoll();
     }

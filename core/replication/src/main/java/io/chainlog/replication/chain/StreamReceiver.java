@@ -13,13 +13,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The receiving end of a stream, in a member other than the head or in a learner. It truncates what
- * differs from the head's epoch history, after which its log is a prefix of the head's, and then
- * appends each record that continues its log. Every step is idempotent within an epoch.
+ * The receiving end of a stream, in a member other than the head or in a learner. It searches
+ * backwards for the last term that it shares with its source, usually in one request, and truncates
+ * what follows their common end. Its log is then <em>aligned</em>, a prefix of the head's, and it
+ * appends each record that continues it. Every step is idempotent within an epoch.
  */
 final class StreamReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
-  private static final int SILENCE_TICKS = 4;
+  private static final int RETRY_TICKS = 4;
+
+  /** Restores a stream that the source has dropped while nothing was expected from it. */
+  private static final int KEEPALIVE_TICKS = 20;
 
   private final ReplicaContext replica;
   private final NodeContext node;
@@ -28,13 +32,17 @@ final class StreamReceiver {
   private final NodeIdentity source;
   private final boolean learner;
 
-  /** Null until the log has been compared with it. */
-  private @Nullable EpochHistory headHistory;
+  /** Until the log is aligned: the source has none of this log's terms that start after it. */
+  private LogPosition searchLimit;
 
+  private boolean aligned;
   private boolean diverged;
   private long sourceDurableOffset = PeerMessage.NO_OFFSET;
-  private long sourceCommitOffset = PeerMessage.NO_OFFSET;
-  private long commitOffsetAtLastTick = PeerMessage.NO_OFFSET;
+
+  /** The source's last marker and commit offset, now and at the last tick. */
+  private @Nullable LogPosition target;
+
+  private @Nullable LogPosition targetAtLastTick;
   private boolean caughtUp;
   private long lastRequestNanos;
   private int silentTickCount;
@@ -46,49 +54,55 @@ final class StreamReceiver {
     this.epoch = epoch;
     this.source = source;
     this.learner = learner;
-    this.lastRequestNanos = node.getNowNanos() - NodeContext.TICK_NANOS;
+    this.searchLimit = log.getEndPosition();
   }
 
-  @Nullable EpochHistory getHeadHistory() {
-    return headHistory;
+  NodeIdentity getSource() {
+    return source;
   }
 
   long getSourceDurableOffset() {
     return sourceDurableOffset;
   }
 
+  boolean isAligned() {
+    return aligned;
+  }
+
   boolean isDiverged() {
     return diverged;
   }
 
-  /** Returns whether the disk holds all that the source had committed one tick earlier. */
+  /** Returns whether the source has not started the stream in several ticks. */
+  boolean isUnanswered() {
+    return target == null && silentTickCount > RETRY_TICKS;
+  }
+
+  /** Returns whether the disk is at most a tick behind the source's commit offset. */
   boolean isCaughtUp() {
     return caughtUp;
   }
 
   void requestStream() {
-    if (node.getNowNanos() - lastRequestNanos >= NodeContext.TICK_NANOS / 2 && !isBacklogged()) {
-      lastRequestNanos = node.getNowNanos();
-      node.sendMessage(
-          source,
-          new PeerMessage.Follow(log.getLogId(), epoch, log.getEpochHistory(), log.getEndOffset()));
-    }
+    lastRequestNanos = node.getNowNanos();
+    node.sendMessage(source, new PeerMessage.Follow(log.getLogId(), epoch, findRequestedTerm()));
   }
 
-  void handleTick() {
-    boolean streaming = ++silentTickCount <= SILENCE_TICKS && headHistory != null;
-    if (!streaming) {
-      requestStream();
+  /** {@code isActive} tells whether the replica knows the epoch's marker to be where it must be. */
+  void handleTick(boolean isActive) {
+    boolean expectsProgress = !isActive || log.getCommitOffset() < log.getEndOffset();
+    silentTickCount++;
+    if (!aligned || silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0) {
+      repeatRequest();
     }
-    boolean wasCaughtUp = caughtUp;
-    caughtUp =
-        streaming
-            && headHistory != null
-            && commitOffsetAtLastTick != PeerMessage.NO_OFFSET
-            && !log.getDurablePosition()
-                .isBefore(new LogPosition(headHistory.getLastEpoch(), commitOffsetAtLastTick));
-    commitOffsetAtLastTick = sourceCommitOffset;
-    if (learner && caughtUp && !wasCaughtUp) {
+    caughtUp &= targetAtLastTick == null || !log.getDurablePosition().isBefore(targetAtLastTick);
+    targetAtLastTick = target;
+  }
+
+  /** Reports to the controller as soon as a learner's disk has caught up. */
+  void updateCaughtUp() {
+    if (!caughtUp && target != null && !log.getDurablePosition().isBefore(target)) {
+      caughtUp = true;
       node.requestUrgentPoll();
     }
   }
@@ -98,51 +112,100 @@ final class StreamReceiver {
       return;
     }
     switch (message) {
-      case PeerMessage.FollowReply reply -> alignLog(reply.headHistory(), reply.joinOffset());
-      case PeerMessage.Replicate replicate when headHistory != null -> appendRecord(replicate);
-      case PeerMessage.Progress progress when headHistory != null -> recordProgress(progress);
+      case PeerMessage.FollowReply reply when !aligned -> alignLog(reply);
+      case PeerMessage.Replicate replicate when aligned -> appendRecord(replicate);
+      case PeerMessage.Skip skip when aligned -> skipEntries(skip);
+      case PeerMessage.Progress progress when aligned -> recordProgress(progress);
       default -> {}
     }
   }
 
-  private void alignLog(EpochHistory history, long joinOffset) {
-    DataDestroyer.Alignment alignment =
-        node.getDestroyer().truncateConflictingSuffix(log, epoch, source, history);
-    if (alignment == DataDestroyer.Alignment.DIVERGED) {
-      LOGGER.error(
-          "logId={} epoch={}: the head's history differs from {} on, below commitOffset={}; the replica stops",
-          log.getLogId(),
-          epoch,
-          log.getEpochHistory().findCommonPosition(log.getEndOffset(), history),
-          log.getCommitOffset());
-      diverged = true;
-    }
-    if (alignment != DataDestroyer.Alignment.ALIGNED) {
+  private EpochHistory.Term findRequestedTerm() {
+    LogPosition endPosition = log.getEndPosition();
+    return log.getEpochHistory().findTerm(aligned ? endPosition : searchLimit, endPosition);
+  }
+
+  private void alignLog(PeerMessage.FollowReply reply) {
+    if (!reply.requestedTermStart().equals(findRequestedTerm().start())) {
       return;
     }
-    if (joinOffset > log.getEndOffset()) {
-      log.skipTo(history.truncateAfter(history.getEpochAt(joinOffset - 1)), joinOffset);
+    searchLimit = reply.term().start();
+    EpochHistory.Term ownTerm = findRequestedTerm();
+    if (ownTerm.start().equals(searchLimit)) {
+      truncateLog(ownTerm.findCommonEnd(reply.term()));
+    } else if (ownTerm.end().offset() < log.getCommitOffset()) {
+      recordDivergence(ownTerm.end());
     }
-    headHistory = history;
-    silentTickCount = 0;
+    if (!diverged && !searchLimit.equals(reply.requestedTermStart())) {
+      requestStream();
+    }
+  }
+
+  private void truncateLog(LogPosition commonEnd) {
+    // This log may have dropped the marker of an epoch without entries.
+    long lastEpoch = log.getEpochHistory().truncateAfter(commonEnd.epoch()).getLastEpoch();
+    DataDestroyer.Alignment alignment =
+        node.getDestroyer()
+            .truncateConflictingSuffix(
+                log, epoch, source, new LogPosition(lastEpoch, commonEnd.offset()));
+    aligned = alignment == DataDestroyer.Alignment.ALIGNED;
+    if (alignment == DataDestroyer.Alignment.DIVERGED) {
+      recordDivergence(commonEnd);
+    }
+  }
+
+  private void recordDivergence(LogPosition position) {
+    diverged = true;
+    LOGGER.error(
+        "logId={} epoch={}: the head's history differs from {} on, below commitOffset={}; the replica stops",
+        log.getLogId(),
+        epoch,
+        position,
+        log.getCommitOffset());
   }
 
   private void appendRecord(PeerMessage.Replicate replicate) {
-    var position = new LogPosition(replicate.previousEpoch(), replicate.batch().getFirstOffset());
-    if (log.getEndPosition().isBefore(position)) {
-      requestStream();
-    } else if (log.getEndPosition().equals(position) && !isBacklogged()) {
+    if (!canContinueAt(
+        new LogPosition(replicate.previousEpoch(), replicate.batch().getFirstOffset()))) {
+      return;
+    }
+    if (replicate.continuesTerm()) {
+      log.continueTerm(replicate.batch().getEpoch());
+    } else {
       replica.appendBatch(replicate.batch());
       node.getFollowerBudget().recordBatch(replicate.batch().getByteCount());
     }
   }
 
+  private void skipEntries(PeerMessage.Skip skip) {
+    if (canContinueAt(skip.fromPosition())) {
+      log.skipTo(log.getEpochHistory().addMarkers(skip.markers()), skip.toOffset());
+    }
+  }
+
+  /**
+   * Returns whether a record after {@code position} is the next one, and reports a gap before it.
+   */
+  private boolean canContinueAt(LogPosition position) {
+    if (log.getEndPosition().isBefore(position)) {
+      repeatRequest();
+    }
+    return log.getEndPosition().equals(position) && !isBacklogged();
+  }
+
   private void recordProgress(PeerMessage.Progress progress) {
     silentTickCount = 0;
     sourceDurableOffset = Math.max(sourceDurableOffset, progress.durableOffset());
-    sourceCommitOffset = Math.max(sourceCommitOffset, progress.commitOffset());
-    replica.raiseCommitOffset(Math.min(sourceCommitOffset, log.getEndOffset()));
+    var position = new LogPosition(progress.sentPosition().epoch(), progress.commitOffset());
+    target = target == null || target.isBefore(position) ? position : target;
+    replica.raiseCommitOffset(Math.min(progress.commitOffset(), log.getEndOffset()));
     if (log.getEndPosition().isBefore(progress.sentPosition())) {
+      repeatRequest();
+    }
+  }
+
+  private void repeatRequest() {
+    if (node.getNowNanos() - lastRequestNanos >= NodeContext.TICK_NANOS / 2 && !isBacklogged()) {
       requestStream();
     }
   }

@@ -1,6 +1,7 @@
 package io.chainlog.replication.chain;
 
 import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.EpochHistory.Marker;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -9,6 +10,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.storage.LogStore;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * of the log.
  */
 final class StreamSender {
+  /** The last term is still growing, and the follower may have more of it than this log. */
+  private static final LogPosition OPEN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  /** Keeps a long history from blocking the thread, here and at the follower. */
+  private static final int MAX_RECORDS_PER_FLUSH = 1024;
+
   private final NodeContext node;
   private final LogStore log;
   private final long epoch;
@@ -27,7 +35,9 @@ final class StreamSender {
   private @Nullable LogPosition sentPosition;
 
   private long sentDurableOffset = PeerMessage.NO_OFFSET;
+  private long sentCommitOffset = PeerMessage.NO_OFFSET;
   private boolean progressDue;
+  private int remainingRecordCount;
 
   StreamSender(ReplicaContext replica, long epoch, NodeIdentity follower) {
     this.node = replica.getNode();
@@ -41,63 +51,103 @@ final class StreamSender {
   }
 
   void handleTick() {
-    progressDue = true;
+    progressDue |= sentCommitOffset < log.getEndOffset();
   }
 
-  /** Sends new records, and {@code durableOffset} if it has changed. */
-  void flushStream(EpochHistory headHistory, long durableOffset) {
+  /**
+   * Sends new records, and {@code durableOffset} if it has changed. The log's last term must be the
+   * last one of the epoch's first member.
+   */
+  void flushStream(long durableOffset) {
     if (unansweredRequest != null) {
-      sentPosition =
-          unansweredRequest
-              .history()
-              .findCommonPosition(unansweredRequest.endOffset(), headHistory);
+      answerRequest(unansweredRequest.term());
       unansweredRequest = null;
-      progressDue = true;
-      node.sendMessage(
-          follower,
-          new PeerMessage.FollowReply(log.getLogId(), epoch, headHistory, PeerMessage.NO_OFFSET));
     }
     if (sentPosition == null) {
       return;
     }
     LogPosition endPosition = log.getEndPosition();
-    while (sentPosition.isBefore(endPosition) && node.isPeerWritable(follower)) {
-      sentPosition = sendNextRecord(sentPosition, headHistory);
+    remainingRecordCount = MAX_RECORDS_PER_FLUSH;
+    while (sentPosition.isBefore(endPosition)
+        && remainingRecordCount > 0
+        && node.isPeerWritable(follower)) {
+      sentPosition = sendNextRecord(sentPosition);
     }
     if (progressDue || durableOffset != sentDurableOffset) {
       progressDue = false;
       sentDurableOffset = durableOffset;
+      sentCommitOffset = log.getCommitOffset();
       node.sendMessage(
           follower,
           new PeerMessage.Progress(
-              log.getLogId(), epoch, sentPosition, durableOffset, log.getCommitOffset()));
+              log.getLogId(), epoch, sentPosition, durableOffset, sentCommitOffset));
     }
   }
 
-  /** Returns whether records wait for room in the follower's connection. */
+  /** Returns whether records wait for room in the follower's connection, or for the next flush. */
   boolean isBlocked() {
     return sentPosition != null && sentPosition.isBefore(log.getEndPosition());
   }
 
-  private LogPosition sendNextRecord(LogPosition position, EpochHistory headHistory) {
-    LogPosition marker = headHistory.findMarkerAfter(position.epoch());
-    RecordBatch batch =
-        marker != null && marker.offset() == position.offset()
-            ? RecordBatch.createMarker(marker.epoch(), marker.offset())
-            : log.findCachedBatch(position.offset());
+  private void answerRequest(EpochHistory.Term followerTerm) {
+    EpochHistory.Term term = log.getEpochHistory().findTerm(followerTerm.start(), OPEN_END);
+    node.sendMessage(
+        follower, new PeerMessage.FollowReply(log.getLogId(), epoch, followerTerm.start(), term));
+    if (term.start().equals(followerTerm.start())) {
+      sentPosition = term.findCommonEnd(followerTerm);
+      progressDue = true;
+    }
+  }
+
+  private LogPosition sendNextRecord(LogPosition position) {
+    Marker marker = log.getEpochHistory().findMarkerAfter(position.epoch());
+    if (marker != null && marker.position().offset() == position.offset()) {
+      return sendMarker(position, marker.position().epoch(), marker.continuesTerm());
+    }
+    RecordBatch batch = log.findCachedBatch(position.offset());
     if (batch == null) {
-      long joinOffset = log.getCommitOffset();
-      if (joinOffset <= position.offset()) {
-        throw new InvariantViolationError(
-            "logId=%d epoch=%d: the uncommitted batch at %s is not in memory"
-                .formatted(log.getLogId(), epoch, position));
+      return sendSkip(position);
+    }
+    // The history has dropped the marker of a committed batch with a higher epoch.
+    return batch.getEpoch() > position.epoch()
+        ? sendMarker(position, batch.getEpoch(), /* continuesTerm= */ true)
+        : sendBatch(position, batch, /* continuesTerm= */ false);
+  }
+
+  private LogPosition sendMarker(LogPosition position, long markerEpoch, boolean continuesTerm) {
+    return sendBatch(
+        position, RecordBatch.createMarker(markerEpoch, position.offset()), continuesTerm);
+  }
+
+  private LogPosition sendBatch(LogPosition position, RecordBatch batch, boolean continuesTerm) {
+    remainingRecordCount--;
+    node.sendMessage(
+        follower,
+        new PeerMessage.Replicate(log.getLogId(), epoch, position.epoch(), batch, continuesTerm));
+    return new LogPosition(batch.getEpoch(), batch.getEndOffset());
+  }
+
+  /** Skips to the commit offset, or to the last marker before it that fits in this flush. */
+  private LogPosition sendSkip(LogPosition position) {
+    long joinOffset = log.getCommitOffset();
+    if (joinOffset <= position.offset()) {
+      throw new InvariantViolationError(
+          "logId=%d epoch=%d: the uncommitted batch at %s is not in memory"
+              .formatted(log.getLogId(), epoch, position));
+    }
+    var markers = new ArrayList<Marker>();
+    LogPosition end = position;
+    while (end.offset() < joinOffset && remainingRecordCount-- > 0) {
+      Marker marker = log.getEpochHistory().findMarkerAfter(end.epoch());
+      if (marker != null && marker.position().offset() < joinOffset) {
+        markers.add(marker);
+        end = marker.position();
+      } else {
+        end = new LogPosition(end.epoch(), joinOffset);
       }
-      node.sendMessage(
-          follower, new PeerMessage.FollowReply(log.getLogId(), epoch, headHistory, joinOffset));
-      return new LogPosition(headHistory.getEpochAt(joinOffset - 1), joinOffset);
     }
     node.sendMessage(
-        follower, new PeerMessage.Replicate(log.getLogId(), epoch, position.epoch(), batch));
-    return new LogPosition(batch.getEpoch(), batch.getEndOffset());
+        follower, new PeerMessage.Skip(log.getLogId(), epoch, position, markers, end.offset()));
+    return end;
   }
 }

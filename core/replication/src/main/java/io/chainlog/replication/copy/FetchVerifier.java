@@ -28,7 +28,7 @@ final class FetchVerifier {
       if (batch.getFirstOffset() > nextOffset
           || batch.getEndOffset() <= nextOffset
           || batch.getEndOffset() > log.getCommitOffset()
-          || batch.getEpoch() != log.getEpochHistory().getEpochAt(batch.getFirstOffset())) {
+          || !log.getEpochHistory().containsBatch(batch.getEpoch(), batch.getFirstOffset())) {
         break;
       }
       if (batch.isGap()) {

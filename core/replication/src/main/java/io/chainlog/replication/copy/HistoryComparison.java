@@ -17,12 +17,9 @@ public final class HistoryComparison {
 
   /**
    * Returns the end of the prefix that {@code log} shares with a replica that contains {@code
-   * position}, or 0 if {@code log} has no entry of that epoch.
+   * position}, or 0 if {@code log} has no entry of that epoch's term.
    */
   public static long findCommonOffset(LogStore log, LogPosition position) {
-    LogPosition nextMarker = log.getEpochHistory().findMarkerAfter(position.epoch());
-    long offset =
-        Math.min(position.offset(), nextMarker == null ? log.getEndOffset() : nextMarker.offset());
-    return getPositionAt(log, offset).epoch() == position.epoch() ? offset : 0;
+    return log.getEpochHistory().findCommonOffset(position, log.getEndOffset());
   }
 }

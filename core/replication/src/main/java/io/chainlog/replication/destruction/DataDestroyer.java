@@ -3,7 +3,6 @@ package io.chainlog.replication.destruction;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.DeletionOrder;
-import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
@@ -64,17 +63,17 @@ public final class DataDestroyer {
   }
 
   /**
-   * Truncates the uncommitted suffix that differs from {@code sourceHistory}, which {@code source}
-   * sent in {@code epoch}. That epoch must be current, with this process following the source.
+   * Truncates the uncommitted suffix after {@code common}, the end of the prefix that the log
+   * shares with {@code source} in {@code epoch}. That epoch must be current, with this process
+   * following the source.
    */
   public Alignment truncateConflictingSuffix(
-      LogStore log, long epoch, NodeIdentity source, EpochHistory sourceHistory) {
+      LogStore log, long epoch, NodeIdentity source, LogPosition common) {
     ChainConfiguration chain = configurations.apply(log.getLogId());
     if (chain == null || chain.epoch() != epoch || !isFollowerOf(chain, source)) {
       return Alignment.STALE_SOURCE;
     }
-    LogPosition common =
-        log.getEpochHistory().findCommonPosition(log.getEndOffset(), sourceHistory);
+
     if (common.offset() < log.getCommitOffset()) {
       return Alignment.DIVERGED;
     }

@@ -4,16 +4,20 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The mean and the tail of a series of delays. The tail is the third highest maximum of the last 40
- * intervals of 250 ms that had samples: one or two outliers are faults, and three are noise.
+ * The mean and the tail of a series of delays, over intervals of 250 ms that had samples. One or
+ * two outliers are faults, and three are noise. So the tail is the delay that was reached in three
+ * of the last ten seconds, or in each of the last three intervals. The second term follows a sudden
+ * overload within a second, and forgets it as fast.
  */
 final class DelayStatistics {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int INTERVAL_COUNT = 40;
+  private static final int INTERVALS_PER_SECOND = 4;
+  private static final int SECOND_COUNT = 10;
   private static final int IGNORED_OUTLIER_COUNT = 2;
   private static final int MEAN_SAMPLE_COUNT = 16;
 
-  private final long[] maxima = new long[INTERVAL_COUNT];
+  private final long[] secondMaxima = new long[SECOND_COUNT];
+  private final long[] recentMaxima = new long[IGNORED_OUTLIER_COUNT + 1];
   private long completedIntervalCount;
   private long intervalStartNanos;
   private long intervalMaximumNanos;
@@ -42,11 +46,18 @@ final class DelayStatistics {
   }
 
   private void completeInterval() {
-    maxima[(int) (completedIntervalCount++ % INTERVAL_COUNT)] = intervalMaximumNanos;
+    int secondIndex = (int) (completedIntervalCount / INTERVALS_PER_SECOND % SECOND_COUNT);
+    boolean startsSecond = completedIntervalCount % INTERVALS_PER_SECOND == 0;
+    secondMaxima[secondIndex] =
+        Math.max(startsSecond ? 0 : secondMaxima[secondIndex], intervalMaximumNanos);
+    recentMaxima[(int) (completedIntervalCount++ % recentMaxima.length)] = intervalMaximumNanos;
     intervalMaximumNanos = 0;
+    tailNanos = Math.max(findHighestInlier(secondMaxima), findHighestInlier(recentMaxima));
+  }
+
+  private static long findHighestInlier(long[] maxima) {
     long[] sorted = maxima.clone();
     Arrays.sort(sorted);
-    int outlierCount = (int) Math.min(IGNORED_OUTLIER_COUNT, completedIntervalCount / 2);
-    tailNanos = sorted[INTERVAL_COUNT - 1 - outlierCount];
+    return sorted[sorted.length - 1 - IGNORED_OUTLIER_COUNT];
   }
 }

@@ -98,16 +98,18 @@ final class MonitoredPeer {
       severity = Severity.NONE;
     }
     history.recordState(
-        severity, busy && session.getLastDelayNanos() > slowThresholdNanos, nowNanos);
+        severity, busy ? session.getLastDelayNanos() : 0, slowThresholdNanos, nowNanos);
+
     return replaceSuspicion(
         new Suspicion(
             session.getPeer(),
             severity,
             reason,
-            (int) Math.min(TimeUnit.NANOSECONDS.toMillis(delayNanos), Integer.MAX_VALUE),
+            convertToMillis(delayNanos),
             history.getRecentSeverity(nowNanos),
             history.getSlowness(nowNanos),
-            history.isUnfitAsHead(nowNanos)));
+            history.isUnfitAsHead(nowNanos),
+            convertToMillis(history.getMeanDelayNanos())));
   }
 
   private boolean replaceSuspicion(Suspicion next) {
@@ -118,5 +120,9 @@ final class MonitoredPeer {
             && !next.unfitAsHead();
     suspicion = isEmpty ? null : next;
     return previous == null ? !isEmpty : !next.hasSameVerdict(previous);
+  }
+
+  private static int convertToMillis(long nanos) {
+    return (int) Math.min(TimeUnit.NANOSECONDS.toMillis(nanos), Integer.MAX_VALUE);
   }
 }

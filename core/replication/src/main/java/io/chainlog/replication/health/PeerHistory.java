@@ -33,6 +33,7 @@ final class PeerHistory {
   /** The moving average of the fraction of time above the slow threshold, plus recent timeouts. */
   private double score;
 
+  private double meanDelayNanos;
   private boolean slow;
   private boolean lasting;
   private long slowSinceNanos;
@@ -42,13 +43,14 @@ final class PeerHistory {
     updateNanos = nowNanos;
   }
 
-  void recordState(Severity next, boolean exceedsSlowThreshold, long nowNanos) {
+  void recordState(Severity next, long delayNanos, long slowThresholdNanos, long nowNanos) {
     lateProbation.updateFault(severity != Severity.NONE, next != Severity.NONE, nowNanos);
     stalledProbation.updateFault(
         severity.isAtLeast(Severity.STALLED), next.isAtLeast(Severity.STALLED), nowNanos);
     // The limit keeps one sample after a gap from deciding alone.
     double weight = Math.min(0.1, (double) (nowNanos - updateNanos) / SCORE_TIME_CONSTANT_NANOS);
-    score += weight * ((exceedsSlowThreshold ? 1 : 0) - score);
+    score += weight * ((delayNanos > slowThresholdNanos ? 1 : 0) - score);
+    meanDelayNanos += weight / 4 * (delayNanos - meanDelayNanos);
     if (severity == Severity.NONE && next != Severity.NONE) {
       score = Math.min(1, score + SCORE_PER_TIMEOUT);
     }
@@ -79,6 +81,10 @@ final class PeerHistory {
       return lasting ? Slowness.LASTING : Slowness.PRESENT;
     }
     return slowProbation.isActive(nowNanos) ? Slowness.EARLIER : Slowness.NONE;
+  }
+
+  long getMeanDelayNanos() {
+    return (long) meanDelayNanos;
   }
 
   boolean isUnfitAsHead(long nowNanos) {

@@ -10,17 +10,24 @@ class DelayStatisticsTest {
   private long nowNanos;
 
   @Test
-  void followsTheThirdOutlierForTenSeconds() {
-    recordIntervals(40, 1);
-    recordIntervals(2, 900);
-    recordIntervals(1, 1);
-    assertThat(statistics.getTailNanos()).isEqualTo(1);
-
-    recordIntervals(1, 70);
-    recordIntervals(30, 1);
+  void followsADelayOfThreeSecondsInTen() {
+    for (long delayNanos : new long[] {900, 900, 70}) {
+      assertThat(statistics.getTailNanos()).isLessThanOrEqualTo(1);
+      recordIntervals(1, delayNanos);
+      recordIntervals(7, 1);
+    }
     assertThat(statistics.getTailNanos()).isEqualTo(70);
 
-    recordIntervals(10, 1);
+    recordIntervals(20, 1);
+    assertThat(statistics.getTailNanos()).isEqualTo(1);
+  }
+
+  @Test
+  void followsABurstOnlyWhileItLasts() {
+    recordIntervals(5, 70);
+    assertThat(statistics.getTailNanos()).isEqualTo(70);
+
+    recordIntervals(2, 1);
     assertThat(statistics.getTailNanos()).isEqualTo(1);
   }
 

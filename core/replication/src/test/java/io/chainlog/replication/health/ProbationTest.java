@@ -7,7 +7,9 @@ import org.junit.jupiter.api.Test;
 
 class ProbationTest {
   private final Probation probation =
-      new Probation(new Probation.Policy(Duration.ofNanos(50), Duration.ofNanos(10_000), Duration.ofNanos(3_000)));
+      new Probation(
+          new Probation.Policy(
+              Duration.ofNanos(50), Duration.ofNanos(10_000), Duration.ofNanos(3_000)));
 
   @Test
   void settlesJustAboveThePeriodOfAnIntermittentFault() {

@@ -51,7 +51,8 @@ class PeerCodecTest {
   @Property(seed = "3", tries = 20)
   void rejectsAnyChangedByteOfBatch(@ForAll long seed) {
     RecordBatch batch = createBatch(new Random(seed));
-    byte[] frame = encodeFrame(new PeerMessage.Replicate(1, 1, 1, batch));
+    byte[] frame =
+        encodeFrame(new PeerMessage.Replicate(1, 1, 1, batch, /* continuesTerm= */ false));
     for (int index = frame.length - batch.getByteCount(); index < frame.length; index++) {
       byte[] damaged = frame.clone();
       damaged[index] ^= 1;

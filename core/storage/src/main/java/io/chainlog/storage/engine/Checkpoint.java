@@ -60,7 +60,7 @@ record Checkpoint(
       boolean damagedSuffix,
       boolean tornSuffix,
       LogClients.Snapshot clients,
-      List<LogPosition> markers,
+      EpochHistory history,
       List<OffsetRange> uncoveredRanges,
       List<OffsetRange> gapRanges,
       List<Segment> segments,
@@ -77,7 +77,7 @@ record Checkpoint(
           log.damagedSuffix,
           log.tornSuffix,
           log.clients.takeSnapshot(),
-          log.history.markers(),
+          log.history,
           log.uncoveredOffsets.listRanges(),
           log.gapOffsets.listRanges(),
           new ArrayList<>(log.segments.getSegments()),
@@ -173,10 +173,7 @@ record Checkpoint(
         (byte)
             ((log.damagedSuffix ? DAMAGED_SUFFIX_FLAG : 0)
                 | (log.tornSuffix ? TORN_SUFFIX_FLAG : 0)));
-    writeList(
-        writer,
-        log.markers,
-        (marker, buffer) -> buffer.putLong(marker.epoch()).putLong(marker.offset()));
+    writeList(writer, log.history.listMarkersAfter(0), Checkpoint::encodeMarker);
     writeRanges(writer, log.uncoveredRanges);
     writer
         .beginItem(MAX_ITEM_BYTES)
@@ -238,8 +235,7 @@ record Checkpoint(
     long endOffset = header.getLong();
     long lastTimestampMs = header.getLong();
     byte suffixFlags = header.get();
-    List<LogPosition> markers =
-        readList(reader, buffer -> new LogPosition(buffer.getLong(), buffer.getLong()));
+    List<EpochHistory.Marker> markers = readList(reader, Checkpoint::decodeMarker);
     List<OffsetRange> uncoveredRanges = readRanges(reader);
     // Version 1 has only the highest ids of the entries that it holds.
     LogClients.Snapshot clients =
@@ -257,7 +253,7 @@ record Checkpoint(
     log.lastTimestampMs = lastTimestampMs;
     log.damagedSuffix = (suffixFlags & DAMAGED_SUFFIX_FLAG) != 0;
     log.tornSuffix = (suffixFlags & TORN_SUFFIX_FLAG) != 0;
-    log.history = new EpochHistory(markers);
+    log.history = EpochHistory.EMPTY.addMarkers(markers);
     uncoveredRanges.forEach(
         range -> log.uncoveredOffsets.addRange(range.fromOffset(), range.toOffset()));
     if (state.recoveredFormatVersion > 1) {
@@ -328,5 +324,16 @@ record Checkpoint(
       items.add(decoder.decodeItem(reader.readItem()));
     }
     return items;
+  }
+
+  /** A negative epoch marks the continuation of a term. */
+  private static void encodeMarker(EpochHistory.Marker marker, ByteBuffer buffer) {
+    long epoch = marker.position().epoch();
+    buffer.putLong(marker.continuesTerm() ? -epoch : epoch).putLong(marker.position().offset());
+  }
+
+  private static EpochHistory.Marker decodeMarker(ByteBuffer buffer) {
+    long epoch = buffer.getLong();
+    return new EpochHistory.Marker(new LogPosition(Math.abs(epoch), buffer.getLong()), epoch < 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.Frame;
@@ -93,7 +94,7 @@ final class LogReplay {
       case SKIP -> frame.argument() == lastEpoch && frame.offset() >= log.endOffset;
       case COMMIT -> frame.argument() == lastEpoch;
       case TRUNCATE -> frame.argument() == lastEpoch && frame.offset() >= log.commitOffset;
-      case MARKER -> !epochUnknown && frame.offset() >= log.endOffset;
+      case MARKER, CONTINUING_MARKER -> !epochUnknown && frame.offset() >= log.endOffset;
       default -> false;
     };
   }
@@ -109,7 +110,11 @@ final class LogReplay {
       damagedBatchCount--;
     }
     switch (frame.type()) {
-      case MARKER -> log.appendMarker(new LogPosition(frame.argument(), frame.offset()));
+      case MARKER, CONTINUING_MARKER ->
+          log.appendMarker(
+              new EpochHistory.Marker(
+                  new LogPosition(frame.argument(), frame.offset()),
+                  frame.type() == RecordType.CONTINUING_MARKER));
       case TRUNCATE -> log.truncateAfter(new LogPosition(frame.argument(), frame.offset()));
       default -> log.commitTo(frame.offset());
     }

@@ -65,7 +65,7 @@ final class LogState {
 
   /** Returns whether {@code batch} is the one that this log has, or lacks, at its offsets. */
   boolean isOwnBatch(RecordBatch batch) {
-    return !batch.isMarker() && history.getEpochAt(batch.getFirstOffset()) == batch.getEpoch();
+    return !batch.isMarker() && history.containsBatch(batch.getEpoch(), batch.getFirstOffset());
   }
 
   void clearSuffixFlags() {
@@ -88,9 +88,9 @@ final class LogState {
     }
   }
 
-  void appendMarker(LogPosition marker) {
-    history = history.addMarker(marker);
-    endOffset = marker.offset();
+  void appendMarker(EpochHistory.Marker marker) {
+    history = history.addMarker(marker, commitOffset);
+    endOffset = marker.position().offset();
   }
 
   void appendBatch(RecordBatch batch, DataFile dataFile, int position) {

@@ -112,7 +112,10 @@ final class SharedFileLog implements LogStore {
         batch.isMarker() ? batch.getEpoch() > lastEpoch : batch.getEpoch() == lastEpoch;
     checkChange(hasValidEpoch && batch.getFirstOffset() == state.endOffset, "append", batch);
     if (batch.isMarker()) {
-      appendMarker(new LogPosition(batch.getEpoch(), batch.getFirstOffset()));
+      appendMarker(
+          new EpochHistory.Marker(
+              new LogPosition(batch.getEpoch(), batch.getFirstOffset()),
+              /* continuesTerm= */ false));
     } else {
       int position = services.stream().appendBatch(state.logId, batch, state.commitOffset);
       recordedCommitOffset = state.commitOffset;
@@ -122,17 +125,27 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public void continueTerm(long epoch) {
+    long lastEpoch = state.history.getLastEpoch();
+    checkChange(lastEpoch > 0 && epoch > lastEpoch, "continue the term with epoch", epoch);
+    appendMarker(
+        new EpochHistory.Marker(
+            new LogPosition(epoch, state.endOffset), /* continuesTerm= */ true));
+  }
+
+  @Override
   public void truncateAfter(LogPosition position) {
     if (position.equals(state.getEndPosition())) {
       return;
     }
     EpochHistory kept = state.history.truncateAfter(position.epoch());
-    LogPosition nextMarker = state.history.findMarkerAfter(position.epoch());
-    long lowestOffset = kept.markers().isEmpty() ? 0 : kept.markers().getLast().offset();
+    EpochHistory.Marker nextMarker = state.history.findMarkerAfter(position.epoch());
+    long lowestOffset = kept.getLastMarkerPosition().offset();
     checkChange(
         kept.getLastEpoch() == position.epoch()
             && position.offset() >= Math.max(state.commitOffset, lowestOffset)
-            && position.offset() <= (nextMarker == null ? state.endOffset : nextMarker.offset()),
+            && position.offset()
+                <= (nextMarker == null ? state.endOffset : nextMarker.position().offset()),
         "truncate after",
         position);
     queueRepeatedRecord(RecordType.TRUNCATE, position.epoch(), position.offset());
@@ -144,13 +157,15 @@ final class SharedFileLog implements LogStore {
   @Override
   public void skipTo(EpochHistory history, long joinOffset) {
     checkChange(
-        history.truncateAfter(state.history.getLastEpoch()).equals(state.history),
+        history
+            .truncateAfter(state.history.getLastEpoch())
+            .getLastMarkerPosition()
+            .equals(state.history.getLastMarkerPosition()),
         "skip to",
         history);
     // Each step leaves a valid log, because a crash may keep only the first few.
-    for (LogPosition marker;
-        (marker = history.findMarkerAfter(state.history.getLastEpoch())) != null; ) {
-      skipEntries(marker.offset());
+    for (EpochHistory.Marker marker : history.listMarkersAfter(state.history.getLastEpoch())) {
+      skipEntries(marker.position().offset());
       appendMarker(marker);
     }
     skipEntries(joinOffset);
@@ -398,10 +413,11 @@ final class SharedFileLog implements LogStore {
     services.runtime().scheduler().schedule(0, () -> runUnlessDeleted(task));
   }
 
-  private void appendMarker(LogPosition marker) {
-    // The commit record names the previous epoch, which attaches the marker after lost records.
-    queueRepeatedRecord(RecordType.COMMIT, state.history.getLastEpoch(), state.commitOffset);
-    queueRepeatedRecord(RecordType.MARKER, marker.epoch(), marker.offset());
+  private void appendMarker(EpochHistory.Marker marker) {
+    queueRecord(
+        marker.continuesTerm() ? RecordType.CONTINUING_MARKER : RecordType.MARKER,
+        marker.position().epoch(),
+        marker.position().offset());
     state.appendMarker(marker);
   }
 

@@ -31,7 +31,9 @@ public enum RecordType {
   /** The stream continues in the next file, which already exists. */
   END(10),
   /** A second copy of the frame at position {@code argument} of this file follows. */
-  REPEAT(11);
+  REPEAT(11),
+  /** Like {@link #MARKER}, for an epoch with the same head as the previous one. */
+  CONTINUING_MARKER(12);
 
   private static final RecordType[] TYPES = values();
 

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.StorageOptions;
@@ -47,7 +48,7 @@ public final class ProductionStateWriter {
     StorageOptions options = StorageOptions.DEFAULT;
     state.clients.setCacheBytes(options.clientCacheBytes());
     LogState log = state.openLog(LOG_ID);
-    log.appendMarker(new LogPosition(1, 0));
+    log.appendMarker(new EpochHistory.Marker(new LogPosition(1, 0), /* continuesTerm= */ false));
     log.commitTo(shape.countEntries());
     var streamFile = new DataFile(state.getFile(StoreFile.Kind.STREAM, state.streamNumber));
     for (int fileIndex = 0; fileIndex < shape.fileCount; fileIndex++) {

@@ -16,7 +16,7 @@ final class ReadersAgreeOnEntries extends Invariant {
   void checkReplicaCommit(ObservedNode node, LogStore replica, CommittedEntry entry) {
     long epoch = replica.getEpochHistory().getEpochAt(entry.offset());
     requireThat(
-        epoch == entry.batch().getEpoch(),
+        replica.getEpochHistory().containsBatch(entry.batch().getEpoch(), entry.offset()),
         "%s committed an entry of epoch=%d in place of %s",
         node,
         epoch,

@@ -70,10 +70,12 @@ class ExtensionScenarioTest extends Scenario {
     startChain(3);
     nodeC.destroyMachine();
     nodeD = cluster.addNode();
+    Network.Rule streamDelay = dropMessagesTo(nodeD, PeerMessage.FollowReply.class);
     waitUntil("D is a learner", () -> !getChain().learners().isEmpty());
     runFor(5);
     Network.Rule headDelay = dropMessagesTo(nodeA, PollReply.class);
     dropMessagesTo(nodeB, PollReply.class);
+    network.removeRule(streamDelay);
     waitForMembers(nodeA, nodeB, nodeD);
 
     appendEntries(10);
