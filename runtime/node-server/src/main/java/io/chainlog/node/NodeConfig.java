@@ -8,6 +8,7 @@ import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param host a placement label, or empty
  * @param rack a placement label, or empty
  * @param clientThreadCount the number of event loops for client sockets
+ * @param roundInterval the time between two polls of the client sockets under load
  * @param kafka null turns off the Kafka listener
  */
 public record NodeConfig(
@@ -34,10 +36,14 @@ public record NodeConfig(
     SecurityConfig security,
     int maxPayloadBytes,
     int clientThreadCount,
+    Duration roundInterval,
     @Nullable KafkaConfig kafka) {
 
   public static final int DEFAULT_MAX_PAYLOAD_BYTES = 1 << 20;
 
+  public static final Duration DEFAULT_ROUND_INTERVAL = Duration.ofMillis(2);
+
+  private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_CLIENT_THREAD_COUNT = 64;
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -53,6 +59,11 @@ public record NodeConfig(
         controllerAddresses.stream().map(HostPort::parseAddress).map(HostPort::toString).toList();
     checkRange("max payload bytes", maxPayloadBytes, EntryFormat.MAX_PAYLOAD_BYTES);
     checkRange("client thread count", clientThreadCount, MAX_CLIENT_THREAD_COUNT);
+    if (roundInterval.isNegative() || roundInterval.compareTo(MAX_ROUND_INTERVAL) > 0) {
+      throw new IllegalArgumentException(
+          "round interval must be 0 to %d ms, got %d ms"
+              .formatted(MAX_ROUND_INTERVAL.toMillis(), roundInterval.toMillis()));
+    }
     clientAddress.checkExposure(security);
     peerAddress.checkExposure(security);
     if (httpAddress != null) {

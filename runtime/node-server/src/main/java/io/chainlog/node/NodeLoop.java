@@ -8,6 +8,8 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread of the node: the core loop, which owns the replicas and the sockets to peers and
@@ -30,7 +32,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   /** Shared by all loops. Completes when they must stop: exceptionally after a failure. */
   private final CompletableFuture<Boolean> stopRequest;
 
-  private volatile boolean started;
+  private volatile @Nullable Thread thread;
 
   NodeLoop(String threadName, long intervalNanos, CompletableFuture<Boolean> stopRequest) {
     this.threadName = threadName;
@@ -41,11 +43,15 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   public void startLoop(Runnable flushOutput) {
-    started = true;
-    var thread = new FastThreadLocalThread(() -> runLoop(flushOutput), threadName);
+    thread = new FastThreadLocalThread(() -> runLoop(flushOutput), threadName);
     thread.setDaemon(true);
     loop.setOwningThread(thread);
     thread.start();
+  }
+
+  /** Ends a pause between two iterations. Any thread may call this. */
+  public void unparkThread() {
+    LockSupport.unpark(thread);
   }
 
   public EventLoop getEventLoop() {
@@ -74,7 +80,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   @Override
   public void close() {
     stopNode();
-    if (started) {
+    if (thread != null) {
       loop.terminationFuture().awaitUninterruptibly();
     }
   }

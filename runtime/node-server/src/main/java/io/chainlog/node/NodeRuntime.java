@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * What the network components of a node share.
  *
- * @param backgroundLoop accepts peers, and carries copies and admin requests
+ * @param backgroundLoop accepts and authenticates peers, and relays admin requests
+ * @param copyLoop carries the connections of copies
  * @param handshakeGroup accepts and authenticates clients
  * @param clusterId 0 until the node has joined a cluster
  * @param topicGeneration that of the chain table, for threads other than the core loop
@@ -23,4 +24,5 @@ public record NodeRuntime(
     NodeInstrumentation instrumentation,
     NodeLoop coreLoop,
     EventLoop backgroundLoop,
+    EventLoop copyLoop,
     EventLoopGroup handshakeGroup) {}

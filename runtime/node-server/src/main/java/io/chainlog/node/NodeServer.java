@@ -137,7 +137,7 @@ public final class NodeServer implements AutoCloseable {
             instrumentation.getStorageOptions(),
             random);
 
-    EventLoopGroup backgroundGroup = EventLoops.createGroup("background", 1);
+    EventLoopGroup backgroundGroup = EventLoops.createGroup("background", 2);
     resources.push(() -> backgroundGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
     List<NodeLoop> clientLoops =
         IntStream.range(0, config.clientThreadCount())
@@ -155,6 +155,7 @@ public final class NodeServer implements AutoCloseable {
             new Sockets(security),
             instrumentation,
             coreLoop,
+            backgroundGroup.next(),
             backgroundGroup.next(),
             handshakeGroup);
     var catalogFile = new DiskCatalogFile(config.dataDirectory());

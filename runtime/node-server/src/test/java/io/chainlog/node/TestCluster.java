@@ -96,6 +96,7 @@ final class TestCluster implements AutoCloseable {
             security.getConfig(),
             maxPayloadBytes,
             1,
+            NodeConfig.DEFAULT_ROUND_INTERVAL,
             /* kafka= */ null);
     configs.put(nodeId, config);
     servers.put(nodeId, NodeServer.startServer(config, instrumentation));

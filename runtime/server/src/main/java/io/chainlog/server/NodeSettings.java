@@ -65,6 +65,12 @@ public final class NodeSettings {
           "",
           "Accept a keyed Kafka record in a partition other than its key's.");
 
+  private static final Setting ROUND_INTERVAL =
+      new Setting(
+          "round-interval",
+          "DURATION",
+          "Time between polls of the client sockets under load; 0ms turns rounds off. Default: 2ms");
+
   private NodeSettings() {}
 
   /** Returns empty settings that accept a node's keys. */
@@ -90,7 +96,8 @@ public final class NodeSettings {
             KAFKA_ALLOW_NON_IDEMPOTENT,
             KAFKA_ALLOW_ANY_PARTITION,
             MAX_PAYLOAD,
-            CLIENT_THREADS),
+            CLIENT_THREADS,
+            ROUND_INTERVAL),
         "CHAINLOG_NODE_");
   }
 
@@ -119,6 +126,9 @@ public final class NodeSettings {
         settings
             .findValue(CLIENT_THREADS, Settings::parseInteger)
             .orElseGet(NodeConfig::getDefaultClientThreadCount),
+        settings
+            .findValue(ROUND_INTERVAL, Units::parseDuration)
+            .orElse(NodeConfig.DEFAULT_ROUND_INTERVAL),
         settings
             .findValue(KAFKA_ADDRESS, HostPort::parseAddress)
             .map(bind -> addresses.readAddress(KAFKA_ADDRESS, ADVERTISED_KAFKA_ADDRESS, bind))

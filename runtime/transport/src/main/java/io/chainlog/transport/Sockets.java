@@ -10,6 +10,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -82,6 +84,28 @@ public final class Sockets {
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .handler(createInitializer(security::addMemberClientTls, initializer))
         .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
+  }
+
+  /**
+   * Moves a connection to {@code loop}, and runs {@code action} there before its next read unless
+   * it has closed.
+   */
+  public static void moveChannel(Channel channel, EventLoop loop, Runnable action) {
+    ChannelPromise registration =
+        new DefaultChannelPromise(channel, loop)
+            .addListener(
+                result -> {
+                  if (result.isSuccess() && channel.isActive()) {
+                    action.run();
+                  }
+                });
+    var _ =
+        channel
+            .deregister()
+            .addListener(
+                _ -> {
+                  var _ = loop.register(registration);
+                });
   }
 
   private Channel bindListener(

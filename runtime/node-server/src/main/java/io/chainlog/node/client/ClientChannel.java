@@ -41,6 +41,8 @@ final class ClientChannel implements ClientConnection {
   /** The encoded responses since the last flush. */
   private @Nullable ByteBuf output;
 
+  private long pacerWindowNanos;
+
   /** Responses with entries, and those behind them, until {@link ReaderOutput} schedules them. */
   private final ArrayDeque<Response> deferredResponses = new ArrayDeque<>(0);
 
@@ -89,6 +91,10 @@ final class ClientChannel implements ClientConnection {
 
   ClientSession getSession() {
     return session;
+  }
+
+  void recordAppend() {
+    pacerWindowNanos = loop.getPacer().recordRequest(pacerWindowNanos);
   }
 
   Channel getChannel() {

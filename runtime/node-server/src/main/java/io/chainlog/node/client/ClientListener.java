@@ -8,11 +8,10 @@ import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.Sockets;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.DefaultChannelPromise;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.List;
@@ -39,13 +38,23 @@ public final class ClientListener {
     var dispatcher =
         new RequestDispatcher(runtime, core, () -> connectionCount.get() > connectionLimit / 4 * 3);
     var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());
+    var barrier = new RoundBarrier();
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
     loops =
         nodeLoops.stream()
             .map(
                 loop ->
                     new ClientLoop(
-                        runtime, loop, dispatcher, transitBudget, new InputBudget(inputBytes)))
+                        runtime,
+                        loop,
+                        dispatcher,
+                        transitBudget,
+                        new InputBudget(inputBytes),
+                        new RoundPacer(
+                            runtime.config().roundInterval().toNanos(),
+                            nodeLoops.size(),
+                            System.nanoTime()),
+                        barrier))
             .toList();
   }
 
@@ -96,23 +105,10 @@ public final class ClientListener {
 
   private void moveToLoop(
       Channel channel, ClientLoop loop, ClientSession session, Response.Welcome welcome) {
-    ChannelFutureListener addClient =
-        registration -> {
-          if (registration.isSuccess() && channel.isActive()) {
-            drainer.addClient(loop.addClient(channel, session, welcome));
-          }
-        };
-    var _ =
-        channel
-            .deregister()
-            .addListener(
-                _ -> {
-                  var _ =
-                      loop.getEventLoop()
-                          .register(
-                              new DefaultChannelPromise(channel, loop.getEventLoop())
-                                  .addListener(addClient));
-                });
+    Sockets.moveChannel(
+        channel,
+        loop.getEventLoop(),
+        () -> drainer.addClient(loop.addClient(channel, session, welcome)));
   }
 
   /** Counts on the accepting thread, which may run ahead of the client loops. */

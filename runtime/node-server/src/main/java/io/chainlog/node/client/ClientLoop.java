@@ -5,22 +5,15 @@ import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
-import io.chainlog.replication.AppendView;
 import io.chainlog.transport.InputBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +21,8 @@ import org.jspecify.annotations.Nullable;
  * iteration of this loop, and one chunk of responses for each iteration of the core.
  */
 final class ClientLoop {
-  /** With all chunks at the core, the loop blocks, which pushes back through TCP. */
-  private static final int CHUNK_COUNT = 16;
-
-  /** A large frame counts as several chunks, but two fit, so decoding overlaps the core's work. */
-  private static final int MAX_PERMITS_PER_CHUNK = CHUNK_COUNT / 2;
+  /** How long a round's requests wait for those of another loop. */
+  private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -40,12 +30,11 @@ final class ClientLoop {
   private final NodeLoop loop;
   private final RequestDispatcher dispatcher;
   private final TransitBudget transitBudget;
-  private final Semaphore chunkPermits = new Semaphore(CHUNK_COUNT);
-  private final Deque<RequestChunk> freeChunks = new ConcurrentLinkedDeque<>();
-  private final Queue<RequestChunk> submittedChunks = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger submittedCount = new AtomicInteger();
-  private final BlockingQueue<ResponseChunk> pendingResponses = new LinkedBlockingQueue<>();
-  private final List<ResponseChunk> drainedResponses = new ArrayList<>();
+  private final RequestHandoff requests;
+  private final RoundPacer pacer;
+  private final RoundBarrier.Participant barrier;
+  private final Queue<ResponseChunk> pendingResponses = new ConcurrentLinkedQueue<>();
+
   private final Runnable responseEncoder = this::encodeResponses;
   private final SessionChecker sessionChecker;
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
@@ -53,16 +42,14 @@ final class ClientLoop {
   private final InputBudget inputBudget;
   private final ReadQuantum readQuantum = new ReadQuantum();
   private final ReaderOutput readerOutput = new ReaderOutput();
-  private @Nullable RequestChunk requests;
   private int chunkCountSinceFlush;
 
-  /** The time of this iteration's first request, if {@code hasRequests}. */
-  private long firstRequestNanos;
+  /** When the present iteration began, or read its first request after an unbounded wait. */
+  private long pollNanos;
 
-  private boolean hasRequests;
+  private boolean hasPollTime;
 
   // Confined to the core loop.
-  private final AppendView appendView = new AppendView();
   private @Nullable ResponseChunk coreResponses;
 
   ClientLoop(
@@ -70,13 +57,18 @@ final class ClientLoop {
       NodeLoop loop,
       RequestDispatcher dispatcher,
       TransitBudget transitBudget,
-      InputBudget inputBudget) {
+      InputBudget inputBudget,
+      RoundPacer pacer,
+      RoundBarrier barrier) {
 
     this.coreLoop = runtime.coreLoop();
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.transitBudget = transitBudget;
     this.inputBudget = inputBudget;
+    this.pacer = pacer;
+    this.requests = new RequestHandoff(coreLoop, dispatcher);
+    this.barrier = barrier.addParticipant(requests::notifyCore);
     this.sessionChecker = new SessionChecker(runtime, loop);
   }
 
@@ -101,6 +93,7 @@ final class ClientLoop {
       coreResponses = null;
       pendingResponses.add(responses);
       loop.execute(responseEncoder);
+      loop.unparkThread();
     }
   }
 
@@ -140,20 +133,21 @@ final class ClientLoop {
 
   /** Returns a chunk that is empty or has room, which goes to the core after this iteration. */
   RequestChunk reserveChunk(int frameBytes) {
-    if (requests != null && !requests.hasCapacity(frameBytes)) {
-      submitRequests();
-      // One iteration reads all that the sockets hold, which can be a million requests.
-      if (++chunkCountSinceFlush >= CHUNK_COUNT) {
-        flushIteration();
+    startPoll();
+    if (!requests.hasCapacity(frameBytes)) {
+      requests.submitChunk();
+      requests.notifyCore();
+      // With thousands of backlogged connections, one iteration reads tens of megabytes.
+      if (++chunkCountSinceFlush >= RequestHandoff.CHUNK_COUNT) {
+        flushResponses();
       }
     }
-    if (requests == null) {
-      firstRequestNanos = hasRequests ? firstRequestNanos : System.nanoTime();
-      hasRequests = true;
-      requests = takeFreeChunk(frameBytes);
-    }
     loop.recordEntries(1, frameBytes);
-    return requests;
+    return requests.openChunk(frameBytes);
+  }
+
+  RoundPacer getPacer() {
+    return pacer;
   }
 
   void addDirtyChannel(ClientChannel client) {
@@ -182,50 +176,59 @@ final class ClientLoop {
    * bound.
    */
   private void encodeResponses() {
-    pendingResponses.drainTo(drainedResponses);
-    drainedResponses.forEach(ResponseChunk::encodeResponses);
-    drainedResponses.clear();
+    for (ResponseChunk chunk; (chunk = pendingResponses.poll()) != null; ) {
+      chunk.encodeResponses();
+    }
   }
 
   private void finishIteration() {
-    flushIteration();
-    readQuantum.finishIteration();
-    if (readerOutput.sendResponses(hasRequests ? System.nanoTime() - firstRequestNanos : 0)) {
-      // A pending task keeps the next iteration from waiting for a socket.
-      loop.execute(responseEncoder);
+    startPoll();
+    hasPollTime = false;
+    requests.submitChunk();
+    long nextPollNanos = pacer.computeNextPollNanos(pollNanos);
+    if (readQuantum.finishIteration() || nextPollNanos - System.nanoTime() <= 0) {
+      barrier.leaveRounds();
+      flushResponses();
+      if (readerOutput.sendResponses(System.nanoTime() - pollNanos)) {
+        skipNextWait();
+      }
+      return;
     }
-    hasRequests = false;
+    if (!barrier.finishPoll(pollNanos, nextPollNanos)) {
+      long nowNanos = System.nanoTime();
+      sendResponsesUntil(nowNanos + Math.min(nextPollNanos - nowNanos, BARRIER_TIMEOUT_NANOS));
+      requests.notifyCore();
+    }
+    sendResponsesUntil(nextPollNanos);
+    skipNextWait();
   }
 
-  private void flushIteration() {
+  private void startPoll() {
+    if (!hasPollTime) {
+      hasPollTime = true;
+      pollNanos = System.nanoTime();
+    }
+  }
+
+  /** A pending task keeps the next iteration from waiting for a socket. */
+  private void skipNextWait() {
+    loop.execute(responseEncoder);
+  }
+
+  /** Responses are not paced: the core's handoff unparks this thread. */
+  private void sendResponsesUntil(long deadlineNanos) {
+    do {
+      flushResponses();
+      if (!readerOutput.sendResponses(0)) {
+        LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+      }
+    } while (deadlineNanos - System.nanoTime() > 0);
+  }
+
+  private void flushResponses() {
     chunkCountSinceFlush = 0;
-    submitRequests();
     encodeResponses();
     flushChannels();
-  }
-
-  private void submitRequests() {
-    RequestChunk chunk = requests;
-    if (chunk != null) {
-      requests = null;
-      submittedChunks.add(chunk);
-      if (submittedCount.getAndIncrement() == 0) {
-        coreLoop.execute(this::dispatchNextChunk);
-      }
-    }
-  }
-
-  /** The core's queue holds one chunk at a time, so a backlog delays no timer and no sync. */
-  private void dispatchNextChunk() {
-    RequestChunk chunk = submittedChunks.remove();
-    int byteCount = chunk.getUsedBytes();
-    coreLoop.recordEntries(chunk.dispatchEvents(dispatcher, appendView), byteCount);
-    // The most recently used chunk is the one most likely to be in a CPU cache.
-    freeChunks.addFirst(chunk);
-    chunkPermits.release(countPermits(byteCount));
-    if (submittedCount.decrementAndGet() > 0) {
-      coreLoop.execute(this::dispatchNextChunk);
-    }
   }
 
   private void flushChannels() {
@@ -233,25 +236,6 @@ final class ClientLoop {
       dirtyChannels.get(index).flushOutput();
     }
     dirtyChannels.clear();
-  }
-
-  private RequestChunk takeFreeChunk(int frameBytes) {
-    try {
-      // A stopped core dispatches nothing, so the chunk needs no permit.
-      boolean acquired = false;
-      while (!acquired && !coreLoop.isStopped()) {
-        acquired = chunkPermits.tryAcquire(countPermits(frameBytes), 100, TimeUnit.MILLISECONDS);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-    return Objects.requireNonNullElseGet(freeChunks.pollFirst(), RequestChunk::new);
-  }
-
-  /** A frame that exceeds the capacity of a chunk is the only event in its chunk. */
-  private static int countPermits(int byteCount) {
-    return Math.clamp(
-        Math.ceilDiv(byteCount, RequestChunk.CAPACITY_BYTES), 1, MAX_PERMITS_PER_CHUNK);
   }
 
   private void closeStalledConnections() {

@@ -15,14 +15,16 @@ final class ReadQuantum extends DefaultMaxMessagesRecvByteBufAllocator {
   // A handshake thread also reads through this allocator. A race changes only a buffer's size.
   private int quantumBytes = MAX_READ_BYTES;
   private int fullReadCount;
+  private boolean reachedQuantum;
 
   ReadQuantum() {
     super(/* maxMessagesPerRead= */ 1);
   }
 
-  /** Returns whether any socket may have input left. */
+  /** Returns whether the quantum limited a read, so that the loop must not pause. */
   boolean finishIteration() {
-    boolean hasBacklog = fullReadCount > 0;
+    boolean hasBacklog = reachedQuantum;
+    reachedQuantum = false;
     quantumBytes =
         Math.clamp(ITERATION_BYTES / Math.max(1, fullReadCount), MIN_READ_BYTES, MAX_READ_BYTES);
     fullReadCount = 0;
@@ -44,6 +46,7 @@ final class ReadQuantum extends DefaultMaxMessagesRecvByteBufAllocator {
         super.lastBytesRead(byteCount);
         if (byteCount == attemptedBytesRead()) {
           fullReadCount++;
+          reachedQuantum |= byteCount >= quantumBytes;
           expectedBytes = Math.min(4 * byteCount, MAX_READ_BYTES);
         } else if (byteCount < expectedBytes / 4) {
           expectedBytes = Math.max(expectedBytes / 2, MIN_READ_BYTES);

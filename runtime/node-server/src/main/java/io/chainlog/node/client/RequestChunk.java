@@ -51,6 +51,7 @@ final class RequestChunk {
 
   /** Adds the frame of the last {@link #copyFrame} as an append. */
   void addAppend(ClientChannel channel, int frameBytes) {
+    channel.recordAppend();
     channels[eventCount] = channel;
     frameIndexes[eventCount++] = usedBytes;
     usedBytes += frameBytes;

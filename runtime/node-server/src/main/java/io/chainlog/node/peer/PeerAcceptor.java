@@ -10,6 +10,7 @@ import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
+import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -26,8 +27,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * The incoming connections from other nodes. Handshakes and copies are decoded on the background
- * loop; a replication connection moves to the core loop before its handshake is answered.
+ * The incoming connections from other nodes. Handshakes are decoded on the background loop, and
+ * answered after the connection has moved to the core loop or the copy loop.
  */
 public final class PeerAcceptor {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
@@ -107,9 +108,18 @@ public final class PeerAcceptor {
     } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
       holdConnection(channel, LivenessLink.PURPOSES.indexOf(handshake.purpose()));
     } else if (handshake.purpose() == Purpose.COPY) {
-      acceptConnection(channel, handshake.sender(), coreLoop);
+      Sockets.moveChannel(
+          channel,
+          runtime.copyLoop(),
+          () -> acceptConnection(channel, handshake.sender(), coreLoop));
     } else {
-      var _ = channel.deregister().addListener(_ -> moveToCoreLoop(channel, handshake.sender()));
+      Sockets.moveChannel(
+          channel,
+          coreLoop.getEventLoop(),
+          () -> {
+            trackConnection(channel, handshake.sender());
+            acceptConnection(channel, handshake.sender(), coreLoop::runGuarded);
+          });
     }
   }
 
@@ -129,18 +139,6 @@ public final class PeerAcceptor {
                         .execute(() -> HOLDERS.get(holderIndex).adoptSocket(channel));
                   }
                 });
-  }
-
-  private void moveToCoreLoop(Channel channel, NodeIdentity sender) {
-    ChannelFuture registered = coreLoop.getEventLoop().register(channel);
-    var _ =
-        registered.addListener(
-            _ -> {
-              if (registered.isSuccess()) {
-                trackConnection(channel, sender);
-                acceptConnection(channel, sender, coreLoop::runGuarded);
-              }
-            });
   }
 
   private void trackConnection(Channel channel, NodeIdentity sender) {

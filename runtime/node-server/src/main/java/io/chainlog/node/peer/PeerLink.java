@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The messages for one process: copies on the background loop, or all others on the core loop. */
+/** The messages for one process: copies on the copy loop, or all others on the core loop. */
 final class PeerLink extends OutboundLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final long HARD_LIMIT_BYTES = 32 << 20;
@@ -41,7 +41,7 @@ final class PeerLink extends OutboundLink {
       Consumer<NodeIdentity> disconnectHandler) {
     super(
         runtime.sockets(),
-        copy ? runtime.backgroundLoop() : runtime.coreLoop().getEventLoop(),
+        copy ? runtime.copyLoop() : runtime.coreLoop().getEventLoop(),
         runtime.backgroundLoop(),
         HostPort.parseAddress(target.peerAddress()));
     this.runtime = runtime;

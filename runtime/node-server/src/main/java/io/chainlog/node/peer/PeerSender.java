@@ -22,7 +22,7 @@ public final class PeerSender {
 
   private final List<PeerLink> dirtyLinks = new ArrayList<>();
 
-  /** Confined to the background loop. */
+  /** Confined to the copy loop. */
   private final Map<NodeIdentity, PeerLink> copyLinks = new HashMap<>();
 
   public PeerSender(NodeRuntime runtime, Consumer<NodeIdentity> disconnectHandler) {
@@ -33,7 +33,7 @@ public final class PeerSender {
 
   public void sendMessage(NodeDescriptor target, PeerMessage message) {
     if (message instanceof PeerMessage.CopyMessage) {
-      runtime.backgroundLoop().execute(() -> sendCopyMessage(target, message));
+      runtime.copyLoop().execute(() -> sendCopyMessage(target, message));
       return;
     }
     PeerLink link = getLink(target);

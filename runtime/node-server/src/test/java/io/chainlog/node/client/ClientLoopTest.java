@@ -44,11 +44,13 @@ class ClientLoopTest {
   private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
       new ClientLoop(
-          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null, null),
+          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null, null, null),
           nodeLoop,
           null,
           transitBudget,
-          new InputBudget(1));
+          new InputBudget(1),
+          new RoundPacer(0, 1, 0),
+          new RoundBarrier());
   private final SocketChannel channel = EventLoops.createSocketChannel();
   private final ClientChannel client = new ClientChannel(channel, loop, SESSION);
   private Socket socket;

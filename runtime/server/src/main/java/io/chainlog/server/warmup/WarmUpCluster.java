@@ -86,6 +86,7 @@ final class WarmUpCluster implements AutoCloseable {
             securityConfig,
             NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
             /* clientThreadCount= */ 1,
+            NodeConfig.DEFAULT_ROUND_INTERVAL,
             /* kafka= */ null);
     servers.add(NodeServer.startServer(config, IN_MEMORY));
     clientAddresses.add(clientAddress.advertised().toString());
