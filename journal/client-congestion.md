@@ -30,7 +30,7 @@ each, on a shared machine. The client's time includes its JVM's start and nine h
 | 600 ms | 200 | 29 events in 127 s | 42 s | 10 | 246 kB | 34 s |
 | 1,000 ms | 800 | No handshake completes | 154 s | 18 | 913 kB | 127 s |
 
-That is 73 and 74% of the link over the whole run. The changes were not measured separately.
+That is 73 and 74% of the link over the whole run. With the disk queue's window per log, the second row took 149 s for 939 kB, or 79%. The changes were not measured separately.
 
 ## Wrong guesses
 

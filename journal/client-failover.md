@@ -56,3 +56,26 @@ split between client and servers. It had no violation.
 | Head killed | 354 ms | 690 |
 | Head paused | 180 ms | 638 |
 | Head stopped | 217 ms | 75 |
+
+## Long polls and standby connections replace the polls
+
+The polls above looked cheap only because the benchmark's clients shared a runtime. With one for each of 2,000 devices, a head that was
+unreachable for 200 ms caused 26,431 polls and 7,958 connection attempts, and with TLS a head crash took about 1.5 s on real machines.
+A client now holds a long poll at the head and at two followers. Forwarding appends through followers was not built.
+
+| Version | Setup, with TLS and 6,000 appends/s, three runs | Head crashes | Head is frozen |
+| --- | --- | --- | --- |
+| 1.0.0 | Real machines, 2,000 clients | 1,442 to 1,540 ms | 1,036 to 1,507 ms |
+| Head and successor, all answered at once, with the new failure detector | The same workload on other machines | 113 to 160 ms | 130 to 164 ms |
+| The same client, commit `f34a8c3` | One quiet 32-core machine, 5,000 clients | 126, 130, 132 ms | 137, 133, 133 ms |
+
+Three changes followed, in commits `fe43953` to `3fb851e`. Their gains are shown only in simulated time.
+
+- **Most answers are not urgent.** In a trace on a loaded machine, 5,000 answers took over 50 ms and the first acknowledgements waited behind them,
+  although only 376 appends were resent. A client with a late append now reports it and is answered first, and the rest are paced.
+- **One standby is too few.** On real machines at 21,000 appends/s, a head that froze 3 s after a handover cost 2.4 and 2.6 s, against 0.4 s without
+  the handover: many clients had not yet connected to the new successor. Connecting sooner would add handshakes to the backlog, so the client connects to
+  both followers beforehand, at the price of a third descriptor.
+- **A lost connection is not a failed node.** The first version treated it so, and a late client in a reconnection storm connected to every member.
+
+Answering a change of the successor at once would put thousands of writes on the head just as it recovers from a stalled middle, so that was paced from the start.

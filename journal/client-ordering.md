@@ -51,3 +51,18 @@ The worst gap was the repetition, because the store read and scanned a whole bat
 Two gaps remain, and neither was profiled to the end. The head looks up one client's old or shuffled ids one at a time,
 with a thread switch for each once the hints are on disk, which is the likely limit of the second and last rows.
 Replay stays near the 200 MB/s at which `BulkPacer` starts.
+
+## A failure ends the appends behind it
+
+In 1.0.0 each append had its own deadline, so after an outage the younger ones committed and the repeated older ones followed them. Appends
+now fail only as a suffix of their stream. The hard part is an append that has not reached the stream: it may be blocked on the buffer, or queued for the event loop.
+
+| Option | Verdict |
+| --- | --- |
+| Fail the stream until the application resets it | Simplest, but programs for 1.0.0 never reset it. |
+| Fail what was submitted before the callback started | A thread that appends under a lock, which the callback needs to record the failure, still passes it. |
+| Fail what was submitted before the callback returned | A thread that `join` has just woken has its retry refused at random. |
+| A future counts as seen when it is done; a callback when it returns, except for its own appends | Chosen: `StreamFailure`. |
+
+A final refusal is reported only when the attempts behind it have been answered. They then end as refused instead of unknown, and all results arrive
+in order, so callbacks that repeat their own append keep the order.
