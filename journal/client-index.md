@@ -33,3 +33,23 @@ because the runs are mirrored. No exact representation of sparse ids avoids that
   the holders answer lookups until the rest has arrived.
 - A free range was cached from the id after the client's latest. When that id was the one just found committed, it became "free". The
   random test of id kinds and the store's model test both found it on their first run.
+- The first version took about 490 ns for a check and a commit where 1.0.0 took 380. A shorter path for the highest id, and hints that
+  enter their table 64 at a time so that their cache misses overlap, gained 190 ns together; they were not measured apart.
+- Checkpoints were assumed to keep up with new clients. At 500,000 new ids a second the heap reached 162 MiB against a budget of 48.
+  Queries now wait while the cache is a quarter over its limit.
+- A head's cache miss on a stalled disk held its append before any write, so no detector saw a late sync. The simulator found it.
+  A lookup that the own disk does not answer now goes to the other holders.
+- Hint space under retention: limiting stale hints and each merge's size still peaked at 29 bytes an entry, because consecutive
+  merges keep their inputs until a checkpoint. Those bytes now count against the limit too: 24.
+
+## Results
+
+`ClientIndexBenchmark` and `ScaleBenchmark`, the store alone, on a shared 32-core machine at a load average of about 35.
+
+| | 1.0.0 | Index |
+| --- | --- | --- |
+| Check and commit of the next id, 20,000 clients, four alternating runs | 363 to 485 ns | 259 to 404 ns |
+| The same with gaps of 64 | 322 to 556 ns | 301 to 426 ns |
+| Live heap with a new client id for each entry, every 5 million up to 35 million, `-Xmx512m` | not run | 29 to 45 MiB |
+| Rate of those new client ids | not run | 39,000 to 74,000/s |
+| Shuffled new ids, 300 million entries, index evicted every 50 ms | not run | 11,000 to 15,000/s |

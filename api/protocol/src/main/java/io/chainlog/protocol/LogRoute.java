@@ -6,8 +6,8 @@ import java.util.List;
  * Where a log is served. A route with a higher epoch replaces one with a lower epoch.
  *
  * @param logId the cluster-wide id that requests use; never reused within a topic generation
- * @param addresses client addresses ({@code host:port}) of the serving members, head first; empty
- *     while the log recovers
+ * @param addresses client addresses ({@code host:port}) of the head, the second member and the
+ *     other serving members; empty while the log recovers
  */
 public record LogRoute(int logId, long epoch, List<String> addresses) {
   /**

@@ -119,7 +119,8 @@ public final class ChainTable {
     var addresses = new ArrayList<String>();
     for (ChainMember member : chain.members()) {
       NodeDescriptor node = nodes.get(member.identity().nodeId());
-      if (node != null && (addresses.isEmpty() || member.state() == ChainMember.State.SERVING)) {
+      // The second member may succeed the head while it is still copying, so clients must know it.
+      if (node != null && (addresses.size() < 2 || member.state() == ChainMember.State.SERVING)) {
         addresses.add(node.clientAddress());
       }
     }

@@ -88,7 +88,10 @@ final class HintMerger {
       long rowCount = inputs.stream().mapToLong(liveRowCounts).sum();
       // The excess lets small merges run beside one of the largest size.
       if (duplicatedRowCount > 0 && duplicatedRowCount + rowCount > maxRowCount + maxRowCount / 8) {
-        if (!retiredRowCounts.isEmpty()) { checkpoints.requestCheckpoint(CheckpointRequests.Priority.SOON); }continue;
+        if (!retiredRowCounts.isEmpty()) {
+          checkpoints.requestCheckpoint(CheckpointRequests.Priority.SOON);
+        }
+        continue;
       }
       // A merge that frees a full disk may use half of the reserve. Compaction needs the rest.
       long reserveBytes = freesSpace ? runtime.options().reservedDiskBytes() / 2 : 0;
