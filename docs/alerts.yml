@@ -19,6 +19,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The controller leader has stopped deciding, because a node knows a newer state."
+      - alert: ChainlogClusterWarning
+        expr: max(chainlog_cluster_warnings) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller is down, a clock is skewed or retention is suspended; see `chainlog cluster status`."
       - alert: ChainlogDiskFull
         expr: chainlog_node_disk_full == 1
         labels: {severity: critical}

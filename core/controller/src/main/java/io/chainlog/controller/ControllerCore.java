@@ -7,6 +7,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.admin.RequestCounts;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;

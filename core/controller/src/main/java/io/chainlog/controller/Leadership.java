@@ -11,12 +11,14 @@ import io.chainlog.controller.admin.AdminHistory;
 import io.chainlog.controller.admin.AdminOutcome;
 import io.chainlog.controller.admin.AdminPlanner;
 import io.chainlog.controller.admin.HaltOperations;
+import io.chainlog.controller.admin.MaintenanceOperations;
 import io.chainlog.controller.admin.RequestCounts;
 import io.chainlog.controller.admin.StaleStateGuard;
 import io.chainlog.controller.admin.StatusBuilder;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.NodeRegistry;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.session.PublishedState;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterSettings;
@@ -226,7 +228,7 @@ final class Leadership {
                             getReconciler().getObserver(),
                             environment::generateRandomLong,
                             nowMs)
-                        .planRequest(request));
+                        .planRequest(request, timeMs));
   }
 
   /** Follows the application of a command, which has put {@code changes} into effect. */
@@ -310,6 +312,9 @@ final class Leadership {
       published.publishClock(clock.getEstimate());
       reconciler.handleTick(nowMs);
       submitIfIdle(guard.isHalted() ? guard.planChanges(nowMs) : planSettings(), nowMs);
+      if (clock.getEstimate().hostCount() > 0) {
+        submitIfIdle(MaintenanceOperations.planExpiries(state, clock.getTimeMs(nowMs)), nowMs);
+      }
       decideNext(nowMs);
     }
     submitter.handleTick(nowMs);

@@ -8,6 +8,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.state.Snapshot;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.MalformedDataException;

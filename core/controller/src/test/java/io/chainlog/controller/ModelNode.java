@@ -19,6 +19,7 @@ import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.controller.session.PollConnection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -37,6 +37,7 @@ public final class NodeCore {
   private final NodeDescriptor descriptor;
   private final NodeStore store;
   private final CatalogKeeper catalogKeeper;
+  private final RejoinTracker rejoinTracker;
   private final Scheduler scheduler;
   private final NodeEnvironment environment;
   private final ControllerPoller poller;
@@ -71,6 +72,14 @@ public final class NodeCore {
         new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
     this.context = new NodeContext(descriptor.identity(), store, scheduler, environment, poller);
     this.flushQueue = new FlushQueue(scheduler);
+    this.rejoinTracker =
+        new RejoinTracker(
+            descriptor.identity(),
+            getTable(),
+            store.getLogs().stream()
+                .filter(log -> log.getMissingRanges().isEmpty())
+                .map(LogStore::getLogId)
+                .toList());
     this.tableBarrier = new TableBarrier(scheduler, poller);
     this.router = new RequestRouter(context, tableBarrier, replicas::get);
   }
@@ -211,6 +220,18 @@ public final class NodeCore {
     return getTable().getVersion() > 0 && poller.hasMajorityContact() && !stopping;
   }
 
+  /** Returns why an orchestrator must not stop the next node yet, or empty. */
+  public String findWaitReason() {
+    if (!isReady()) {
+      return "the node is stopping, or has no contact with a majority of the controllers";
+    }
+    List<Integer> logIds = rejoinTracker.listAwaitedLogIds();
+    return logIds.isEmpty()
+        ? ""
+        : "%d replicas do not serve again yet, such as that of logId=%d"
+            .formatted(logIds.size(), logIds.getFirst());
+  }
+
   /** Returns whether this node holds the head's lease of a log at this instant. */
   public boolean isActingHead(int logId) {
     Replica replica = replicas.get(logId);
@@ -323,6 +344,7 @@ public final class NodeCore {
     }
     if (getTable().applyUpdate(update)) {
       catalogKeeper.recordUpdate(update);
+      rejoinTracker.handleTableUpdate();
       if (update.catalog() != null) {
         deleteReplicasOfDeletedTopics();
       }

@@ -65,6 +65,19 @@ public record TopicDescriptor(
         keyHash);
   }
 
+  public TopicDescriptor withChainLength(int length, int minLength) {
+    return new TopicDescriptor(
+        name,
+        topicId,
+        logIds,
+        length,
+        minLength,
+        retentionBytes,
+        retentionMs,
+        ageLimitSuspended,
+        keyHash);
+  }
+
   public TopicDescriptor withKeyHash(KeyHashType value) {
     return new TopicDescriptor(
         name,

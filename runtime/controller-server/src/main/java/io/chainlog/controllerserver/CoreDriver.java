@@ -7,7 +7,7 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.ControllerCore;
 import io.chainlog.controller.ControllerEnvironment;
-import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.controllerserver.raft.RaftReplica;

@@ -9,7 +9,7 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.cluster.control.PollDeltas;
-import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.session.PollResponder;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;

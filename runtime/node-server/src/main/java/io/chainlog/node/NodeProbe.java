@@ -25,12 +25,7 @@ final class NodeProbe implements ProcessProbe {
 
   @Override
   public CompletableFuture<String> findWaitReason() {
-    return CompletableFuture.supplyAsync(
-        () ->
-            driver.getCore().isReady()
-                ? ""
-                : "the node is stopping, or has no contact with a majority of the controllers",
-        coreThread);
+    return CompletableFuture.supplyAsync(driver.getCore()::findWaitReason, coreThread);
   }
 
   @Override
@@ -41,7 +36,7 @@ final class NodeProbe implements ProcessProbe {
   private MetricSet readMetrics() {
     NodeCore core = driver.getCore();
     var metrics = new MetricSet();
-    metrics.addFlag("node_ready", "Whether /ready succeeds.", core.isReady());
+    metrics.addFlag("node_ready", "Whether /ready succeeds.", core.findWaitReason().isEmpty());
     metrics.addGauge(
         "node_table_version", "Version of the node's chain table.", core.getTable().getVersion());
     metrics.addGauge(

@@ -75,6 +75,9 @@ public final class Simulation {
     workload.startLoad();
     loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(400)));
     runFaultPhase(loop, faults);
+    if (loop.drawChance(0.1)) {
+      restoreControllers(cluster, operator);
+    }
     if (loop.drawChance(0.02)) {
       workload.stopLoad();
       loop.runFor(loop.drawLogUniform(WARM_UP_NANOS, MAX_QUIET_NANOS));
@@ -96,6 +99,28 @@ public final class Simulation {
           () -> "a node is not ready");
       checkAvailability(cluster, operator, workload);
     }
+  }
+
+  /** Gives the controllers an old or empty log under load, and restarts some nodes meanwhile. */
+  private static void restoreControllers(SimulatedCluster cluster, Operator operator) {
+    EventLoop loop = cluster.getLoop();
+    new RecoveryCheck(cluster, operator).waitUntilChainsAreWhole();
+    loop.writeTrace(() -> "FAULT restore of the controllers");
+    operator.setAdoptsNodeState(true);
+    cluster
+        .getConsensus()
+        .restoreLog(
+            loop.drawChance(0.3)
+                ? 0
+                : loop.getRandom().nextInt(cluster.getConsensus().getCommandCount() + 1));
+    double restartProbability = loop.getRandom().nextInt(3) / 2.0;
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (loop.drawChance(restartProbability)) {
+        node.losePower();
+        loop.schedule(EventLoop.convertMillis(loop.drawLogUniform(1, 4_000)), node::startProcess);
+      }
+    }
+    loop.runFor(EventLoop.convertMillis(5_000));
   }
 
   /** Requires acknowledgements and deliveries on every log while one member stays faulty. */

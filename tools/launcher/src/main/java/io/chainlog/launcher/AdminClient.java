@@ -16,6 +16,9 @@ import java.util.concurrent.locks.LockSupport;
 public final class AdminClient {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
+  /** A timeout of zero means one attempt, which still needs time to arrive. */
+  private static final long SINGLE_ATTEMPT_DEADLINE_MS = 2000;
+
   private final ChainlogClient client;
   private final Duration timeout;
 
@@ -52,7 +55,7 @@ public final class AdminClient {
         new AdminCondition(
             new SecureRandom().nextLong(1, 1L << 53),
             base.revision(),
-            base.timeMs() + timeout.toMillis());
+            base.timeMs() + (timeout.isZero() ? SINGLE_ATTEMPT_DEADLINE_MS : timeout.toMillis()));
     return sendJson(AdminJson.encodeRequest(request, condition), AdminResponse.Result.class);
   }
 

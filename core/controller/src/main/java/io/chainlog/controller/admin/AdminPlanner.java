@@ -33,15 +33,15 @@ public final class AdminPlanner {
     this.nowMs = nowMs;
   }
 
-  public AdminOutcome planRequest(AdminRequest request) {
+  public AdminOutcome planRequest(AdminRequest request, long clusterTimeMs) {
     try {
-      return dispatchRequest(request);
+      return dispatchRequest(request, clusterTimeMs);
     } catch (AdminException exception) {
       return AdminOutcome.createAnswer(exception.toResponse());
     }
   }
 
-  private AdminOutcome dispatchRequest(AdminRequest request) {
+  private AdminOutcome dispatchRequest(AdminRequest request, long clusterTimeMs) {
     Placement placement = observer.createPlacement(nowMs);
     return switch (request) {
       case AdminRequest.ListTopics _ ->
@@ -78,7 +78,13 @@ public final class AdminPlanner {
       case AdminRequest.UndrainNode undrain -> selectNode(undrain.node()).undrainNode();
       case AdminRequest.RemoveNode remove -> selectNode(remove.node()).removeNode(remove.preview());
       case AdminRequest.DeclareNodeLost lost -> selectNode(lost.node()).declareLost(lost.preview());
-      case AdminRequest.CheckSafeToStop check -> selectNode(check.node()).checkSafeToStop();
+      case AdminRequest.CheckSafeToStop check -> viewMaintenance().checkSafeToStop(check.node());
+      case AdminRequest.BeginMaintenance begin ->
+          viewMaintenance().beginMaintenance(begin, clusterTimeMs);
+      case AdminRequest.EndMaintenance end -> viewMaintenance().endMaintenance(end);
+      case AdminRequest.SetChainLength set ->
+          TopicOperations.setChainLength(
+              set, getTopic(set.topic()), viewLogs(set.topic()), placement);
       case AdminRequest.Rebalance rebalance -> rebalanceReplicas(rebalance.preview(), placement);
       case AdminRequest.AdoptNodeState _ ->
           throw AdminException.rejectState("no node knows more than the controllers");
@@ -143,6 +149,10 @@ public final class AdminPlanner {
           "topic '%s' has logs 0 to %d, not log %d".formatted(topicName, logIds.size() - 1, index));
     }
     return observer.viewChain(logIds.get(index), nowMs);
+  }
+
+  private MaintenanceOperations viewMaintenance() {
+    return new MaintenanceOperations(observer.viewNodes(nowMs), observer.viewChains(nowMs));
   }
 
   private NodeOperations selectNode(String nodeId) {

@@ -1,7 +1,5 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
@@ -95,30 +93,6 @@ final class NodeOperations {
               .formatted(name));
     }
     return AdminOutcome.createResult(preview, List.of(planLoss(node)), effects);
-  }
-
-  AdminOutcome checkSafeToStop() {
-    var reasons = new ArrayList<String>();
-    for (ChainView view : views) {
-      long otherCount =
-          new ChainHealth(view)
-              .getWorkingMembers().stream()
-                  .filter(member -> !member.getId().equals(node.getId()))
-                  .filter(
-                      member ->
-                          member.node().isUsable()
-                              && view.isServing(member)
-                              && member.holdsWholeLog())
-                  .count();
-      if (!view.log().isActive()) {
-        reasons.add("Log %s has no active epoch.".formatted(view.log().formatName()));
-      } else if (isNeeded(view, node) && otherCount < view.topic().minChainLength()) {
-        reasons.add(
-            "Log %s would have %d serving members, and min_chain_length is %d."
-                .formatted(view.log().formatName(), otherCount, view.topic().minChainLength()));
-      }
-    }
-    return AdminOutcome.createAnswer(new AdminResponse.StopSafety(reasons.isEmpty(), reasons));
   }
 
   private List<String> listLogs(Predicate<ChainView> condition) {

@@ -147,6 +147,9 @@ public final class StatusBuilder {
     if (node.isStopping()) {
       return NodeStatus.State.STOPPING;
     }
+    if (node.isInMaintenance()) {
+      return NodeStatus.State.MAINTENANCE;
+    }
     if (node.node().draining()) {
       return views.stream().anyMatch(view -> NodeOperations.isNeeded(view, node))
           ? NodeStatus.State.DRAINING

@@ -58,12 +58,7 @@ final class TopicOperations {
       throw AdminException.rejectState(
           "a cluster has at most %d logs, and this one has %d".formatted(MAX_LOGS, logCount));
     }
-    long nodeCount = placement.getNodes().stream().filter(NodeView::isAvailable).count();
-    if (nodeCount < request.chainLength()) {
-      throw AdminException.rejectState(
-          "chain_length is %d, but only %d nodes are up"
-              .formatted(request.chainLength(), nodeCount));
-    }
+    checkNodeCount(request.chainLength(), placement);
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutTopic(topic));
     long firstEpoch = state.getSettings().restore().baseEpoch() + 1;
@@ -84,6 +79,48 @@ final class TopicOperations {
         request.preview(), new Change.PutTopic(next), formatTopic(next));
   }
 
+  static AdminOutcome setChainLength(
+      AdminRequest.SetChainLength request,
+      TopicDescriptor topic,
+      List<ChainView> views,
+      Placement placement) {
+    AdminException.checkRange("chain_length", request.chainLength(), 1, MAX_CHAIN_LENGTH);
+    AdminException.checkRange(
+        "min_chain_length", request.minChainLength(), 1, request.chainLength());
+    int addedCount = request.chainLength() - topic.chainLength();
+    if (addedCount > 0) {
+      checkNodeCount(request.chainLength(), placement);
+    }
+    for (ChainView view : views) {
+      if (request.minChainLength() > Math.max(topic.minChainLength(), view.countLiveMembers())) {
+        throw AdminException.rejectState(
+            "log %s has %d members; raise min_chain_length to %d once it has as many"
+                .formatted(
+                    view.log().formatName(), view.countLiveMembers(), request.minChainLength()));
+      }
+    }
+    TopicDescriptor next = topic.withChainLength(request.chainLength(), request.minChainLength());
+    long byteCount = Math.abs(addedCount) * views.stream().mapToLong(ChainView::getLogBytes).sum();
+    return AdminOutcome.createResult(
+        request.preview(),
+        List.of(new Change.PutTopic(next)),
+        List.of(
+            formatTopic(next),
+            "%d replicas with %d bytes are %s."
+                .formatted(
+                    Math.abs(addedCount) * views.size(),
+                    byteCount,
+                    addedCount < 0 ? "deleted" : "added")));
+  }
+
+  private static void checkNodeCount(int chainLength, Placement placement) {
+    long nodeCount = placement.getNodes().stream().filter(NodeView::isAvailable).count();
+    if (nodeCount < chainLength) {
+      throw AdminException.rejectState(
+          "chain_length is %d, but only %d nodes are up".formatted(chainLength, nodeCount));
+    }
+  }
+
   static AdminOutcome deleteTopic(TopicDescriptor topic, List<ChainView> views, boolean preview) {
     long entryCount =
         views.stream()
@@ -102,7 +139,7 @@ final class TopicOperations {
                     topic.chainLength()),
             topic.name().equals(TopicNames.CHECKPOINTS)
                 ? "Every reader of every topic loses its checkpoint."
-                : "Its clients, disk queues and checkpoints fail, and none attaches to a new topic of that name."));
+                : "Its running clients fail, and its checkpoints apply to no new topic of that name."));
   }
 
   private static void validateRequest(AdminRequest.CreateTopic request) {

@@ -72,6 +72,7 @@ final class LearnerPlanner {
         break;
       }
       chosen.add(candidate);
+
       placement.recordReplica(view, candidate.node());
     }
     return chosen;
@@ -85,7 +86,7 @@ final class LearnerPlanner {
         learners.stream().filter(learner -> !view.isStalledLearner(learner)).count();
     boolean isRequiredToCommit =
         health.countLastingMembers() + joiningCount < view.topic().minChainLength();
-    boolean allowsSpare = isRequiredToCommit || isSpareDue();
+    boolean allowsSpare = isRequiredToCommit || (isSpareDue() && hasUnreservedVacancy(learners));
     boolean isPlanned = !isUrgent && health.countLastingMembers() >= view.topic().chainLength();
     List<ReplicaView> candidates =
         (allowsSpare ? placement.listCandidates(view) : view.replicas().values().stream())
@@ -139,6 +140,23 @@ final class LearnerPlanner {
     return placement.getSpace().fitsCopy(view, replica);
   }
 
+  /** Returns whether more members are missing than will return from maintenance. */
+  private boolean hasUnreservedVacancy(List<ReplicaView> learners) {
+    long reservedCount =
+        view.replicas().values().stream()
+            .filter(holder -> holder.node().isInMaintenanceFor(view.getChain().logId()))
+            .filter(
+                holder ->
+                    health.getStayingMembers().stream()
+                        .noneMatch(member -> member.getId().equals(holder.getId())))
+            .count();
+    long otherLearnerCount =
+        learners.stream()
+            .filter(learner -> !learner.node().isInMaintenance() && !view.isStalledLearner(learner))
+            .count();
+    return reservedCount == 0 || health.countMissingMembers() > reservedCount + otherLearnerCount;
+  }
+
   private boolean acceptsPlannedCopy(NodeView node) {
     ReplicaMove move = view.log().move();
     return node.acceptsPlannedRole()
@@ -177,7 +195,7 @@ final class LearnerPlanner {
     NodeView node = replica.node();
     return node.isLive()
         && canRemainLearner(replica)
-        && (isUrgent || node.isAvailable())
+        && (isUrgent || node.isAvailable() || node.isInMaintenanceFor(view.getChain().logId()))
         && !view.isMember(replica)
         && learners.stream().noneMatch(learner -> learner.getId().equals(replica.getId()));
   }

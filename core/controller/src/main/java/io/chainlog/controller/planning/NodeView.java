@@ -79,9 +79,22 @@ public record NodeView(
     return isLive() && !isStopping();
   }
 
+  public boolean isInMaintenance() {
+    return node.maintenance() != null;
+  }
+
+  /** Returns whether the log keeps the node's position vacant while it is stopped. */
+  public boolean isInMaintenanceFor(int logId) {
+    return node.maintenance() != null && node.maintenance().logIds().contains(logId);
+  }
+
   /** Returns whether it is fit for a new role. */
   public boolean isAvailable() {
-    return isUsable() && !isDiskFull() && !node.draining() && !health.inBackoff();
+    return isUsable()
+        && !isDiskFull()
+        && !node.draining()
+        && !isInMaintenance()
+        && !health.inBackoff();
   }
 
   /** Returns whether it is fit for a role that no repair depends on. */

@@ -5,7 +5,6 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.controller.PollConnection;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;

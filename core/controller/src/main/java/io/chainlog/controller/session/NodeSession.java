@@ -4,7 +4,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
-import io.chainlog.controller.PollConnection;
 import io.chainlog.controller.planning.Timeouts;
 import java.util.LinkedHashMap;
 import java.util.Map;

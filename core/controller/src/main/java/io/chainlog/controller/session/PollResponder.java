@@ -4,7 +4,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableUpdate;
-import io.chainlog.controller.PollConnection;
 import io.chainlog.controller.state.TableSnapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A registered node.
@@ -19,7 +20,8 @@ public record NodeRecord(
     boolean draining,
     Presence presence,
     List<Long> retiredIncarnations,
-    @JsonProperty(defaultValue = "false") boolean addressUnverified) {
+    @JsonProperty(defaultValue = "false") boolean addressUnverified,
+    @JsonProperty(defaultValue = "null") @Nullable Maintenance maintenance) {
   private static final int MAX_RETIRED_INCARNATIONS = 16;
 
   /** What an operator has declared about the node's disk. */
@@ -32,7 +34,7 @@ public record NodeRecord(
   }
 
   public static NodeRecord createNode(NodeDescriptor descriptor) {
-    return new NodeRecord(descriptor, false, Presence.EXPECTED, List.of(), false);
+    return new NodeRecord(descriptor, false, Presence.EXPECTED, List.of(), false, null);
   }
 
   public NodeIdentity getIdentity() {
@@ -48,19 +50,28 @@ public record NodeRecord(
       retired.removeFirst();
     }
     boolean staysDraining = draining && presence != Presence.REMOVED;
-    return new NodeRecord(next, staysDraining, Presence.EXPECTED, List.copyOf(retired), false);
+    return new NodeRecord(
+        next, staysDraining, Presence.EXPECTED, List.copyOf(retired), false, maintenance);
   }
 
   public NodeRecord withDraining(boolean value) {
-    return new NodeRecord(descriptor, value, presence, retiredIncarnations, addressUnverified);
+    return new NodeRecord(
+        descriptor, value, presence, retiredIncarnations, addressUnverified, maintenance);
   }
 
+  /** Also ends a maintenance, so that no log waits for a node that is lost. */
   public NodeRecord withPresence(Presence value) {
-    return new NodeRecord(descriptor, draining, value, retiredIncarnations, addressUnverified);
+    return new NodeRecord(
+        descriptor, draining, value, retiredIncarnations, addressUnverified, null);
+  }
+
+  public NodeRecord withMaintenance(@Nullable Maintenance value) {
+    return new NodeRecord(
+        descriptor, draining, presence, retiredIncarnations, addressUnverified, value);
   }
 
   public NodeRecord withUnverifiedAddress() {
-    return new NodeRecord(descriptor, draining, presence, retiredIncarnations, true);
+    return new NodeRecord(descriptor, draining, presence, retiredIncarnations, true, maintenance);
   }
 
   /**

@@ -85,6 +85,9 @@ public final class AdminJson {
           .formatted(
               object.get("topic").asString(), object.has("log") ? object.get("log") + "/" : "");
     }
+    if (!object.path("rack").asString("").isEmpty()) {
+      return "rack/%s/".formatted(object.get("rack").asString());
+    }
     return object.has("node")
         ? "node/%s/".formatted(object.get("node").asString())
         : object.get("type").asString() + "/";

@@ -65,6 +65,9 @@ public sealed interface AdminRequest {
   record SetRetention(String topic, long retentionBytes, long retentionMs, boolean preview)
       implements AdminRequest {}
 
+  record SetChainLength(String topic, int chainLength, int minChainLength, boolean preview)
+      implements AdminRequest {}
+
   /** Deletes the entries below {@code offset}. */
   record TrimLog(String topic, int log, long offset, boolean preview) implements AdminRequest {}
 
@@ -76,6 +79,12 @@ public sealed interface AdminRequest {
 
   /** Moves every replica off the node, and places no new one on it. */
   record DrainNode(String node, boolean preview) implements AdminRequest {}
+
+  /** Lets a node, or with an empty {@code node} a rack, stop without being replaced. */
+  record BeginMaintenance(String node, String rack, long durationMs) implements AdminRequest {}
+
+  /** Ends {@link BeginMaintenance} before it expires. */
+  record EndMaintenance(String node, String rack) implements AdminRequest {}
 
   /** Reverts {@link DrainNode}. */
   record UndrainNode(String node) implements AdminRequest {}

@@ -32,6 +32,8 @@ public record NodeStatus(
     LOST,
     DOWN,
     STOPPING,
+    /** May stop without being replaced, and gets no new role. */
+    MAINTENANCE,
     /** Marked for draining, and no log depends on it any longer. */
     DRAINED,
     DRAINING,

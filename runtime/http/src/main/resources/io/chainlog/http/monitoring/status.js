@@ -126,11 +126,14 @@ function renderStatus(status) {
   const sumLogs = (field) => logs.reduce((sum, log) => sum + log[field], 0);
   const countState = (items, state) => items.filter((item) => item.state === state).length;
   const worstState = LOG_STATES_BY_URGENCY.find((state) => countState(logs, state) > 0) ?? "WHOLE";
-  renderHealth(
-    worstState === "WHOLE"
-      ? "All chains are whole"
-      : `${countState(logs, worstState)} of ${logs.length} chains ${worstState.toLowerCase()}`,
-    worstState);
+  const problemCount = countState(nodes, "DOWN") + status.warnings.length;
+  if (worstState !== "WHOLE") {
+    renderHealth(`${countState(logs, worstState)} of ${logs.length} chains ${worstState.toLowerCase()}`, worstState);
+  } else if (problemCount > 0) {
+    renderHealth(`Chains are whole; other problems: ${problemCount}`, "SHORT");
+  } else {
+    renderHealth("All chains are whole", worstState);
+  }
   const totals = {
     "Whole chains": `${countState(logs, "WHOLE")} / ${logs.length}`,
     "Nodes up": `${countState(nodes, "UP")} / ${nodes.length}`,
@@ -153,7 +156,8 @@ function renderStatus(status) {
           title: `${node.address}, ${node.replica_count} replicas, ${formatBytes(node.free_disk_bytes)} free`,
         })));
   getElement("controllers").replaceChildren(
-    ...status.controllers.map(({ id, leader }) => createBadge(leader ? `${id} leader` : id, leader ? "WHOLE" : "")));
+    ...status.controllers.map(({ id, leader, up }) =>
+      up ? createBadge(leader ? `${id} leader` : id, leader ? "WHOLE" : "") : createNodeBadge(id, "DOWN")));
   getElement("updated").textContent = `Updated ${new Date().toLocaleTimeString("sv-SE")}`;
   getElement("content").hidden = false;
 }
@@ -181,7 +185,7 @@ async function refreshStatus() {
     if (!response.ok) throw new Error(body.message);
     latestStatus = body;
     renderStatus(body);
-    renderError(body.halt && `The controller leader has stopped deciding: ${body.halt}`);
+    renderError(body.halt ? `The controller leader has stopped deciding: ${body.halt}` : body.warnings.join(". "));
     getElement("content").classList.remove("stale");
   } catch (error) {
     renderHealth("Status unavailable", "WAITING");

@@ -10,7 +10,7 @@ import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.controller.ControllerCore;
 import io.chainlog.controller.ControllerEnvironment;
-import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controllerserver.warmup.SyntheticNode;
 import io.chainlog.protocol.Scheduler;
 import io.netty.buffer.ByteBuf;

@@ -31,6 +31,8 @@ public final class ConsensusModel {
   private @Nullable SimulatedController leader;
   private @Nullable Snapshot snapshot;
   private boolean delaysCommands;
+  private long restoreCount;
+  private long restoreId;
 
   ConsensusModel(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -58,6 +60,24 @@ public final class ConsensusModel {
   /** Sets whether a few commands reach the log seconds late, or never. */
   public void setDelaysCommands(boolean delaysCommands) {
     this.delaysCommands = delaysCommands;
+  }
+
+  /**
+   * Restarts all controllers on a backup of the first commands, or on empty disks if there are
+   * none.
+   */
+  public void restoreLog(int commandCount) {
+    controllers.forEach(controller -> controller.crashProcess(false));
+    committedCommands.subList(commandCount, committedCommands.size()).clear();
+    uncommittedCommands.clear();
+    snapshot = null;
+    restoreCount++;
+    restoreId = commandCount == 0 ? 0 : restoreCount;
+    controllers.forEach(SimulatedController::startProcess);
+  }
+
+  long getRestoreId() {
+    return restoreId;
   }
 
   /** Moves the leadership, if any other controller reaches a majority. */
@@ -92,22 +112,29 @@ public final class ConsensusModel {
         delaysCommands && loop.drawChance(COMMAND_DELAY_PROBABILITY)
             ? loop.drawLogUniform(EventLoop.convertMillis(10), EventLoop.convertMillis(5_000))
             : cluster.getNetwork().drawLatencyNanos();
-    loop.schedule(delayNanos, () -> appendCommand(sender, command));
+    long submitRestoreCount = restoreCount;
+    loop.schedule(
+        delayNanos,
+        () -> {
+          if (submitRestoreCount == restoreCount) {
+            appendCommand(sender, command);
+          }
+        });
   }
 
   private void appendCommand(SimulatedController sender, byte[] command) {
-    if (sender.equals(leader) && sender.believesItLeads()) {
+    if (sender.equals(leader) && sender.hasLeaderRole()) {
       uncommittedCommands.add(command);
       long syncNanos = loop.getRandom().nextLong(cluster.getShape().diskLatencyNanos());
       loop.schedule(cluster.getNetwork().drawLatencyNanos() + syncNanos, this::replicateCommands);
-    } else if (sender.believesItLeads()) {
+    } else if (sender.hasLeaderRole()) {
       cluster.countState(RareState.STALE_CONTROLLER_LEADER);
     }
   }
 
   private void replicateCommands() {
     SimulatedController current = leader;
-    if (current == null || !current.believesItLeads() || !reachesMajority(current)) {
+    if (current == null || !current.hasLeaderRole() || !reachesMajority(current)) {
       return;
     }
     commitCommands(uncommittedCommands.size());
@@ -134,7 +161,7 @@ public final class ConsensusModel {
         controller.learnLeader(null);
       }
     }
-    if (leader != null && leader.believesItLeads() && reachesMajority(leader)) {
+    if (leader != null && leader.hasLeaderRole() && reachesMajority(leader)) {
       replicateCommands();
     } else {
       List<SimulatedController> candidates =

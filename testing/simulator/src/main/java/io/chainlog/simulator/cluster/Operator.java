@@ -1,14 +1,17 @@
 package io.chainlog.simulator.cluster;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Operator {
   public static final String TOPIC = "events";
 
+  /** An age limit that no entry of a run reaches. */
+  public static final long LONG_RETENTION_MS = TimeUnit.DAYS.toMillis(10);
+
   private static final long STATUS_INTERVAL_NANOS = EventLoop.convertMillis(100);
 
   private static final Pattern LOST_EPOCH =
@@ -32,6 +38,8 @@ public final class Operator {
   private @Nullable ClusterStatus status;
   private boolean repairsLogs = true;
   private boolean revertsMaintenance;
+  private boolean adoptsNodeState;
+  private boolean hasRequestedTrim;
   private boolean expectsDivergence;
 
   public Operator(SimulatedCluster cluster) {
@@ -50,6 +58,11 @@ public final class Operator {
   /** Sets whether it reverts every drain and copy limit that the status shows. */
   public void setRevertsMaintenance(boolean revertsMaintenance) {
     this.revertsMaintenance = revertsMaintenance;
+  }
+
+  /** Sets whether it ends a halt of the controllers. Otherwise a halt fails the run. */
+  public void setAdoptsNodeState(boolean adoptsNodeState) {
+    this.adoptsNodeState = adoptsNodeState;
   }
 
   /** Returns the logs of the last status that a leader gave. */
@@ -76,11 +89,20 @@ public final class Operator {
 
   /** Sends a request to the last elected leader, which may never answer. */
   public void sendRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+    hasRequestedTrim |=
+        request instanceof AdminRequest.TrimLog
+            || (request instanceof AdminRequest.SetRetention limits
+                && (limits.retentionBytes() > 0 || limits.retentionMs() < LONG_RETENTION_MS));
+    sendCall(new AdminCall(request), callback);
+  }
+
+  /** Sends a call whose trims, if it causes any, fail the run. */
+  public void sendCall(AdminCall call, Consumer<AdminResponse> callback) {
     EventLoop loop = cluster.getLoop();
     cluster
         .getConsensus()
         .getLeader()
-        .handleAdmin(request, response -> loop.schedule(0, () -> callback.accept(response)));
+        .handleAdmin(call, response -> loop.schedule(0, () -> callback.accept(response)));
   }
 
   private void requestStatus() {
@@ -96,6 +118,20 @@ public final class Operator {
 
   private void handleStatus(ClusterStatus received) {
     status = received;
+    if (!hasRequestedTrim
+        && cluster.getChains().stream().anyMatch(chain -> chain.trimOffset() > 0)) {
+      throw new PromiseViolationError(
+          "P1", "no request justifies the trim of " + cluster.getChains());
+    }
+    if (!received.halt().isEmpty() && adoptsNodeState) {
+      received.nodes().stream()
+          .filter(
+              node ->
+                  node.state() == NodeStatus.State.DOWN && cluster.getNode(node.id()).isDestroyed())
+          .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
+      sendRequest(new AdminRequest.AdoptNodeState(false));
+      return;
+    }
     if (!received.halt().isEmpty()) {
       throw new AssertionError("the controller halted: " + received.halt());
     }

@@ -2,7 +2,7 @@ package io.chainlog.simulator.cluster;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
-import io.chainlog.controller.PollConnection;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.session.PollResponder;
 import io.chainlog.simulator.runtime.Network;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,12 @@
 package io.chainlog.simulator.cluster;
 
-import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.ControllerCore;
 import io.chainlog.controller.ControllerEnvironment;
+import io.chainlog.controller.session.PollConnection;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.SimulatedProcess;
 import java.util.List;
@@ -21,6 +23,7 @@ public final class SimulatedController implements ControllerEnvironment {
   private @Nullable ControllerProcess process;
   private boolean powered = true;
   private int appliedCount;
+  private long wallClockStepMs;
 
   /** The leader that this process last heard from. A stale leader still names itself. */
   private @Nullable SimulatedController knownLeader;
@@ -43,6 +46,7 @@ public final class SimulatedController implements ControllerEnvironment {
       appliedCount = 0;
       knownLeader = null;
       var runtime = new SimulatedProcess(cluster.getLoop());
+      runtime.setWallClockStepMs(wallClockStepMs);
       process = new ControllerProcess(runtime, new ControllerCore(runtime, this));
     }
   }
@@ -54,6 +58,25 @@ public final class SimulatedController implements ControllerEnvironment {
       process.runtime().killProcess(powered);
     }
     knownLeader = null;
+  }
+
+  /** Shifts the wall clock of the machine, also for later processes. */
+  public void setWallClockStepMs(long stepMs) {
+    writeTrace("wallClockStepMs=" + stepMs);
+    wallClockStepMs = stepMs;
+    if (process != null) {
+      process.runtime().setWallClockStepMs(stepMs);
+    }
+  }
+
+  /** Delivers a poll from a process that is not part of the simulated cluster. */
+  public void deliverPoll(PollConnection connection, Poll poll) {
+    runOnCore(core -> core.handlePoll(connection, poll));
+  }
+
+  @Override
+  public long getRestoreId() {
+    return consensus.getRestoreId();
   }
 
   public void pauseProcess() {
@@ -106,19 +129,19 @@ public final class SimulatedController implements ControllerEnvironment {
     return current != null && !current.runtime().isPaused();
   }
 
-  boolean believesItLeads() {
+  boolean hasLeaderRole() {
     return equals(knownLeader);
   }
 
-  void handleAdmin(AdminRequest request, Consumer<AdminResponse> callback) {
-    runOnCore(core -> core.handleAdmin(request, callback));
+  void handleAdmin(AdminCall call, Consumer<AdminResponse> callback) {
+    runOnCore(core -> core.handleAdmin(call, callback));
   }
 
   /** Tells the process who leads, if anyone does. */
   void learnLeader(@Nullable SimulatedController leader) {
-    boolean led = believesItLeads();
+    boolean led = hasLeaderRole();
     knownLeader = leader;
-    if (led != believesItLeads()) {
+    if (led != hasLeaderRole()) {
       writeTrace(led ? "steps down" : "leads");
       runOnCore(led ? ControllerCore::handleLeadershipLoss : ControllerCore::handleLeadershipGain);
     }
@@ -127,7 +150,7 @@ public final class SimulatedController implements ControllerEnvironment {
   /** Applies the committed commands that the process lacks. It must be responsive. */
   void applyCommittedCommands() {
     ConsensusModel.Snapshot snapshot = consensus.findSnapshot();
-    if (snapshot != null && appliedCount + 1 < snapshot.commandCount() && !believesItLeads()) {
+    if (snapshot != null && appliedCount + 1 < snapshot.commandCount() && !hasLeaderRole()) {
       cluster.countState(RareState.CONTROLLER_SNAPSHOT_RESTORED);
       appliedCount = snapshot.commandCount();
       runOnCore(core -> core.restoreSnapshot(snapshot.state()));

@@ -25,6 +25,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess runtime;
   private boolean powered = true;
   private boolean destroyed;
+  private long wallClockStepMs;
   private boolean holdsStore;
   private boolean corrupted;
   private boolean syncFailureInjected;
@@ -93,6 +94,7 @@ public final class SimulatedNode {
     powered = true;
     process = null;
     runtime = new SimulatedProcess(cluster.getLoop());
+    runtime.setWallClockStepMs(wallClockStepMs);
     try {
       process = new NodeProcess(cluster, this, runtime);
       holdsStore = true;
@@ -134,6 +136,15 @@ public final class SimulatedNode {
   public void destroyMachine() {
     losePower();
     destroyed = true;
+  }
+
+  /** Shifts the wall clock of the machine, also for later processes. */
+  public void setWallClockStepMs(long stepMs) {
+    writeTrace("wallClockStepMs=" + stepMs);
+    wallClockStepMs = stepMs;
+    if (runtime != null) {
+      runtime.setWallClockStepMs(stepMs);
+    }
   }
 
   public void pauseProcess() {

@@ -29,6 +29,7 @@ public final class FaultInjector {
   private final FaultTargets targets;
   private final Partitions partitions;
   private final DiskDamage damage;
+  private final ControlPlaneFaults controlPlane;
   private final List<FaultKind> enabledKinds = new ArrayList<>();
 
   private final long meanGapNanos;
@@ -44,6 +45,7 @@ public final class FaultInjector {
     this.network = cluster.getNetwork();
     this.random = loop.getRandom();
     this.timeline = new FaultTimeline(loop);
+    this.controlPlane = new ControlPlaneFaults(cluster, operator, timeline);
     this.targets = new FaultTargets(cluster, clientMachines);
     this.partitions = new Partitions(cluster, timeline, targets);
     this.damage = new DiskDamage(cluster, operator, timeline, targets);
@@ -178,6 +180,9 @@ public final class FaultInjector {
           partitions.isolateFromControllers(targets.drawController().getName());
       case CONTROLLER_ELECTION -> cluster.getConsensus().electOtherLeader();
       case CONTROLLER_MAJORITY_LOSS -> partitions.loseControllerMajority();
+      case WALL_CLOCK_STEP -> controlPlane.stepWallClock(node);
+      case DELAYED_ADMIN_REQUEST -> controlPlane.delayAdminRequest();
+      case COPIED_DIRECTORY -> controlPlane.pollAsCopy(node);
       case TRIM -> trimLog();
       case RETENTION ->
           operator.sendRequest(

@@ -51,6 +51,7 @@ public final class InvariantChecker {
             new ReadsAreCurrentAndCommitted(),
             quorum,
             new SingleHead(),
+            new TimestampsFollowTrueTime(loop),
             clientOrder,
             catchUp);
   }

@@ -11,7 +11,7 @@ import java.util.List;
  */
 public final class SimulatedProcess implements Scheduler {
   private static final double MAX_RATE_ERROR = 0.01;
-  private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+  public static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
   private static final double DEFERRED_FLUSH_PROBABILITY = 0.15;
   private static final long MAX_FLUSH_DELAY_NANOS = 300_000;
 
@@ -30,6 +30,7 @@ public final class SimulatedProcess implements Scheduler {
   private Runnable stepListener = () -> {};
   private boolean alive = true;
   private boolean paused;
+  private long wallClockStepMs;
   private boolean flushScheduled;
   private long inputCostNanos;
 
@@ -72,7 +73,10 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public long getWallClockMillis() {
-    return WALL_CLOCK_ORIGIN_MS + wallClockErrorMs + loop.getNowNanos() / 1_000_000;
+    return WALL_CLOCK_ORIGIN_MS
+        + wallClockErrorMs
+        + wallClockStepMs
+        + loop.getNowNanos() / 1_000_000;
   }
 
   @Override
@@ -93,6 +97,10 @@ public final class SimulatedProcess implements Scheduler {
   /** Sets the processor time of each input, so that inputs queue when they arrive faster. */
   public void setInputCostNanos(long inputCostNanos) {
     this.inputCostNanos = inputCostNanos;
+  }
+
+  public void setWallClockStepMs(long stepMs) {
+    wallClockStepMs = stepMs;
   }
 
   public void pauseProcess() {

@@ -3,6 +3,7 @@ package io.chainlog.cli.admin;
 import static io.chainlog.launcher.ClientFutures.awaitResult;
 
 import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.TextTable;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
@@ -28,22 +29,50 @@ final class CheckpointEffects {
   /** A limit of 0 is no limit. The effect of a size is estimated from the log's mean entry size. */
   static List<String> describeRetention(
       ConnectionOptions connection, String topic, long retentionBytes, long retentionMs) {
-    ChainlogClient client = connection.connectClient();
-    var sizeOffsets = new HashMap<LogName, Long>();
-    for (LogStatus log :
-        retentionBytes == 0 ? List.<LogStatus>of() : connection.fetchStatus().logs()) {
-      double retainedFraction = Math.min(1, (double) retentionBytes / log.storedBytes());
-      long retainedCount = Math.round((log.commitOffset() - log.startOffset()) * retainedFraction);
-      sizeOffsets.put(new LogName(log.topic(), log.log()), log.commitOffset() - retainedCount);
+    if (retentionBytes == 0 && retentionMs == 0) {
+      return List.of();
     }
-    return describeDeletion(
-        client,
-        log -> log.topic().equals(topic),
-        log ->
-            Math.max(
-                sizeOffsets.getOrDefault(log, 0L),
-                retentionMs == 0 ? 0 : findAgeOffset(client, log, retentionMs)),
-        "about");
+    try {
+      return estimateRetention(connection, topic, retentionBytes, retentionMs);
+    } catch (ChainlogException e) {
+      // A credential for one topic cannot read the status, and a log may be unavailable.
+      return List.of("The amount that is deleted at once is unknown: " + e.getMessage());
+    }
+  }
+
+  private static List<String> estimateRetention(
+      ConnectionOptions connection, String topic, long retentionBytes, long retentionMs) {
+    ChainlogClient client = connection.connectClient();
+    var trimOffsets = new HashMap<LogName, Long>();
+    long entryCount = 0;
+    long deletedCount = 0;
+    long deletedBytes = 0;
+    for (LogStatus log : connection.fetchStatus().logs()) {
+      if (log.topic().equals(topic) && log.commitOffset() > log.startOffset()) {
+        var name = new LogName(topic, log.log());
+        long storedCount = log.commitOffset() - log.startOffset();
+        double retainedFraction =
+            retentionBytes == 0 ? 1 : Math.min(1, (double) retentionBytes / log.storedBytes());
+        long offset =
+            Math.clamp(
+                retentionMs == 0 ? 0 : findAgeOffset(client, name, retentionMs),
+                log.commitOffset() - Math.round(storedCount * retainedFraction),
+                log.commitOffset());
+        trimOffsets.put(name, offset);
+        entryCount += storedCount;
+        deletedCount += offset - log.startOffset();
+        deletedBytes +=
+            Math.round((double) log.storedBytes() * (offset - log.startOffset()) / storedCount);
+      }
+    }
+    var effects = new ArrayList<String>();
+    effects.add(
+        "About %d of its %d entries (%s) are deleted at once."
+            .formatted(deletedCount, entryCount, TextTable.formatBytes(deletedBytes)));
+    effects.addAll(
+        describeDeletion(
+            client, trimOffsets::containsKey, log -> trimOffsets.getOrDefault(log, 0L), "about"));
+    return effects;
   }
 
   private static long findAgeOffset(ChainlogClient client, LogName log, long retentionMs) {

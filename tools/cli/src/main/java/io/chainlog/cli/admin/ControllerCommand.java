@@ -53,7 +53,7 @@ public final class ControllerCommand {
 
   @Command(
       name = "adopt-node-state",
-      description = "Resume after a restore from a log older than the nodes' tables.")
+      description = "Rebuild a stale or empty chain table from the nodes.")
   void adoptNodeState(
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,

@@ -12,9 +12,12 @@ import io.chainlog.server.NodeMain;
 import io.chainlog.server.NodeSettings;
 import io.chainlog.server.Settings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code chainlog node}. */
@@ -53,6 +56,40 @@ public final class NodeCommand {
     if (!safety.safe()) {
       throw new CommandException(node + " is not safe to stop: " + safety.reasons().getFirst());
     }
+  }
+
+  static final class MaintenanceTarget {
+    @Parameters(paramLabel = "NODE")
+    String node = "";
+
+    @Option(names = "--rack", paramLabel = "RACK", description = "Every node of this rack.")
+    String rack = "";
+  }
+
+  @Command(
+      name = "begin-maintenance",
+      description =
+          "Reserve the right to stop a node or rack, which is then not replaced. Fails if a log would stop.")
+  void beginMaintenance(
+      @ArgGroup(multiplicity = "1") MaintenanceTarget target,
+      @Option(
+              names = "--duration",
+              paramLabel = "DURATION",
+              defaultValue = "30m",
+              description = "After this time, stopped nodes are replaced. Default: 30m.")
+          Duration duration,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(
+        new AdminRequest.BeginMaintenance(target.node, target.rack, duration.toMillis()), output);
+  }
+
+  @Command(name = "end-maintenance", description = "End the maintenance of a node or rack.")
+  void endMaintenance(
+      @ArgGroup(multiplicity = "1") MaintenanceTarget target,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.EndMaintenance(target.node, target.rack), output);
   }
 
   @Command(name = "drain", description = "Move every replica off the node.")

@@ -148,11 +148,12 @@ public final class TopicCommand {
     if (retention.sizeBytes == null && retention.age == null) {
       throw new CommandException("give --retention-size, --retention-age or both");
     }
-    Topic topic =
-        fetchTopics(connection).stream()
-            .filter(candidate -> candidate.name().equals(name))
-            .findAny()
-            .orElseThrow(() -> new CommandException("unknown topic '" + name + "'"));
+    Topic topic = fetchTopic(connection, name);
+    if (topic.ageLimitSuspended() && retention.age == null) {
+      throw new CommandException(
+          "the age limit of topic '%s' is suspended; add --retention-age to resume, change or remove it"
+              .formatted(name));
+    }
     connection.sendChange(
         new AdminRequest.SetRetention(
             name,
@@ -167,6 +168,26 @@ public final class TopicCommand {
         output);
   }
 
+  @Command(name = "set-chain-length", description = "Change the number of copies of each log.")
+  void setChainLength(
+      @Parameters(paramLabel = "TOPIC") String name,
+      @Parameters(paramLabel = "COUNT") int chainLength,
+      @Option(
+              names = "--min-chain-length",
+              paramLabel = "COUNT",
+              description = "Default: unchanged, or COUNT if that is lower.")
+          @Nullable Integer minChainLength,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    int minimum =
+        minChainLength != null
+            ? minChainLength
+            : Math.min(chainLength, fetchTopic(connection, name).minChainLength());
+    connection.sendChange(
+        new AdminRequest.SetChainLength(name, chainLength, minimum, change.isPreview()), output);
+  }
+
   @Command(name = "delete", description = "Delete a topic and all its entries.")
   void deleteTopic(
       @Parameters(paramLabel = "TOPIC") String name,
@@ -174,6 +195,13 @@ public final class TopicCommand {
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
     connection.sendChange(new AdminRequest.DeleteTopic(name, change.isPreview()), output);
+  }
+
+  private static Topic fetchTopic(ConnectionOptions connection, String name) {
+    return fetchTopics(connection).stream()
+        .filter(candidate -> candidate.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new CommandException("unknown topic '" + name + "'"));
   }
 
   private static List<Topic> fetchTopics(ConnectionOptions connection) {

@@ -13,6 +13,8 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointStatus;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.launcher.LocalCluster;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +104,40 @@ public final class CheckpointCommand {
     var store = new CheckpointStore(client);
     awaitResult(store.resetOffset(name, log, offset));
     printCheckpoints(List.of(awaitResult(fetchCheckpoint(store, name, log))), output);
+  }
+
+  @Command(name = "reset", description = "Move a reader to a time in every log of a topic.")
+  void resetCheckpoints(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--topic",
+              paramLabel = "TOPIC",
+              defaultValue = LocalCluster.DEFAULT_TOPIC,
+              description = "Default: default.")
+          String topic,
+      @Option(
+              names = "--since",
+              paramLabel = "TIME",
+              required = true,
+              description = "A time such as 2027-01-31T08:00:00Z, or an age such as 15m.")
+          Instant time,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    ChainlogClient client = connection.connectClient();
+    // All offsets come first, so a time that one log has trimmed changes no checkpoint.
+    var offsets = new LinkedHashMap<LogName, Long>();
+    int logCount = awaitResult(client.getRoutes(topic)).size();
+    for (int index = 0; index < logCount; index++) {
+      var log = new LogName(topic, index);
+      offsets.put(log, awaitResult(client.findOffsetByTime(log, time.toEpochMilli())));
+    }
+    var store = new CheckpointStore(client);
+    offsets.forEach((log, offset) -> awaitResult(store.resetOffset(name, log, offset)));
+    printCheckpoints(
+        offsets.keySet().stream()
+            .map(log -> awaitResult(fetchCheckpoint(store, name, log)))
+            .toList(),
+        output);
   }
 
   private static CompletableFuture<Checkpoint> fetchCheckpoint(

@@ -1,7 +1,6 @@
-package io.chainlog.controller;
+package io.chainlog.controller.session;
 
 import io.chainlog.cluster.PollReply;
-import io.chainlog.controller.session.PollResponder;
 
 /**
  * A node's connection to this controller. Two objects are one connection only if identical. The

@@ -1,0 +1,107 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Grants to stop nodes, and changes of the chain length. */
+class MaintenanceTest {
+  private final ModelCluster cluster = ModelCluster.startCluster(5, 1, 1 << 20);
+  private final ModelNode head = cluster.getMember(0);
+  private final ModelNode middle = cluster.getMember(1);
+  private final ModelNode tail = cluster.getMember(2);
+
+  private static AdminRequest createRequest(ModelNode node) {
+    return new AdminRequest.BeginMaintenance(node.id, "", 60_000);
+  }
+
+  @Test
+  void grantsOneOfConcurrentRequestsForOneChain() {
+    var responses = new ArrayList<AdminResponse>();
+
+    List.of(head, middle, tail)
+        .forEach(node -> cluster.core.handleAdmin(createRequest(node), responses::add));
+    cluster.runFor(100);
+
+    assertThat(responses).hasSize(3).filteredOn(AdminResponse.Result.class::isInstance).hasSize(1);
+    assertThat(
+            ((AdminResponse.StopSafety)
+                    cluster.sendAdmin(new AdminRequest.CheckSafeToStop(tail.id)))
+                .safe())
+        .isFalse();
+    cluster.sendAdmin(new AdminRequest.EndMaintenance(head.id, ""));
+    assertThat(cluster.sendAdmin(createRequest(tail))).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void copiesNothingWhileNodeRestartsAcrossLeaderChange() {
+    cluster.sendAdmin(createRequest(tail));
+    tail.killProcess();
+    cluster.runFor(1000);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(30_000);
+
+    tail.startProcess();
+
+    cluster.waitUntilChain(3000, head, middle, tail);
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void replacesNodeOnceGrantHasExpired() {
+    cluster.sendAdmin(createRequest(tail));
+    tail.killProcess();
+
+    cluster.runFor(61_000);
+
+    cluster.waitUntilWhole(5000);
+  }
+
+  @Test
+  void replacesOnlyTheMemberThatFailsDuringMaintenance() {
+    cluster.sendAdmin(createRequest(tail));
+    tail.killProcess();
+    cluster.runFor(3000);
+
+    middle.killProcess();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getLog().active()).isTrue();
+    assertThat(cluster.getMemberIds()).hasSize(2).doesNotContain(middle.id, tail.id);
+  }
+
+  @Test
+  void refusesRackWithTwoMembersOfOneChain() {
+    for (ModelNode node : List.of(middle, tail)) {
+      node.rack = "r1";
+      node.killProcess();
+      node.startProcess();
+      cluster.runFor(1000);
+    }
+
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.BeginMaintenance("", "r1", 1000)),
+        "would have 1 serving members");
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.BeginMaintenance("", "r2", 1000)),
+        "no node is in rack 'r2'");
+  }
+
+  @Test
+  void raisesAndLowersChainLength() {
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.SetChainLength(ModelCluster.TOPIC, 5, 4, false)),
+        "has 3 members");
+
+    for (int chainLength : List.of(5, 2)) {
+      cluster.sendAdmin(new AdminRequest.SetChainLength(ModelCluster.TOPIC, chainLength, 2, false));
+      cluster.waitUntil(
+          10_000,
+          () -> cluster.getMemberIds().size() == chainLength && cluster.getStatus().whole());
+    }
+  }
+}

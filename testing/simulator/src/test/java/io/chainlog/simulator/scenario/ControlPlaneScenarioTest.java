@@ -1,0 +1,107 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Wrong clocks, lost controllers and deleted topics, with real replicas. */
+class ControlPlaneScenarioTest extends Scenario {
+  private static final long STEP_MS = 3 * Operator.LONG_RETENTION_MS;
+
+  @RepeatedTest(SEED_COUNT)
+  void trimsNothingAndKeepsTimestampsWhileOneClockIsWrong() {
+    startChain(3);
+    operator.sendRequest(
+        new AdminRequest.SetRetention(Operator.TOPIC, 0, Operator.LONG_RETENTION_MS, false));
+
+    for (LongConsumer stepper :
+        List.<LongConsumer>of(
+            nodeA::setWallClockStepMs, cluster.getConsensus().getLeader()::setWallClockStepMs)) {
+      for (long stepMs : List.of(STEP_MS, -STEP_MS, 0L)) {
+        stepper.accept(stepMs);
+        appendEntries(3);
+        runFor(5000);
+      }
+    }
+
+    assertThat(log.getTrimOffset()).isZero();
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void trimsExpiredEntriesWhileClockOfHeadIsBehind() {
+    startChain(3);
+    nodeA.setWallClockStepMs(-STEP_MS);
+
+    operator.sendRequest(new AdminRequest.SetRetention(Operator.TOPIC, 0, 20_000, false));
+    runFor(15_000);
+
+    assertThat(log.getTrimOffset()).isZero();
+    waitUntil("the entries have expired", () -> log.getTrimOffset() == 3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsEntriesAfterOutageLongerThanRetention() {
+    startChain(3);
+    operator.sendRequest(new AdminRequest.SetRetention(Operator.TOPIC, 0, 30_000, false));
+    runFor(1000);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().getControllers().forEach(controller -> controller.crashProcess(true));
+    runFor(60_000);
+
+    assertRecovery();
+    runFor(10_000);
+
+    assertThat(log.getTrimOffset()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void rebuildsTableFromRestartedNodes() {
+    startChain(3);
+    operator.setAdoptsNodeState(true);
+
+    cluster.getConsensus().restoreLog(0);
+    cluster.getNodes().forEach(Scenario::restartNode);
+    runFor(2000);
+
+    assertRecovery();
+    assertThat(operator.getLogs().getFirst().topic()).isEqualTo(Operator.TOPIC);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void deletesReplicasOfDeletedTopicAndRefusesItsClientsByName() {
+    startChain(3);
+    nodeC.crashProcess();
+
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+    runFor(2000);
+    nodeC.startProcess();
+
+    waitUntil(
+        "no node has a replica",
+        () -> cluster.getNodes().stream().allMatch(node -> getReplica(node) == null));
+    var refusal = (Response.Refused) waitForResponse(sendAppend(nodeA, createRequestId()));
+    assertThat(refusal.message()).contains("topic=events", "was deleted");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void restartsEveryMemberInTurnAsSoonAsThePreviousIsReady() {
+    startChain(3);
+
+    for (SimulatedNode node : List.of(nodeA, nodeB, nodeC)) {
+      node.crashProcess();
+      appendPastCache();
+      node.startProcess();
+      waitUntil(node + " is ready", () -> node.getProcess().getCore().findWaitReason().isEmpty());
+
+      assertThat(isListedAs(node, ChainMember.State.SERVING)).isTrue();
+    }
+  }
+}
