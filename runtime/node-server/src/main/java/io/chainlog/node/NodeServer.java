@@ -131,6 +131,7 @@ public final class NodeServer implements AutoCloseable {
     resources.push(storageExecutor);
     NodeStore store =
         SharedFileStore.openStore(
+            config.nodeId(),
             instrumentation.wrapDirectory(directory),
             storageExecutor,
             coreLoop,
