@@ -85,6 +85,15 @@ final class Replica {
     }
   }
 
+  void handleLateAppend(
+      ClientConnection connection, Request.ReportLateAppend report, int watcherCount) {
+    recordActivity();
+    if (report.waitedMs() >= ChainMonitor.LATE_CLIENT_MS
+        && context.createRoute().addresses().indexOf(report.headAddress()) == 0) {
+      monitor.recordLateClient(connection, watcherCount);
+    }
+  }
+
   /** A client asks for the route when the head does not answer it. */
   void handleRouteQuery(ClientConnection connection) {
     recordActivity();
@@ -195,8 +204,7 @@ final class Replica {
       monitor.recordEntries();
     } else if (message instanceof PeerMessage.Heartbeat heartbeat && heartbeat.busy()) {
       monitor.recordRequest();
-    } else if (message instanceof PeerMessage.CopyMessage
-        || message instanceof PeerMessage.Follow) {
+    } else if (message instanceof PeerMessage.CopyMessage) {
       monitor.recordWork();
     }
     switch (message) {
@@ -226,7 +234,7 @@ final class Replica {
     } else if (hasPendingWork(configuration)) {
       monitor.recordWork();
     }
-    monitor.handleTick(isChainDelayed(), 0, nowNanos);
+    monitor.handleTick(isChainDelayed(), nowNanos);
     reads.handleTick();
     role.handleTick();
     context.getRequestIds().handleTick();
@@ -323,8 +331,12 @@ final class Replica {
   }
 
   private boolean hasPendingWork(ChainConfiguration chain) {
-    return !(role instanceof MemberRole member && member.isSettled())
-        || !chain.learners().isEmpty()
+    boolean isSettled =
+        role instanceof MemberRole member
+            ? member.isSettled()
+            : role != null && role.getStatus() == ReplicaReport.Status.READY_TO_JOIN;
+    return !isSettled
+        || chain.mode() == ChainConfiguration.Mode.FENCED
         || reads.hasSubscriptions()
         || (appends != null && appends.hasWaitingAppends())
         || log.getCommitOffset() < log.getEndOffset()

@@ -68,7 +68,7 @@ final class RequestRouter {
         routeWatchers.handleLateAppend(connection, report.logId());
         Replica replica = replicaFinder.apply(report.logId());
         if (replica != null) {
-          replica.recordActivity();
+          replica.handleLateAppend(connection, report, routeWatchers.countWatchers(report.logId()));
         }
       }
       case Request.AppendGroup group -> handleAppend(connection, AppendView.wrapGroup(group));

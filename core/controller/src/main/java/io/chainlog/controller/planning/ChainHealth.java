@@ -137,11 +137,14 @@ public final class ChainHealth {
     return reporterCount >= 2 && view.isBusy();
   }
 
-  /** A slow head first hands over, which ends most of its load and copies nothing. */
+  /**
+   * A slow head first hands over, which ends most of its load and copies nothing. A copy slows its
+   * target and its sources, so it is no reason for another one.
+   */
   private boolean isDueForSlownessRemoval(ReplicaView member) {
     return !view.isHead(member)
         && isSlow(member, Slowness.PRESENT)
-        && (isSlow(member, Slowness.LASTING)
+        && ((isSlow(member, Slowness.LASTING) && view.isWhole())
             || !Admission.listStandbys(view, workingMembers, member).isEmpty());
   }
 }

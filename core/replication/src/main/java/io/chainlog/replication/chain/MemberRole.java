@@ -224,7 +224,11 @@ public final class MemberRole implements EpochRole {
       scheduleMarker(waitNanos);
       return;
     }
-    replica.appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
+    if (continuesTerm) {
+      log.continueTerm(epoch);
+    } else {
+      replica.appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
+    }
     markerAppended = true;
     term.recordMarker(epoch);
   }

@@ -22,6 +22,9 @@ import java.util.concurrent.TimeUnit;
  * </ul>
  */
 public final class ChainMonitor {
+  /** A client that has waited less long is no evidence against the head. */
+  public static final int LATE_CLIENT_MS = 50;
+
   private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(375);
   private static final long STALLED_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -107,8 +110,9 @@ public final class ChainMonitor {
     lateClients.recordAppend();
   }
 
-  /** The client of {@code connection} reports that the head does not acknowledge its append. */
-  public void recordLateClient(Object connection) {
+  /** One of {@code watcherCount} clients reports that the head does not acknowledge its append. */
+  public void recordLateClient(Object connection, int watcherCount) {
+    lateClients.setWatcherCount(watcherCount);
     lateClients.recordLateClient(connection, scheduler.getMonotonicNanos());
   }
 
@@ -133,16 +137,15 @@ public final class ChainMonitor {
    * Updates the state and the complaint about the head.
    *
    * @param isChainDelayed whether a commit is overdue, which makes clients late under any head
-   * @param watcherCount the number of clients that wait at this member for a new route
    */
-  public void handleTick(boolean isChainDelayed, int watcherCount, long nowNanos) {
+  public void handleTick(boolean isChainDelayed, long nowNanos) {
     lastTickNanos = nowNanos;
     updateState(nowNanos);
     markPeersIfBusy();
     if (isChainDelayed) {
       lateClients.clearEvidence();
     }
-    lateClients.handleTick(watcherCount, nowNanos);
+    lateClients.handleTick(nowNanos);
     if (complaint != lateClients.getComplaint()) {
       complaint = lateClients.getComplaint();
       pollRequester.run();

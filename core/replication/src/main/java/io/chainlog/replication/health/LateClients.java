@@ -34,6 +34,7 @@ final class LateClients {
   private long windowStartNanos;
   private long routeQueryStartNanos;
   private int crowdedWindowCount;
+  private int watcherCount;
   private boolean hasUnservedReport;
   private long firstUnservedNanos;
   private long lastReportNanos;
@@ -72,7 +73,11 @@ final class LateClients {
     hasUnservedReport = false;
   }
 
-  void handleTick(int watcherCount, long nowNanos) {
+  void setWatcherCount(int count) {
+    watcherCount = count;
+  }
+
+  void handleTick(long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       int requiredCount = Math.max(MIN_CLIENT_COUNT, watcherCount / WATCHERS_PER_LATE_CLIENT);
       crowdedWindowCount = windowClients.size() >= requiredCount ? crowdedWindowCount + 1 : 0;

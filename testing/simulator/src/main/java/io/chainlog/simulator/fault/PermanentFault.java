@@ -24,6 +24,7 @@ public enum PermanentFault {
   NO_TRAFFIC_TO_NODES,
   NO_TRAFFIC_FROM_NODES,
   NO_TRAFFIC_TO_CONTROLLERS,
+  NO_TRAFFIC_FROM_CLIENTS,
   NO_TRAFFIC_TO_ONE_NODE;
 
   /** The {@code TCP_USER_TIMEOUT} of a node's outgoing connections. */
@@ -65,6 +66,12 @@ public enum PermanentFault {
           network.dropMessages((from, to, _) -> from.equals(name) && SimulatedCluster.isNode(to));
       case NO_TRAFFIC_FROM_NODES ->
           network.dropMessages((from, to, _) -> to.equals(name) && SimulatedCluster.isNode(from));
+      case NO_TRAFFIC_FROM_CLIENTS ->
+          network.dropMessages(
+              (from, to, _) ->
+                  to.equals(name)
+                      && !SimulatedCluster.isNode(from)
+                      && !SimulatedCluster.isController(from));
       case NO_TRAFFIC_TO_CONTROLLERS -> dropPolls(cluster, name);
 
       case NO_TRAFFIC_TO_ONE_NODE ->

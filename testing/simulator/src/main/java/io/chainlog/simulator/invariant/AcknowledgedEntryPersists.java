@@ -57,7 +57,7 @@ final class AcknowledgedEntryPersists extends Invariant {
   void checkReplicaCommit(ObservedNode node, LogStore replica, CommittedEntry entry) {
     long epoch = replica.getEpochHistory().getEpochAt(entry.offset());
     requireThat(
-        epoch == entry.batch().getEpoch()
+        replica.getEpochHistory().containsBatch(entry.batch().getEpoch(), entry.offset())
             || entry.offset() > highestAcknowledgedOffsets.getOrDefault(entry.logId(), -1L),
         "%s replaced the acknowledged %s with an entry of epoch=%d",
         node,

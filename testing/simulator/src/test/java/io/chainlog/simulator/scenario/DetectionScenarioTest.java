@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Request;
+import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.FalseSuspicions;
 import io.chainlog.simulator.runtime.Network;
@@ -138,6 +139,22 @@ class DetectionScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
+  void movesHeadOnlyForLateAppendsThatWereSentToIt() {
+    startChain(3);
+    for (SimulatedNode blamed : List.of(nodeC, nodeA)) {
+      assertThat(getChain().epoch()).isEqualTo(1);
+      String address = SimulatedCluster.formatAddress(blamed.getName());
+      for (int count = 0; count < 3; count++) {
+        client.sendRequest(
+            nodeB, id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false));
+        runFor(500);
+      }
+    }
+
+    assertThat(getMembers()).containsExactly(nodeB, nodeC, nodeA);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
   void keepsHeadThatServesOthersWhileAFewClientsAreLate() {
     startBusyChain();
 
@@ -178,7 +195,7 @@ class DetectionScenarioTest extends LoadScenario {
     warmUp();
   }
 
-  /** A late client asks the second member for the route again and again. */
+  /** A late client of protocol 2 asks the second member for the route again and again. */
   private IntConsumer createLateClients(int clientCount) {
     List<WireClient> clients =
         IntStream.range(0, clientCount)
