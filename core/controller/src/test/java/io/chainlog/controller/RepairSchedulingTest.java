@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.LogStatus;
 import java.util.List;
@@ -33,7 +34,7 @@ class RepairSchedulingTest {
     assertThat(logs)
         .extracting(LogStatus::state)
         .containsExactlyInAnyOrder(LogStatus.State.WHOLE, LogStatus.State.SHORT);
-    assertThat(logs).anyMatch(log -> log.waitReason().matches(".*lacks 236\\d{8} bytes"));
+    assertThat(logs).anyMatch(log -> log.waitReason().matches(".*lacks 273\\d{8} bytes"));
     assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
 
     cluster.addNode().capacityBytes = DISK_BYTES;
@@ -156,5 +157,15 @@ class RepairSchedulingTest {
     }
 
     assertThat(drained.replicas).isEmpty();
+  }
+
+  @Test
+  void startsNoCopyThatNeedsTheNodesReserve() {
+    var cluster = startCluster(4, 1);
+    cluster.getSpare().capacityBytes = (long) (LOG_BYTES * 1.05) + Poll.RESERVED_DISK_BYTES / 2;
+    cluster.getMember(2).killProcess();
+    cluster.runFor(20_000);
+
+    assertThat(cluster.copiedBytes).isZero();
   }
 }

@@ -35,6 +35,9 @@ public record Poll(
     long wallClockMs,
     TableStamp stamp,
     @Nullable Catalog catalog) {
+  /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
+  public static final long RESERVED_DISK_BYTES = 1L << 30;
+
   public Poll withReports(List<Suspicion> nextSuspicions, List<ReplicaReport> nextReplicas) {
     return new Poll(
         clusterId,

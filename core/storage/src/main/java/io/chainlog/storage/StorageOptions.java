@@ -1,5 +1,6 @@
 package io.chainlog.storage;
 
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.memory.MemoryBudget;
 import java.util.random.RandomGenerator;
 
@@ -27,7 +28,8 @@ public record StorageOptions(
     long scrubBytesPerSecond) {
 
   public static final StorageOptions DEFAULT =
-      new StorageOptions(256L << 20, 2000, 16L << 20, 350_000, 128L << 20, 1L << 30, 512L << 10);
+      new StorageOptions(
+          256L << 20, 2000, 16L << 20, 350_000, 128L << 20, Poll.RESERVED_DISK_BYTES, 512L << 10);
 
   public StorageOptions {
     checkRange("dataFileBytes", dataFileBytes, 512L << 20);

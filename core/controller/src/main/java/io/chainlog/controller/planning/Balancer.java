@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.Poll;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
@@ -82,6 +83,11 @@ public final class Balancer {
   }
 
   private static Change.@Nullable PutLog planDomainMove(ChainView view, Placement placement) {
+    // A member that has just joined may still give way to the one that it replaced.
+    if (view.getRegisteredMembers().stream()
+        .anyMatch(member -> member.durations().listingMs() < Timeouts.BALANCE_MS)) {
+      return null;
+    }
     List<NodeView> members = listMemberNodes(view);
     for (NodeView source : members.reversed()) {
       List<NodeView> peers = listPeers(members, source);
@@ -100,7 +106,16 @@ public final class Balancer {
                           candidate ->
                               candidate.node().isSteady()
                                   && placement.hasCopyCapacity(candidate.getId()))
-                      .filter(candidate -> isTarget(view, candidate, placement)));
+                      .filter(candidate -> isTarget(view, candidate, placement))
+                      .filter(
+                          candidate ->
+                              placement.getLoads().countReplicas(candidate.getId())
+                                      <= (view.getChain()
+                                              .learners()
+                                              .contains(candidate.getIdentity())
+                                          ? 1
+                                          : 0)
+                                  || leavesHeadroom(view, candidate, source, placement)));
       if (target != null) {
         return createMove(view, source, target, placement);
       }
@@ -157,7 +172,7 @@ public final class Balancer {
       ChainView view, ReplicaView target, NodeView source, Placement placement) {
     long requiredBytes = SpaceLedger.estimateRequiredBytes(view, target);
     long remainingBytes = placement.getSpace().getAvailableBytes(view, target) - requiredBytes;
-    return remainingBytes >= source.getFreeDiskBytes()
+    return remainingBytes >= source.getFreeDiskBytes() - Poll.RESERVED_DISK_BYTES
         || remainingBytes >= placement.getSpace().getUsedBytes(target.node()) + requiredBytes;
   }
 

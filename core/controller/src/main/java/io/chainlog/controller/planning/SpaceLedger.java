@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.state.CopyTarget;
 import java.util.HashMap;
@@ -15,6 +16,9 @@ public final class SpaceLedger {
 
   /** A low estimate, from which the log's growth during a copy follows. */
   private static final double COPY_BYTES_PER_SECOND = 100e6;
+
+  /** A copy leaves the node's other logs this share of their size to grow into. */
+  private static final int GROWTH_MARGIN_DIVISOR = 16;
 
   private final NodeLoads loads;
 
@@ -50,7 +54,14 @@ public final class SpaceLedger {
 
   /** Returns the bytes that the node lacks for its copy, or 0 if the copy fits. */
   public long computeMissingBytes(ChainView view, ReplicaView replica) {
-    return Math.max(0, estimateRequiredBytes(view, replica) - getAvailableBytes(view, replica));
+    long requiredBytes = estimateRequiredBytes(view, replica);
+    if (requiredBytes == 0) {
+      return 0;
+    }
+    long otherLogBytes =
+        getUsedBytes(replica.node()) - getPendingBytes(replica.node()) - replica.getStoredBytes();
+    long marginBytes = Math.min(requiredBytes, otherLogBytes / GROWTH_MARGIN_DIVISOR);
+    return Math.max(0, requiredBytes + marginBytes - getAvailableBytes(view, replica));
   }
 
   boolean fitsCopy(ChainView view, ReplicaView replica) {
@@ -60,7 +71,7 @@ public final class SpaceLedger {
   /** Returns the node's free bytes that no other log has reserved. */
   long getAvailableBytes(ChainView view, ReplicaView replica) {
     long otherBytes = getPendingBytes(replica.node()) - getOwnPendingBytes(view, replica);
-    return Math.max(0, replica.node().getFreeDiskBytes() - otherBytes);
+    return Math.max(0, replica.node().getFreeDiskBytes() - Poll.RESERVED_DISK_BYTES - otherBytes);
   }
 
   /** Returns the bytes that the node's replicas have stored or reserved. */

@@ -1,6 +1,7 @@
 package io.chainlog.replication.read;
 
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.ReplicaContext;
@@ -66,11 +67,7 @@ final class ReadRefusals {
     } else if (count == 0) {
       RecordBatch gap = batches.getFirst();
       replica.refuseRequest(
-          connection,
-          correlationId,
-          ErrorCode.OFFSET_LOST,
-          "offsets %d to %d had no intact copy, and an operator accepted their loss: nextOffset=%d"
-              .formatted(gap.getFirstOffset(), gap.getEndOffset() - 1, gap.getEndOffset()));
+          connection, correlationId, ErrorCode.OFFSET_LOST, LostRangeMessage.formatMessage(gap));
     }
     return batches.subList(0, count);
   }

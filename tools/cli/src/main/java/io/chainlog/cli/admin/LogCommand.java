@@ -18,6 +18,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.cluster.admin.AdminRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -62,14 +63,14 @@ public final class LogCommand {
     LogName log = logOptions.resolveLog(client);
     List<FoundRequest> requests =
         scansLog
-            ? scanForKey(client, log, requireNonNull(key), clientId)
+            ? scanForKey(client, log, requireNonNull(key), clientId, connection.getTimeout())
             : List.of(lookUpRequest(client, log, requireNonNull(clientId), givenRequestId));
     output.printResults(
         requests, () -> requests.stream().map(request -> Long.toString(request.offset())).toList());
   }
 
   private static List<FoundRequest> scanForKey(
-      ChainlogClient client, LogName log, String key, @Nullable String clientId) {
+      ChainlogClient client, LogName log, String key, @Nullable String clientId, Duration timeout) {
     var requests = new ArrayList<FoundRequest>();
     var filter = new KeyFilter(key);
     LogRange range = awaitResult(client.getOffsetRange(log));
@@ -93,6 +94,7 @@ public final class LogCommand {
             log,
             ReadPosition.ofOffset(range.startOffset()),
             range.latestOffset(),
+            timeout,
             collector));
     filter.printKeylessNotice();
     if (requests.isEmpty()) {

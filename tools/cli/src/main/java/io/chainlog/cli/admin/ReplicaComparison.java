@@ -4,14 +4,18 @@ import static io.chainlog.launcher.ClientFutures.awaitResult;
 
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LostRangeMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The result of reading a log from each serving member.
+ * The result of reading a log from each serving member. Ranges that an operator gave up are
+ * skipped.
  *
  * @param endOffset where the compared range ends, exclusive; the first difference if there is one
  */
@@ -30,7 +34,16 @@ record ReplicaComparison(
     long nextProgressNs = startNs + PROGRESS_INTERVAL_NS;
     long offset = range.startOffset();
     while (offset < range.latestOffset()) {
-      List<List<LogEntry>> copies = readCopies(client, log, members, offset, range.latestOffset());
+      List<List<LogEntry>> copies;
+      try {
+        copies = readCopies(client, log, members, offset, range.latestOffset());
+      } catch (ChainlogException error) {
+        if (error.getErrorCode() != ErrorCode.OFFSET_LOST) {
+          throw error;
+        }
+        offset = LostRangeMessage.parseNextOffset(String.valueOf(error.getMessage()));
+        continue;
+      }
       int entryCount = copies.stream().mapToInt(List::size).min().orElseThrow();
       for (int index = 0; index < entryCount; index++, offset++) {
         if (!areIdentical(copies, index)) {

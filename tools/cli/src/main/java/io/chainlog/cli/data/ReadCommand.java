@@ -131,7 +131,8 @@ public final class ReadCommand implements Callable<Integer> {
           return printedCount < maxCount;
         };
     Streams.flushUntilComplete(
-        output, LogScanner.scanEntries(client, log, from, endOffset, visitor));
+        output,
+        LogScanner.scanEntries(client, log, from, endOffset, connection.getTimeout(), visitor));
     filter.printKeylessNotice();
   }
 

@@ -139,4 +139,8 @@ public final class ConnectionOptions {
   private static Optional<String> findVariable(String name) {
     return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
   }
+
+  public Duration getTimeout() {
+    return timeout;
+  }
 }

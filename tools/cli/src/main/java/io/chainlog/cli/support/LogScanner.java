@@ -8,7 +8,9 @@ import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Passes a range of a log to a visitor. A blocked visitor blocks it, which withholds credit. */
@@ -17,28 +19,40 @@ public final class LogScanner implements SubscriptionListener {
   private final long endOffset;
   private final Predicate<LogEntry> visitor;
 
+  private volatile long nextOffset;
+  private volatile boolean visiting;
+
   private LogScanner(long endOffset, Predicate<LogEntry> visitor) {
     this.endOffset = endOffset;
     this.visitor = visitor;
   }
 
-  /** Completes at {@code endOffset} (exclusive), or when {@code visitor} returns false. */
+  /**
+   * Completes at {@code endOffset} (exclusive), or when {@code visitor} returns false. Unless
+   * {@code endOffset} is {@link Long#MAX_VALUE}, it fails after {@code timeout} without an entry.
+   */
   public static CompletableFuture<Boolean> scanEntries(
       ChainlogClient client,
       LogName log,
       ReadPosition start,
       long endOffset,
+      Duration timeout,
       Predicate<LogEntry> visitor) {
     if (start.offset() >= endOffset) {
       return CompletableFuture.completedFuture(true);
     }
     var scanner = new LogScanner(endOffset, visitor);
+    scanner.nextOffset = start.offset();
+    if (endOffset != Long.MAX_VALUE) {
+      scanner.scheduleProgressCheck(log, timeout);
+    }
     Subscription subscription = client.subscribe(log, StartPosition.atPosition(start), scanner);
     return scanner.completion.whenComplete((_, _) -> subscription.close());
   }
 
   @Override
   public void handleEntry(LogEntry entry) {
+    visiting = true;
     try {
       if (!completion.isDone() && (!visitor.test(entry) || entry.getOffset() + 1 == endOffset)) {
         completion.complete(true);
@@ -46,10 +60,28 @@ public final class LogScanner implements SubscriptionListener {
     } catch (RuntimeException e) {
       completion.completeExceptionally(e);
     }
+    nextOffset = entry.getOffset() + 1;
+    visiting = false;
   }
 
   @Override
   public void handleError(ChainlogException error) {
     completion.completeExceptionally(error);
+  }
+
+  private void scheduleProgressCheck(LogName log, Duration timeout) {
+    long offset = nextOffset;
+    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (!visiting && nextOffset == offset) {
+                completion.completeExceptionally(
+                    new CommandException(
+                        "no member of log %s returned offset %d within %d ms; see `chainlog cluster status`"
+                            .formatted(log, offset, timeout.toMillis())));
+              } else if (!completion.isDone()) {
+                scheduleProgressCheck(log, timeout);
+              }
+            });
   }
 }
