@@ -259,9 +259,12 @@ final class AppendStream extends Activity {
     long dueNanos =
         reportedNanos + Math.max(lateNanos, Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS));
     if (reportedNanos == 0) {
-      // Twice the mean, or a slow head would cause a report for every append.
-      long expectedNanos = head.isReady() ? 2 * head.getRoundTrips().getSmoothedNanos() : 0;
-      dueNanos = Math.min(lateNanos, Math.max(MIN_REPORT_DELAY_NANOS, expectedNanos));
+      // A multiple of the mean, or a slow head would cause a report for every append.
+      long expectedNanos = head.isReady() ? 3 * head.getRoundTrips().getSmoothedNanos() : 0;
+      dueNanos =
+          Math.min(
+              MAX_REPORT_INTERVAL_NANOS + lateNanos,
+              Math.max(MIN_REPORT_DELAY_NANOS, expectedNanos));
     }
     if (waitedNanos < dueNanos) {
       return dueNanos - waitedNanos;
