@@ -54,7 +54,7 @@ class CodecPropertyTest {
         int frameBytes = length;
         assertThat(FrameFormat.findFrameBytes(input, 9999))
             .isEqualTo(length < frame.length ? -1 : frame.length);
-        if (length != frame.length) {
+        if (length != frame.length && length != findLengthWithoutOptions(frame)) {
           assertThatThrownBy(() -> RequestCodec.decodeRequest(input.duplicate(), frameBytes))
               .isInstanceOf(MalformedDataException.class);
           assertThatThrownBy(() -> ResponseCodec.decodeResponse(input, frameBytes))
@@ -94,5 +94,11 @@ class CodecPropertyTest {
 
     assertThatThrownBy(() -> RequestCodec.decodeRequest(frame, frame.readableBytes()))
         .hasMessageContaining("length=2147483647");
+  }
+
+  /** A Topic frame is also complete without its trailing field. */
+  private static int findLengthWithoutOptions(byte[] frame) {
+    int topicType = 67;
+    return frame[FrameFormat.TYPE_INDEX] == topicType ? frame.length - 1 : frame.length;
   }
 }

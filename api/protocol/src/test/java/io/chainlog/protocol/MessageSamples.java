@@ -44,6 +44,7 @@ final class MessageSamples {
         new Request.ReportLateAppend(
             id, logId, createText(), random.nextInt(), random.nextBoolean()),
         new Request.Append(id, logId, random.nextLong(), createEntry()),
+        new Request.AppendGroup(id, logId, random.nextLong(), createEntry()),
         new Request.Read(id, logId, random.nextLong(), random.nextInt(), random.nextInt()),
         new Request.GetOffsetRange(id, logId),
         new Request.FindTimestamp(id, logId, random.nextLong()),
@@ -66,7 +67,8 @@ final class MessageSamples {
             id, random.nextLong(), createText(), random.nextInt(), random.nextLong()),
         new Response.Pong(id),
         new Response.Stopping(id),
-        new Response.Topic(id, createText(), List.of(createRoute(), createRoute())),
+        new Response.Topic(
+            id, createText(), List.of(createRoute(), createRoute()), KeyHashType.MURMUR2),
         new Response.Route(id, createRoute()),
         new Response.Acknowledged(id, random.nextLong(), random.nextLong()),
         new Response.Refused(id, code, createText(), random.nextBoolean() ? createRoute() : null),

@@ -177,7 +177,7 @@ public final class CheckpointStore {
                     .readRegister(clientId)
                     .thenCompose(
                         value ->
-                            logs.findClientId(id)
+                            logs.findCurrentClientId(id)
                                 .thenCompose(
                                     currentClientId ->
                                         currentClientId.equals(clientId)

@@ -40,6 +40,12 @@ final class CheckpointedLogs {
         .thenApply(logId -> id.formatClientId(pinLogId(id.log(), logId)));
   }
 
+  /** Like {@link #findClientId}, but asks a node, because the topic may have been created again. */
+  CompletableFuture<String> findCurrentClientId(CheckpointId id) {
+    return queryLog(reader -> reader.getRoutes(id.log().topic()))
+        .thenCompose(routes -> findClientId(id));
+  }
+
   /** Adds the fingerprint to a plain offset, and fails if that is past the end of the log. */
   CompletableFuture<ReadPosition> completePosition(LogName log, ReadPosition position) {
     return position.hasFingerprint()

@@ -168,6 +168,11 @@ public final class ClientCore {
                     Response.Topic.class))
         .thenApply(
             answer -> {
+              List<LogState> cachedLogs = routes.findTopic(topic);
+              if (cachedLogs != null
+                  && cachedLogs.get(0).getLogId() != answer.logs().get(0).logId()) {
+                routes.forgetTopic(topic);
+              }
               answer.logs().forEach(routes::shareRoute);
               return answer.logs();
             });

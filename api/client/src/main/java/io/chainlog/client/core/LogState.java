@@ -58,7 +58,7 @@ final class LogState {
     fatalFailure =
         new ChainlogException(
             ErrorCode.UNKNOWN_TOPIC,
-            "topic=%s no longer has logId=%d, because the controllers were restored from an older state"
+            "topic=%s no longer has logId=%d, because it was deleted or the controllers were restored from an older state"
                 .formatted(name.topic(), getLogId()));
   }
 
@@ -145,6 +145,10 @@ final class LogState {
       cache.shareRoute(unknown.route());
     } else if (response instanceof Response.Refused refused && refused.route() != null) {
       cache.shareRoute(refused.route());
+    } else if (response instanceof Response.Refused refused
+        && refused.code() == ErrorCode.UNKNOWN_TOPIC
+        && fatalFailure == null) {
+      cache.forgetTopic(name.topic());
     }
   }
 

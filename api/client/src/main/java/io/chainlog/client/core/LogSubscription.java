@@ -374,8 +374,11 @@ public final class LogSubscription extends Activity implements Subscription {
         return;
       }
       ChainlogException failure = session.createFailure(response);
-      if (log != null && failure.getErrorCode().isRetryable()) {
+      if (log != null) {
         log.learnRoute(response);
+      }
+      if (log != null && failure.getErrorCode().isRetryable()) {
+
         scheduleRetry();
       } else if (isVerifyingPosition() && failure.getErrorCode().isEntryRemoved()) {
         position = ReadPosition.ofOffset(position.offset());

@@ -245,12 +245,13 @@ final class Query<T extends Response> extends Activity {
       }
       ChainlogException failure = session.createFailure(response);
       long nowNanos = context.getNowNanos();
+      if (target.log() != null) {
+        target.log().learnRoute(response);
+      }
       // Only the caller can supply a missing predecessor.
       if (failure.getErrorCode().isRetryable()
           && failure.getErrorCode() != ErrorCode.PREDECESSOR_MISSING) {
-        if (target.log() != null) {
-          target.log().learnRoute(response);
-        }
+
         scheduleRetry(failure, nowNanos);
         context.activities.runActivity(Query.this, nowNanos);
       } else {

@@ -98,6 +98,12 @@ final class RouteCache {
         .whenCompleteAsync((checked, failure) -> {}, this::runOnThread);
   }
 
+  /** Ends the operations on a deleted topic's logs. Later ones resolve its name again. */
+  void forgetTopic(String topic) {
+    invalidateTopic(topic);
+    resolver.runOnThread(() -> resolver.forgetTopic(topic));
+  }
+
   void requestTopic(String topic) {
     resolver.runOnThread(() -> resolver.resolveTopic(topic));
   }

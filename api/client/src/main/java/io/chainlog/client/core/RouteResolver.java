@@ -94,6 +94,10 @@ final class RouteResolver {
             });
   }
 
+  void forgetTopic(String topic) {
+    requestedTopics.remove(topic);
+  }
+
   private void publishTopic(
       String topic, List<LogRoute> routes, KeyHashType keyHash, long topicGeneration) {
     for (LogRoute route : routes) {

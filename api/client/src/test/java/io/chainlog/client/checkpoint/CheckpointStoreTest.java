@@ -247,6 +247,17 @@ class CheckpointStoreTest {
         .hasMessageContaining("expected logId=0");
   }
 
+  @Test
+  void loadsTheCheckpointOfARecreatedTopicDespiteACachedLogId() throws Exception {
+    server.changeCluster(fake -> fake.deleteTopic(LOG.topic()));
+    recreateTopic();
+    try (var newClient = ChainlogClient.connect(server.createOptions().build(), "new")) {
+      new CheckpointStore(newClient).saveOffset("billing", LOG, 0).get();
+    }
+
+    assertThat(store.loadOffset("billing", LOG).get()).hasValue(0);
+  }
+
   private void appendEntries(LogName log, int entryCount) {
     Stream.generate(() -> client.append(log, new byte[1]))
         .limit(entryCount)

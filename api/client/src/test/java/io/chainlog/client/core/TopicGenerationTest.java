@@ -118,4 +118,18 @@ class TopicGenerationTest implements SubscriptionListener {
 
     assertThat(network.awaitResult(result).getOffsetOrThrow()).isEqualTo(2);
   }
+
+  @Test
+  void resolvesARecreatedTopicAfterOneRefusal() {
+    ClientCore writer = network.createClient(createOptions());
+    network.awaitResult(appendText(writer, 101, "old"));
+    network.cluster.deleteTopic(LOG.topic());
+    network.cluster.createTopic(LOG.topic(), 1);
+
+    assertThat(network.awaitResult(appendText(writer, 102, "new")).errorCode())
+        .isEqualTo(ErrorCode.UNKNOWN_TOPIC);
+    network.awaitResult(appendText(writer, 102, "new"));
+
+    assertThat(network.getLog().getPayloads()).containsExactly("new");
+  }
 }

@@ -51,6 +51,7 @@ public final class FakeCluster {
   private final List<PendingAcknowledgement> uncommitted = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
   private final Map<List<Object>, Runnable> routeWatchers = new LinkedHashMap<>();
+  private final Set<Integer> deletedLogIds = new HashSet<>();
   private List<String> members;
   private long epoch = 1;
   private long topicGeneration;
@@ -68,6 +69,10 @@ public final class FakeCluster {
   public void createTopic(String name, int logCount) {
     topics.put(name, IntStream.range(logs.size(), logs.size() + logCount).boxed().toList());
     IntStream.range(0, logCount).forEach(index -> logs.add(new FakeLog()));
+  }
+
+  public void deleteTopic(String name) {
+    deletedLogIds.addAll(topics.remove(name));
   }
 
   /** Starts a topic generation, as an adoption does. The caller closes the connections. */
@@ -153,6 +158,9 @@ public final class FakeCluster {
       long clusterId = clusterIds.getOrDefault(peer.address(), 7L);
       return new Response.Welcome(
           id, clusterId, "node-" + peer.address(), MAX_PAYLOAD_BYTES, topicGeneration);
+    } else if (request instanceof Request.LogRequest stale
+        && deletedLogIds.contains(stale.logId())) {
+      return refuseRequest(request, ErrorCode.UNKNOWN_TOPIC);
     } else if (request instanceof Request.GetTopic topic) {
       return topics.containsKey(topic.name())
           ? new Response.Topic(
