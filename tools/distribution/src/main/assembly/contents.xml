@@ -28,11 +28,15 @@
     <fileSet>
       <directory>${project.basedir}/../../runtime/server/src/main/resources/jvm</directory>
       <outputDirectory>conf/jvm</outputDirectory>
-      <excludes>
-        <exclude>small-node.options</exclude>
-        <exclude>low-memory.options</exclude>
-        <exclude>few-processors.options</exclude>
-      </excludes>
+      </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../examples/src/main</directory>
+      <outputDirectory>examples/src/main</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/src/main/examples</directory>
+      <outputDirectory>examples</outputDirectory>
+      <filtered>true</filtered>
     </fileSet>
   </fileSets>
   <dependencySets>

@@ -6,4 +6,44 @@
   <componentDescriptors>
     <componentDescriptor>src/main/assembly/contents.xml</componentDescriptor>
   </componentDescriptors>
+  <!-- A Maven repository of the client library. -->
+  <files>
+    <file>
+      <source>${project.basedir}/../.././pom.xml</source>
+      <outputDirectory>repository/io/chainlog/chainlog-parent/${project.version}</outputDirectory>
+      <destName>chainlog-parent-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../../api/client/pom.xml</source>
+      <outputDirectory>repository/io/chainlog/chainlog-client/${project.version}</outputDirectory>
+      <destName>chainlog-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../../api/protocol/pom.xml</source>
+      <outputDirectory>repository/io/chainlog/chainlog-protocol/${project.version}</outputDirectory>
+      <destName>chainlog-protocol-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../../runtime/platform/pom.xml</source>
+      <outputDirectory>repository/io/chainlog/chainlog-platform/${project.version}</outputDirectory>
+      <destName>chainlog-platform-${project.version}.pom</destName>
+    </file>
+  </files>
+  <fileSets>
+    <fileSet>
+      <directory>${project.basedir}/../../api/client/${output.directory}</directory>
+      <outputDirectory>repository/io/chainlog/chainlog-client/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../../api/protocol/${output.directory}</directory>
+      <outputDirectory>repository/io/chainlog/chainlog-protocol/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../../runtime/platform/${output.directory}</directory>
+      <outputDirectory>repository/io/chainlog/chainlog-platform/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+  </fileSets>
 </assembly>

@@ -30,6 +30,7 @@ public final class ControllerMain {
     if (!settings.isEnabled(CommonSettings.SKIP_WARM_UP)) {
       WarmUp.startControllerWarmUp();
     }
+    NativeLibraries.warnIfUnavailable();
     ControllerServer server = ControllerServer.startServer(config, instrumentation);
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }

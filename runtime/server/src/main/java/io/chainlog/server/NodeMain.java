@@ -26,6 +26,7 @@ public final class NodeMain {
       throws IOException {
     NodeConfig config = NodeSettings.createConfig(settings);
     boolean warmsUp = !settings.isEnabled(CommonSettings.SKIP_WARM_UP);
+    NativeLibraries.warnIfUnavailable();
     NodeServer server = NodeServer.startServer(config, instrumentation);
     if (warmsUp) {
       WarmUp.startNodeWarmUp(config.security().isEnabled());

@@ -19,6 +19,7 @@ import picocli.CommandLine.Spec;
     description =
         "Starts a cluster, appends events, kills a head, shows the repair and checks the history.")
 public final class DemoCommand implements CommandPlugin {
+  private static final int GENERATOR_HEAP_MIB = 96;
   private static final String INTRODUCTION =
       """
       Starting 3 controllers and 4 nodes, each as its own process. 200 scanners append 1 KB parcel
@@ -52,7 +53,9 @@ public final class DemoCommand implements CommandPlugin {
     commandLine.getErr().println(INTRODUCTION);
     commandLine.getErr().flush();
     ChainlogSystem system =
-        ChainlogSystem.createLocal(options -> options.setBasePort(runFlags.getBasePort()));
+        ChainlogSystem.createLocal(
+            options -> options.setBasePort(runFlags.getBasePort()).setDevelopment(true));
+    runFlags.setGeneratorHeap(GENERATOR_HEAP_MIB);
     ShardResult result =
         runFlags.runShard(
             WORKLOAD,

@@ -46,6 +46,12 @@ public final class RunFlags {
     return basePort;
   }
 
+  /** Replaces the generators' computed heap size. The user's options still override it. */
+  void setGeneratorHeap(int heapMib) {
+    generatorJvmOptions.addAll(
+        0, List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));
+  }
+
   /** Runs one shard, with its progress on {@code progress}. */
   public ShardResult runShard(
       String workloadJson,

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.chainlog.launcher.LocalClusterOptions.ProcessOptions;
-import io.chainlog.server.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Scanner;
 import java.util.stream.Collectors;
 
 /** The command line of the local processes of one role. */
@@ -41,7 +41,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     List<String> sizing =
         listNodeOptions(nodeCount, Runtime.getRuntime().availableProcessors(), memoryBytes);
-    return createCommand(options.detached(), sizing, options.node(), "io.chainlog.server.NodeMain");
+    return createCommand(options, sizing, options.node(), "io.chainlog.server.NodeMain");
   }
 
   /** A later option overrides an earlier one. */
@@ -67,7 +67,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
 
   static JavaCommand createControllerCommand(LocalClusterOptions options, int nodeCount) {
     return createCommand(
-        options.detached(),
+        options,
         adaptToProcessors(
             readOptions("controller"), nodeCount, Runtime.getRuntime().availableProcessors()),
         options.controller(),
@@ -75,9 +75,17 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
   }
 
   private static JavaCommand createCommand(
-      boolean detached, List<String> sizing, ProcessOptions options, String defaultMainClass) {
+      LocalClusterOptions cluster,
+      List<String> sizing,
+      ProcessOptions options,
+      String defaultMainClass) {
     List<String> jvmOptions = new ArrayList<>(readOptions("common"));
     jvmOptions.addAll(sizing);
+    if (cluster.development()) {
+      jvmOptions.addAll(readOptions("development"));
+    }
+    new Scanner(System.getenv().getOrDefault("CHAINLOG_JAVA_OPTS", ""))
+        .forEachRemaining(jvmOptions::add);
     String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
     if (aotCache != null) {
       jvmOptions.add("-XX:AOTCache=" + aotCache);
@@ -88,7 +96,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
       classPath = System.getProperty(SERVER_CLASS_PATH_PROPERTY, classPath);
     }
     return new JavaCommand(
-        detached,
+        cluster.detached(),
         jvmOptions,
         makeAbsolute(classPath),
         requireNonNullElse(options.mainClass(), defaultMainClass));
@@ -105,7 +113,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
 
   private static List<String> readOptions(String name) {
     String resource = "/jvm/" + name + ".options";
-    try (InputStream input = requireNonNull(Settings.class.getResourceAsStream(resource))) {
+    try (InputStream input = requireNonNull(JavaCommand.class.getResourceAsStream(resource))) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
           .filter(line -> line.startsWith("-"))

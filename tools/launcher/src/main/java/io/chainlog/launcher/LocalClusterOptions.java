@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * directory}, or the default for a new cluster.
  *
  * @param detached whether the processes run in their own session, and so ignore the terminal
+ * @param development whether the processes save memory at the cost of throughput
  * @param secure whether to turn on TLS and credentials; a secured directory stays secured
  */
 public record LocalClusterOptions(
@@ -24,6 +25,7 @@ public record LocalClusterOptions(
     ProcessOptions node,
     ProcessOptions controller,
     boolean detached,
+    boolean development,
     boolean secure,
     boolean servesKafka) {
 
@@ -56,6 +58,7 @@ public record LocalClusterOptions(
     private @Nullable String nodeMainClass;
     private @Nullable String controllerMainClass;
     private boolean detached;
+    private boolean development;
     private boolean secure;
     private boolean servesKafka;
 
@@ -124,6 +127,11 @@ public record LocalClusterOptions(
       return this;
     }
 
+    public Builder setDevelopment(boolean value) {
+      development = value;
+      return this;
+    }
+
     public Builder setSecure(boolean value) {
       secure = value;
       return this;
@@ -140,6 +148,7 @@ public record LocalClusterOptions(
           new ProcessOptions(nodeMainClass, Map.copyOf(nodeSettings), List.copyOf(nodeJvmOptions)),
           new ProcessOptions(controllerMainClass, Map.of(), List.of()),
           detached,
+          development,
           secure,
           servesKafka);
     }

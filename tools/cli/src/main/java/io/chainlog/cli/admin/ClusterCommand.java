@@ -84,6 +84,7 @@ public final class ClusterCommand {
             .setBasePort(shape.basePort)
             .setSecure(shape.isSecure)
             .setDetached(true)
+            .setDevelopment(true)
             .setServesKafka(true)
             // So that kcat and most non-Java producers work with their defaults in development.
             .putNodeSetting("kafka-allow-non-idempotent", "true")
