@@ -29,4 +29,8 @@ public interface ControllerEnvironment {
 
   /** Returns a random value, from which the cluster id and the id of a leadership are made. */
   long generateRandomLong();
+
+  default boolean usesStandbys() {
+    return true;
+  }
 }

@@ -173,7 +173,7 @@ final class Leadership {
     if (guard.isHalted() && !registry.isRevoked()) {
       registry.revokeResponders();
     } else if (!guard.isHalted() && registry.isRevoked()) {
-      reconciler = new Reconciler(state, published, nowMs);
+      reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
     }
   }
 
@@ -240,7 +240,7 @@ final class Leadership {
           reconciler.handleChange(change, nowMs);
         }
       } else if (!changes.isEmpty()) {
-        reconciler = new Reconciler(state, published, nowMs);
+        reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
       }
       guard.handleCommit(environment.getRestoreId(), nowMs);
       followHalt(nowMs);
@@ -278,7 +278,7 @@ final class Leadership {
   }
 
   private void becomeReady(long nowMs) {
-    reconciler = new Reconciler(state, published, nowMs);
+    reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
     if (clock.getTimeMs(nowMs) - state.getRecordedTimeMs() >= COLD_START_GAP_MS) {
       reconciler.getRegistry().expectColdStart();
     }

@@ -48,6 +48,7 @@ final class Reconciler {
   private static final int MAX_LOGS_PER_DECISION = 256;
 
   private final ClusterState state;
+  private final boolean usesStandbys;
   private final NodeRegistry registry;
   private final ClusterObserver observer;
   private final NavigableSet<Integer> changedLogs = new TreeSet<>();
@@ -72,7 +73,8 @@ final class Reconciler {
   /** The counts that a failure leaves are temporary, and its clients are already reconnecting. */
   private long nextBalanceTimeMs;
 
-  Reconciler(ClusterState state, PublishedState published, long nowMs) {
+  Reconciler(ClusterState state, PublishedState published, boolean usesStandbys, long nowMs) {
+    this.usesStandbys = usesStandbys;
     this.state = state;
     registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
     observer = new ClusterObserver(state, registry, nowMs);
@@ -205,7 +207,7 @@ final class Reconciler {
       balanceStepCount = 0;
       planHolders().forEach(addChange);
       StandbyPlanner.planStandbys(
-              state.getLogs(), logId -> observer.viewChain(logId, nowMs), placement)
+              state.getLogs(), logId -> observer.viewChain(logId, nowMs), placement, usesStandbys)
           .forEach(addChange);
       planTrims(nowMs).forEach(addChange);
     }

@@ -94,7 +94,7 @@ public final class ControllerServer implements AutoCloseable {
     EventLoopGroup coreGroup = EventLoops.createGroup("controller-core", 1);
     resources.push(() -> shutDownGroup(coreGroup));
     var scheduler = new EventLoopScheduler(coreGroup.next(), this::handleFailure);
-    var driver = new CoreDriver(scheduler, this::handleFailure);
+    var driver = new CoreDriver(scheduler, config.usesStandbys(), this::handleFailure);
     var replica =
         RaftReplica.openReplica(
             new RaftReplica.Options(

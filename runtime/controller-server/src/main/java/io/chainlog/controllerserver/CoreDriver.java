@@ -32,10 +32,13 @@ final class CoreDriver implements ReplicatedState {
   private final EventLoopScheduler scheduler;
   private final Consumer<Throwable> failureHandler;
   private final ControllerCore core;
+  private final boolean usesStandbys;
   private volatile @Nullable RaftReplica attachedReplica;
   private boolean leading;
 
-  CoreDriver(EventLoopScheduler scheduler, Consumer<Throwable> failureHandler) {
+  CoreDriver(
+      EventLoopScheduler scheduler, boolean usesStandbys, Consumer<Throwable> failureHandler) {
+    this.usesStandbys = usesStandbys;
     this.scheduler = scheduler;
     this.failureHandler = failureHandler;
     core = new ControllerCore(scheduler, new RaftEnvironment());
@@ -186,6 +189,11 @@ final class CoreDriver implements ReplicatedState {
     @Override
     public List<ControllerStatus> getControllers() {
       return getControllerStatuses();
+    }
+
+    @Override
+    public boolean usesStandbys() {
+      return usesStandbys;
     }
 
     @Override

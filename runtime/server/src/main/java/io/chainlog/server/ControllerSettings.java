@@ -23,6 +23,12 @@ public final class ControllerSettings {
       new Setting(
           "http-address", "HOST:PORT", "Bind address of health checks and metrics. Default: off");
 
+  private static final Setting NO_STANDBYS =
+      new Setting(
+          "no-standbys",
+          "",
+          "Keep no standby replicas on idle nodes. A member's loss then needs a copy.");
+
   private ControllerSettings() {}
 
   /** Returns empty settings that accept a controller's keys. */
@@ -36,6 +42,7 @@ public final class ControllerSettings {
             HTTP_ADDRESS,
             SECURITY_DIRECTORY,
             INSECURE,
+            NO_STANDBYS,
             CommonSettings.SKIP_WARM_UP),
         "CHAINLOG_CONTROLLER_");
   }
@@ -47,6 +54,7 @@ public final class ControllerSettings {
         settings.getValue(PEERS, Settings.createListParser(ControllerPeer::parsePeer)),
         settings.findValue(BIND_HOST, text -> text).orElse(""),
         settings.findValue(HTTP_ADDRESS, HostPort::parseAddress).map(HostPort::toString).orElse(""),
-        CommonSettings.createSecurityConfig(settings));
+        CommonSettings.createSecurityConfig(settings),
+        !settings.isEnabled(NO_STANDBYS));
   }
 }

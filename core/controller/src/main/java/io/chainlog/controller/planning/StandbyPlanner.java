@@ -25,11 +25,13 @@ public final class StandbyPlanner {
   private static final long REPLACEMENT_DELAY_MS = 300_000;
 
   private final Placement placement;
+  private final boolean isEnabled;
   private final Set<String> idleNodeIds = new TreeSet<>();
   private final List<Change.PutLog> changes = new ArrayList<>();
   private long uncoveredLogCount;
 
-  private StandbyPlanner(Collection<LogRecord> logs, Placement placement) {
+  private StandbyPlanner(Collection<LogRecord> logs, Placement placement, boolean isEnabled) {
+    this.isEnabled = isEnabled;
     this.placement = placement;
     uncoveredLogCount = logs.stream().filter(log -> log.chain().learners().isEmpty()).count();
     placement.getNodes().stream()
@@ -39,8 +41,11 @@ public final class StandbyPlanner {
 
   /** Returns the changes that add, replace or release standbys. */
   public static List<Change.PutLog> planStandbys(
-      Collection<LogRecord> logs, IntFunction<ChainView> viewChain, Placement placement) {
-    var planner = new StandbyPlanner(logs, placement);
+      Collection<LogRecord> logs,
+      IntFunction<ChainView> viewChain,
+      Placement placement,
+      boolean isEnabled) {
+    var planner = new StandbyPlanner(logs, placement, isEnabled);
     List<ChainView> views =
         logs.stream()
             .filter(log -> !log.chain().learners().isEmpty() || planner.canUseIdleNode(1))
@@ -136,7 +141,9 @@ public final class StandbyPlanner {
   }
 
   private long countReservedSpares(long logCount) {
-    return Math.min(logCount, Math.ceilDiv(placement.getNodes().size(), NODES_PER_RESERVED_SPARE));
+    return !isEnabled
+        ? Long.MAX_VALUE
+        : Math.min(logCount, Math.ceilDiv(placement.getNodes().size(), NODES_PER_RESERVED_SPARE));
   }
 
   private void setLearners(ChainView view, List<ReplicaView> learners) {

@@ -22,7 +22,18 @@ public record ControllerConfig(
     List<ControllerPeer> peers,
     String bindHost,
     String httpAddress,
-    SecurityConfig security) {
+    SecurityConfig security,
+    boolean usesStandbys) {
+
+  public ControllerConfig(
+      String id,
+      Path dataDirectory,
+      List<ControllerPeer> peers,
+      String bindHost,
+      String httpAddress,
+      SecurityConfig security) {
+    this(id, dataDirectory, peers, bindHost, httpAddress, security, /* usesStandbys= */ true);
+  }
 
   public ControllerConfig {
     peers = List.copyOf(peers);

@@ -160,7 +160,9 @@ public final class InvariantChecker {
   private void observeLastEpoch(ReplicaCursor cursor) {
     var history = cursor.replica.getEpochHistory();
     if (history.getLastEpoch() != cursor.lastEpoch) {
-      if (history.truncateAfter(cursor.lastEpoch).getLastEpoch() != cursor.lastEpoch) {
+      var nextMarker = history.findMarkerAfter(cursor.lastEpoch);
+      if (history.truncateAfter(cursor.lastEpoch).getLastEpoch() != cursor.lastEpoch
+          && (nextMarker == null || !nextMarker.continuesTerm())) {
         rareStates.countState(RareState.MARKER_TRUNCATED);
       }
       cursor.lastEpoch = history.getLastEpoch();

@@ -1,0 +1,41 @@
+# One model for failure detection
+
+The rules are in [docs/failure-detection.md](../docs/failure-detection.md).
+
+## Problem
+
+1.0.0 had seven mechanisms with about 40 constants ([culprit-selection.md](culprit-selection.md), [slow-members.md](slow-members.md)).
+
+- A reconfiguration took about 10 ms, and the wait for the timeout 100 ms. A quorum system waits 21 ms for a paused follower.
+- A slow member raised its own timeout, up to 2 s, and one that paused 30 ms in every 200 was never replaced.
+- Two mechanisms could block each other. With a broken link and an intermittent disk, each new suspicion restarted the timer that the noise
+  filter had lengthened, and the chain committed nothing for 120 s.
+- Heartbeats were per log, so 4,096 idle logs kept four cores busy.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What is timed | Each log's heartbeats: cost grows with the logs. Probes only when a commit is late: followers cannot notice a paused head. | One probe per peer, fast only while a shared log is in use |
+| The timeout | A fixed one: healthy machines trail each other by 10 ms up to 39 times a minute. The suspect's own history: it excuses itself. | Twice the tail of the observer and its median peer |
+| One threshold or several | One: it must suit the costliest action. | Three severities, matched to the cost of the action |
+| Who remembers relapses | The controller's Raft state: a commit for each probation. The leader's memory: lost at each election. | The observers, in every poll. The controller's decision is a function of the polls. |
+| Backoff | Doubling with each fault: a 15 s stutter ends at the maximum. | Growth only if the last window was too short |
+| A head that clients cannot reach | A probe from the successor to the client port: it passes a firewall that blocks only clients. | Late clients' reports, together with the absence of appends or a large number of them |
+
+None of the rejected options was built.
+
+## Wrong guesses
+
+Both showed on separate 4-core machines, with one log at 21,000 appends/s and TLS, and in no simulator run.
+
+- **"A handover is cheap enough to try."** A loaded head is always slower than its followers, so the role circulated about every 13 s, and each
+  handover cost 300 to 1,000 ms. A head now moves only for a delay that grows with its append rate.
+- **The tail as the third highest of 40 intervals of 250 ms.** One handover filled three of them and raised the timeout for 10 s, so a head that froze
+  3 s later was removed after 276 ms. Outliers now count per second, and a burst only while it lasts.
+
+In the simulator, the rule for a chain that does not commit first blamed the first member that was behind its predecessor. Polls differ in
+age, so that was often a healthy one. It now compares with the commit offset, which stands still.
+
+Learners became ready within a round trip, and then joined before they had the clients' highest request ids. If the last older member
+failed in the next milliseconds, the log had to wait for it. A learner now waits up to 100 ms for those ids.
