@@ -44,7 +44,7 @@ final class CheckpointJob {
     obsoleteDataFiles.forEach(dataFile -> state.obsoleteDataFiles.add(dataFile.file));
     state.logs.values().forEach(log -> log.clients.startCheckpoint(log.commitOffset));
     var logs = state.logs.values().stream().map(Checkpoint.LogSnapshot::copyLog).toList();
-    logs.forEach(log -> reserveIndexRows(log.segments()));
+    state.logs.values().forEach(log -> log.segments.takeNewRuns().forEach(this::reserveIndexRows));
     this.frozenIds = state.clients.startCheckpoint(state.allocateFile(Kind.CLIENT_RUN));
     var clientRuns = new ArrayList<>(state.clients.getRuns());
     if (frozenIds != null) {
@@ -144,13 +144,11 @@ final class CheckpointJob {
     return liveFiles;
   }
 
-  private void reserveIndexRows(List<Segment> segments) {
-    for (Segment segment : segments) {
-      if (segment.run().reserveRows()) {
-        runsOfNewFiles
-            .computeIfAbsent(segment.getDataFile(), _ -> new ArrayList<>())
-            .add(segment.run());
-      }
+  private void reserveIndexRows(BatchRun run) {
+    List<BatchRun> runs = runsOfNewFiles.get(run.getDataFile());
+    if (runs != null && run.getDataFile().liveBytes > 0) {
+      run.reserveRows();
+      runs.add(run);
     }
   }
 }

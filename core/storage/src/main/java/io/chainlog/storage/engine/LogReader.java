@@ -52,7 +52,7 @@ final class LogReader {
 
   /** Searches from the batch boundary {@code fromOffset}, before which all batches are older. */
   void findTimestamp(long timestampMs, long fromOffset, LongConsumer callback) {
-    long offset = Math.max(fromOffset, state.startOffset);
+    long offset = Math.max(Math.max(fromOffset, state.startOffset), state.segments.findOlderEndOffset(timestampMs));
     Segment segment = state.segments.findNextSegment(offset);
     while (segment != null && segment.getLastTimestampMs() < timestampMs) {
       offset = segment.toOffset();
@@ -80,20 +80,22 @@ final class LogReader {
   }
 
   void findSizeBoundary(long byteCount, LongConsumer callback) {
-    long remainingBytes = byteCount;
-    for (Segment segment : state.segments.getSegments().reversed()) {
-      if (segment.byteCount() >= remainingBytes) {
-        long segmentBytes = Math.max(0, remainingBytes);
-        runOnSegment(
-            segment,
-            index -> index.findSizeBoundary(segmentBytes),
-            found -> callback.accept(Math.clamp(found, state.startOffset, state.endOffset)),
-            () -> findSizeBoundary(byteCount, callback));
-        return;
-      }
-      remainingBytes -= segment.byteCount();
+    // Under retention the boundary is near the start, so the search begins there.
+    long excessBytes = state.segments.getByteCount() - Math.max(0, byteCount);
+    Segment segment = state.segments.findNextSegment(0);
+    if (segment == null || excessBytes < 0) {
+      callback.accept(state.startOffset);
+      return;
     }
-    callback.accept(state.startOffset);
+    for (Segment next; segment.byteCount() <= excessBytes && (next = state.segments.findNextSegment(segment.toOffset())) != null; segment = next) {
+      excessBytes -= segment.byteCount();
+    }
+    long keptBytes = segment.byteCount() - excessBytes;
+    runOnSegment(
+        segment,
+        index -> index.findSizeBoundary(keptBytes),
+        found -> callback.accept(Math.clamp(found, state.startOffset, state.endOffset)),
+        () -> findSizeBoundary(byteCount, callback));
   }
 
   /** Runs {@code retry} instead of {@code callback} once a damaged index has been replaced. */

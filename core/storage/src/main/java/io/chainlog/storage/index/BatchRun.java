@@ -44,14 +44,10 @@ public final class BatchRun {
     return dataFile;
   }
 
-  /** Assigns the next rows of the index file to this run, and returns false if it has its rows. */
-  public boolean reserveRows() {
-    if (firstRow >= 0) {
-      return false;
-    }
+  /** Assigns the next rows of the index file to this run. */
+  public void reserveRows() {
     firstRow = dataFile.rowCount;
     dataFile.rowCount += rowCount;
-    return true;
   }
 
   public void writeRows(RowFileWriter writer) throws IOException {

@@ -1,5 +1,7 @@
 package io.chainlog.storage.index;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
@@ -11,10 +13,21 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentMap {
   private final List<Segment> segments = new ArrayList<>();
   private final RangeSet heldOffsets = new RangeSet();
+
+  /** The runs that no checkpoint has taken yet. */
+  private final Set<BatchRun> newRuns = new LinkedHashSet<>();
+
   private long byteCount;
 
   public List<Segment> getSegments() {
     return Collections.unmodifiableList(segments);
+  }
+
+  /** Returns the runs that were created since the last call. They must get no further batch. */
+  public List<BatchRun> takeNewRuns() {
+    List<BatchRun> runs = List.copyOf(newRuns);
+    newRuns.clear();
+    return runs;
   }
 
   public long getByteCount() {
@@ -42,6 +55,26 @@ public final class SegmentMap {
     return segment != null && segment.fromOffset() <= offset ? segment : null;
   }
 
+  /**
+   * Returns a segment's end before which all batches are older than {@code timestampMs}, or 0. It
+   * is the last such end unless a later segment has only gaps, whose timestamp is 0, or shares its
+   * run with newer batches.
+   */
+  public long findOlderEndOffset(long timestampMs) {
+    int low = 0;
+    int high = segments.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      long lastTimestampMs = segments.get(middle).getLastTimestampMs();
+      if (lastTimestampMs > 0 && lastTimestampMs < timestampMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low == 0 ? 0 : segments.get(low - 1).toOffset();
+  }
+
   /** Returns whether {@code offset} is stored in {@code dataFile}. */
   public boolean isStoredIn(DataFile dataFile, long offset) {
     Segment segment = findSegment(offset);
@@ -50,7 +83,8 @@ public final class SegmentMap {
 
   /** Adds a segment that overlaps no other. */
   public void addSegment(Segment segment) {
-    insertSegment(findIndex(segment.fromOffset()), segment);
+    int index = findIndex(segment.fromOffset());
+    replaceSegments(index, index, List.of(segment));
     heldOffsets.addRange(segment.fromOffset(), segment.toOffset());
   }
 
@@ -65,23 +99,28 @@ public final class SegmentMap {
     dataFile.batchBytes += bytes;
     heldOffsets.addRange(fromOffset, toOffset);
     int index = findIndex(fromOffset);
+    int endIndex = index;
     BatchRun run;
     if (index > 0 && canExtend(segments.get(index - 1), dataFile, fromOffset)) {
-      Segment previous = removeSegment(--index);
+      Segment previous = segments.get(--index);
       run = previous.run();
       fromOffset = previous.fromOffset();
       bytes += previous.byteCount();
     } else {
       run = new BatchRun(dataFile, fromOffset);
+      newRuns.add(run);
     }
     run.addBatch(batch, position);
-    if (index < segments.size() && canAbsorb(segments.get(index), dataFile, toOffset)) {
-      Segment next = removeSegment(index);
+    if (endIndex < segments.size() && canAbsorb(segments.get(endIndex), dataFile, toOffset)) {
+      Segment next = segments.get(endIndex++);
+      if (next.toOffset() == next.run().endOffset) {
+        newRuns.remove(next.run());
+      }
       run.addRun(next.run());
       toOffset = next.toOffset();
       bytes += next.byteCount();
     }
-    insertSegment(index, new Segment(run, fromOffset, toOffset, bytes));
+    replaceSegments(index, endIndex, List.of(new Segment(run, fromOffset, toOffset, bytes)));
   }
 
   public void removeBatch(RecordBatch batch) {
@@ -104,21 +143,24 @@ public final class SegmentMap {
   private void removeOffsets(long fromOffset, long toOffset, int knownBytes) {
     heldOffsets.removeRange(fromOffset, toOffset);
     int index = findIndex(fromOffset);
-    while (index < segments.size() && segments.get(index).fromOffset() < toOffset) {
-      Segment old = removeSegment(index);
+    int endIndex = index;
+    var remainders = new ArrayList<Segment>(2);
+    while (endIndex < segments.size() && segments.get(endIndex).fromOffset() < toOffset) {
+      Segment old = segments.get(endIndex++);
       long leftCount = Math.max(0, fromOffset - old.fromOffset());
       long rightCount = Math.max(0, old.toOffset() - toOffset);
       long keptBytes = (long) old.byteCount() - knownBytes;
       long keptCount = knownBytes > 0 ? leftCount + rightCount : old.toOffset() - old.fromOffset();
       if (leftCount > 0) {
         int bytes = (int) Math.max(1, keptBytes * leftCount / keptCount);
-        insertSegment(index++, new Segment(old.run(), old.fromOffset(), fromOffset, bytes));
+        remainders.add(new Segment(old.run(), old.fromOffset(), fromOffset, bytes));
       }
       if (rightCount > 0) {
         int bytes = (int) Math.max(1, keptBytes * rightCount / keptCount);
-        insertSegment(index++, new Segment(old.run(), toOffset, old.toOffset(), bytes));
+        remainders.add(new Segment(old.run(), toOffset, old.toOffset(), bytes));
       }
     }
+    replaceSegments(index, endIndex, remainders);
   }
 
   private static boolean canExtend(Segment segment, DataFile dataFile, long offset) {
@@ -133,17 +175,29 @@ public final class SegmentMap {
         && segment.run().firstOffset == offset;
   }
 
-  private void insertSegment(int index, Segment segment) {
-    segments.add(index, segment);
-    byteCount += segment.byteCount();
-    segment.getDataFile().liveBytes += segment.byteCount();
+  /** Replaces in place, so the list shifts only if the number of segments changes. */
+  private void replaceSegments(int fromIndex, int toIndex, List<Segment> replacements) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      addBytes(segments.get(index), -1);
+    }
+    int index = fromIndex;
+    for (Segment segment : replacements) {
+      addBytes(segment, 1);
+      if (index < toIndex) {
+        segments.set(index++, segment);
+      } else {
+        segments.add(index++, segment);
+      }
+    }
+    if (index < toIndex) {
+      segments.subList(index, toIndex).clear();
+    }
   }
 
-  private Segment removeSegment(int index) {
-    Segment segment = segments.remove(index);
-    byteCount -= segment.byteCount();
-    segment.getDataFile().liveBytes -= segment.byteCount();
-    return segment;
+  private void addBytes(Segment segment, int sign) {
+    int change = sign * segment.byteCount();
+    byteCount += change;
+    segment.getDataFile().liveBytes += change;
   }
 
   /** Returns the index of the first segment that ends after {@code offset}. */

@@ -1,0 +1,148 @@
+package io.chainlog.replication.destruction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import io.chainlog.storage.NodeStore;
+import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.storage.engine.SharedFileStore;
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.storage.destruction.DestructionReason;
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.protocol.EntryFormat;
+import java.util.List;
+import java.nio.ByteBuffer;
+import io.chainlog.storage.LogStore;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.cluster.RepairOrders;
+import org.junit.jupiter.api.Test;
+import java.util.Random;
+import io.chainlog.replication.destruction.DataDestroyer.Alignment;
+
+/** The replica has five entries of epoch 1, three of them committed, and epoch 2 is current. */
+final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
+  private static final NodeIdentity SELF = new NodeIdentity("self", 1, 1);
+  private static final NodeIdentity HEAD = new NodeIdentity("head", 2, 1);
+  private static final NodeIdentity FORMER_MEMBER = new NodeIdentity("former", 3, 1);
+
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final NodeStore store;
+  private final LogStore log;
+  private final LogStore headLog;
+  private final DataDestroyer destroyer;
+  private ChainConfiguration chain = createChain(2, List.of(SELF));
+
+  DataDestroyerTest() throws IOException {
+    store = SharedFileStore.openStore(SELF.nodeId(), new MemoryDirectory(), (_, task, completion) -> tasks.addAll(List.of(task, completion)), this, StorageOptions.DEFAULT, new Random(1));
+    store.setListener(this);
+    log = createLog(0, 5);
+    log.commitTo(3);
+    headLog = createLog(1, 4);
+    headLog.appendBatch(RecordBatch.createMarker(2, 4));
+    destroyer = new DataDestroyer(SELF, store, _ -> chain);
+  }
+
+  @Test
+  void truncatesAndCountsSuffixThatDiffersFromCurrentHead() {
+    assertThat(alignLog(2, HEAD)).isEqualTo(Alignment.ALIGNED);
+
+    assertThat(log.getEndOffset()).isEqualTo(4);
+    assertThat(store.getDestructionRecorder().getEntryCount(DestructionReason.CONFLICTING_HISTORY)).isOne();
+  }
+
+  @Test
+  void truncatesNothingOnStaleEvidence() {
+    assertThat(alignLog(2, FORMER_MEMBER)).isEqualTo(Alignment.STALE_SOURCE);
+    chain = createChain(2, List.of());
+    assertThat(alignLog(2, HEAD)).isEqualTo(Alignment.STALE_SOURCE);
+    chain = createChain(3, List.of(SELF));
+    assertThat(alignLog(2, HEAD)).isEqualTo(Alignment.STALE_SOURCE);
+
+    assertThat(log.getEndOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void truncatesNoCommittedEntry() {
+    log.commitTo(5);
+
+    assertThat(alignLog(2, HEAD)).isEqualTo(Alignment.DIVERGED);
+    assertThat(log.getEndOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void trimsOnlyAfterComparisonWithCurrentHistoryAndCountsOnce() {
+    trimLog();
+    assertThat(log.getStartOffset()).isZero();
+
+    alignLog(2, HEAD);
+    destroyer.trimLog(log);
+    trimLog();
+    assertThat(log.getStartOffset()).isEqualTo(2);
+    assertThat(store.getDestructionRecorder().getEntryCount(DestructionReason.TRIM)).isEqualTo(2);
+  }
+
+  @Test
+  void importsStartOffsetAboveTrimOffsetOnlyFromCurrentMember() {
+    assertThat(destroyer.importSourceTrim(log, HEAD, 3)).isFalse();
+    alignLog(2, HEAD);
+    assertThat(destroyer.importSourceTrim(log, FORMER_MEMBER, 3)).isFalse();
+    assertThat(log.getStartOffset()).isZero();
+
+    assertThat(destroyer.importSourceTrim(log, HEAD, 3)).isTrue();
+    assertThat(log.getStartOffset()).isEqualTo(3);
+  }
+
+  private Alignment alignLog(long epoch, NodeIdentity source) {
+    return destroyer.truncateConflictingSuffix(log, epoch, source, headLog.getEpochHistory());
+  }
+
+  private void trimLog() {
+    destroyer.trimLog(log);
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private LogStore createLog(int logId, int entryCount) {
+    LogStore created = store.openLog(logId);
+    created.appendBatch(RecordBatch.createMarker(1, 0));
+    for (int offset = 0; offset < entryCount; offset++) {
+      byte[] entry = EntryFormat.encodeEntry(new byte[] {'c'}, offset, new byte[0]);
+      byte[] bytes = ByteBuffer.allocate(RecordBatch.HEADER_BYTES + entry.length).put(RecordBatch.HEADER_BYTES, entry).array();
+      created.appendBatch(RecordBatch.sealBatch(bytes, 1, 1, offset, 0));
+    }
+    return created;
+  }
+
+  private static ChainConfiguration createChain(long epoch, List<NodeIdentity> learners) {
+    return new ChainConfiguration(0, epoch, ChainConfiguration.Mode.RUNNING, List.of(new ChainMember(HEAD, ChainMember.State.SERVING)), learners, List.of(), /* requiresLeaseWait= */ false, /* trimOffset= */ 2, RepairOrders.NONE);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return 0;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return 0;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    if (delayNanos == 0) {
+      tasks.add(task);
+    }
+  }
+
+  @Override
+  public void handleSync() {}
+
+  @Override
+  public void handleFailure(Throwable cause) {
+    throw new AssertionError(cause);
+  }
+}
