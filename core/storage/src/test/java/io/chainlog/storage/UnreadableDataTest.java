@@ -241,6 +241,17 @@ final class UnreadableDataTest {
     assertThat(getLog(1).getMissingRanges()).containsExactly(new OffsetRange(0, 1));
   }
 
+  @Test
+  void treatsFileThatEndsInsideFrameAsTornWrite() throws IOException {
+    fixture.appendUpTo(getLog(1), 10);
+    StoredRecords.Location last = records.findBatch(1, 9);
+    fixture.disk.resizeFile(last.name(), last.record().getPayloadPosition() - 10);
+    fixture.restartProcess();
+
+    assertThat(getLog(1).getEndOffset()).isEqualTo(9);
+    assertThat(getLog(1).hasDamagedSuffix()).isFalse();
+  }
+
   private LogStore getLog(int logId) {
     return fixture.store.openLog(logId);
   }

@@ -1,5 +1,6 @@
 package io.chainlog.storage.format;
 
+import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.FileSource;
 import java.io.IOException;
 
@@ -15,11 +16,11 @@ public final class TornWrites {
   private TornWrites() {}
 
   /** Returns whether a torn write explains that there is no valid frame at {@code position}. */
-  public static boolean explainsFrame(FileSource directory, StoreFile file, int position)
+  public static boolean explainsFrame(StorageDirectory directory, StoreFile file, int position)
       throws IOException {
     var bytes = new byte[Frame.BYTES];
     file.readBytes(directory, position, bytes);
-    return hasZeroRun(bytes);
+    return hasZeroRun(bytes) || file.readSize(directory) < position + Frame.BYTES;
   }
 
   /** Returns whether a torn write explains the damaged batch of {@code record}. */

@@ -57,7 +57,7 @@ public final class SegmentMap {
 
   /**
    * Returns a segment's end before which all batches are older than {@code timestampMs}, or 0. It
-   * is the last such end unless a later segment has only gaps, whose timestamp is 0, or shares its
+   * is the last such end unless a segment shares its
    * run with newer batches.
    */
   public long findOlderEndOffset(long timestampMs) {
@@ -65,8 +65,7 @@ public final class SegmentMap {
     int high = segments.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      long lastTimestampMs = segments.get(middle).getLastTimestampMs();
-      if (lastTimestampMs > 0 && lastTimestampMs < timestampMs) {
+      if (segments.get(middle).getLastTimestampMs() < timestampMs) {
         low = middle + 1;
       } else {
         high = middle;
