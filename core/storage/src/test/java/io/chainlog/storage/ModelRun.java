@@ -207,9 +207,11 @@ final class ModelRun {
 
   private void recoverStore(boolean damaged) {
     long storageId = fixture.store.getStorageId();
+    var startOffsets = new long[LOG_IDS.length];
     List<Boolean> wasWhole = new ArrayList<>();
     for (int index = 0; index < LOG_IDS.length; index++) {
       LogStore log = getLog(index);
+      startOffsets[index] = log.getStartOffset();
       wasWhole.add(log.isComplete() && log.getMissingRanges().isEmpty());
     }
     fixture.options = StorageOptions.createTinyOptions(random);
@@ -225,7 +227,12 @@ final class ModelRun {
       logsNeedingMarker.add(index);
       assertThat(log.getDurablePosition()).isEqualTo(log.getEndPosition());
       assertThat(log.hasDamagedSuffix() && !damaged).as("a torn write counts as damage").isFalse();
-      if (!damagesFiles && wasWhole.get(index) && log.getStartOffset() >= trimOffsets[index]) {
+      // A higher start offset belongs to another replica, whose deletion was not durable.
+      boolean isSameReplica = log.getStartOffset() <= startOffsets[index];
+      if (!damagesFiles
+          && wasWhole.get(index)
+          && isSameReplica
+          && log.getStartOffset() >= trimOffsets[index]) {
         assertThat(log.getMissingRanges().isEmpty()).isEqualTo(log.isComplete());
       }
       trimOffsets[index] = 0;

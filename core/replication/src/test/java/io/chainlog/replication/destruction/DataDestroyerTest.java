@@ -1,26 +1,27 @@
 package io.chainlog.replication.destruction;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.util.ArrayDeque;
-import io.chainlog.storage.NodeStore;
-import io.chainlog.storage.StorageOptions;
-import io.chainlog.storage.memory.MemoryDirectory;
-import io.chainlog.storage.engine.SharedFileStore;
-import io.chainlog.protocol.Scheduler;
-import io.chainlog.storage.destruction.DestructionReason;
+
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
-import io.chainlog.protocol.EntryFormat;
-import java.util.List;
-import java.nio.ByteBuffer;
-import io.chainlog.storage.LogStore;
 import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.cluster.RepairOrders;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.destruction.DataDestroyer.Alignment;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.NodeStore;
+import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.destruction.DestructionReason;
+import io.chainlog.storage.engine.SharedFileStore;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 /** The replica has five entries of epoch 1, three of them committed, and epoch 2 is current. */
 final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
@@ -36,7 +37,14 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
   private ChainConfiguration chain = createChain(2, List.of(SELF));
 
   DataDestroyerTest() throws IOException {
-    store = SharedFileStore.openStore(SELF.nodeId(), new MemoryDirectory(), (_, task, completion) -> tasks.addAll(List.of(task, completion)), this, StorageOptions.DEFAULT, new Random(1));
+    store =
+        SharedFileStore.openStore(
+            SELF.nodeId(),
+            new MemoryDirectory(),
+            (_, task, completion) -> tasks.addAll(List.of(task, completion)),
+            this,
+            StorageOptions.DEFAULT,
+            new Random(1));
     store.setListener(this);
     log = createLog(0, 5);
     log.commitTo(3);
@@ -50,7 +58,8 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
     assertThat(alignLog(2, HEAD)).isEqualTo(Alignment.ALIGNED);
 
     assertThat(log.getEndOffset()).isEqualTo(4);
-    assertThat(store.getDestructionRecorder().getEntryCount(DestructionReason.CONFLICTING_HISTORY)).isOne();
+    assertThat(store.getDestructionRecorder().getEntryCount(DestructionReason.CONFLICTING_HISTORY))
+        .isOne();
   }
 
   @Test
@@ -111,14 +120,26 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
     created.appendBatch(RecordBatch.createMarker(1, 0));
     for (int offset = 0; offset < entryCount; offset++) {
       byte[] entry = EntryFormat.encodeEntry(new byte[] {'c'}, offset, new byte[0]);
-      byte[] bytes = ByteBuffer.allocate(RecordBatch.HEADER_BYTES + entry.length).put(RecordBatch.HEADER_BYTES, entry).array();
+      byte[] bytes =
+          ByteBuffer.allocate(RecordBatch.HEADER_BYTES + entry.length)
+              .put(RecordBatch.HEADER_BYTES, entry)
+              .array();
       created.appendBatch(RecordBatch.sealBatch(bytes, 1, 1, offset, 0));
     }
     return created;
   }
 
   private static ChainConfiguration createChain(long epoch, List<NodeIdentity> learners) {
-    return new ChainConfiguration(0, epoch, ChainConfiguration.Mode.RUNNING, List.of(new ChainMember(HEAD, ChainMember.State.SERVING)), learners, List.of(), /* requiresLeaseWait= */ false, /* trimOffset= */ 2, RepairOrders.NONE);
+    return new ChainConfiguration(
+        0,
+        epoch,
+        ChainConfiguration.Mode.RUNNING,
+        List.of(new ChainMember(HEAD, ChainMember.State.SERVING)),
+        learners,
+        List.of(),
+        /* requiresLeaseWait= */ false,
+        /* trimOffset= */ 2,
+        RepairOrders.NONE);
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
 import io.chainlog.storage.index.BatchRun;
 import io.chainlog.storage.index.DataFile;
-import io.chainlog.storage.index.Segment;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayList;

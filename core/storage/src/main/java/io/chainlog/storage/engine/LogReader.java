@@ -52,7 +52,10 @@ final class LogReader {
 
   /** Searches from the batch boundary {@code fromOffset}, before which all batches are older. */
   void findTimestamp(long timestampMs, long fromOffset, LongConsumer callback) {
-    long offset = Math.max(Math.max(fromOffset, state.startOffset), state.segments.findOlderEndOffset(timestampMs));
+    long offset =
+        Math.max(
+            Math.max(fromOffset, state.startOffset),
+            state.segments.findOlderEndOffset(timestampMs));
     Segment segment = state.segments.findNextSegment(offset);
     while (segment != null && segment.getLastTimestampMs() < timestampMs) {
       offset = segment.toOffset();
@@ -87,7 +90,10 @@ final class LogReader {
       callback.accept(state.startOffset);
       return;
     }
-    for (Segment next; segment.byteCount() <= excessBytes && (next = state.segments.findNextSegment(segment.toOffset())) != null; segment = next) {
+    for (Segment next;
+        segment.byteCount() <= excessBytes
+            && (next = state.segments.findNextSegment(segment.toOffset())) != null;
+        segment = next) {
       excessBytes -= segment.byteCount();
     }
     long keptBytes = segment.byteCount() - excessBytes;

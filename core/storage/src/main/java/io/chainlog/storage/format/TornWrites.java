@@ -1,7 +1,7 @@
 package io.chainlog.storage.format;
 
-import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.FileSource;
+import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 
 /**

@@ -1,12 +1,12 @@
 package io.chainlog.storage.index;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where one log's batches are stored: disjoint segments in ascending order of offset. */
@@ -57,8 +57,7 @@ public final class SegmentMap {
 
   /**
    * Returns a segment's end before which all batches are older than {@code timestampMs}, or 0. It
-   * is the last such end unless a segment shares its
-   * run with newer batches.
+   * is the last such end unless a segment shares its run with newer batches.
    */
   public long findOlderEndOffset(long timestampMs) {
     int low = 0;
