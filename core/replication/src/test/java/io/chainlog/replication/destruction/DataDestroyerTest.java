@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.RepairOrders;
 import io.chainlog.protocol.EntryFormat;
@@ -32,7 +33,6 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final NodeStore store;
   private final LogStore log;
-  private final LogStore headLog;
   private final DataDestroyer destroyer;
   private ChainConfiguration chain = createChain(2, List.of(SELF));
 
@@ -46,10 +46,8 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
             StorageOptions.DEFAULT,
             new Random(1));
     store.setListener(this);
-    log = createLog(0, 5);
+    log = createLog(5);
     log.commitTo(3);
-    headLog = createLog(1, 4);
-    headLog.appendBatch(RecordBatch.createMarker(2, 4));
     destroyer = new DataDestroyer(SELF, store, _ -> chain);
   }
 
@@ -105,7 +103,7 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
   }
 
   private Alignment alignLog(long epoch, NodeIdentity source) {
-    return destroyer.truncateConflictingSuffix(log, epoch, source, headLog.getEpochHistory());
+    return destroyer.truncateConflictingSuffix(log, epoch, source, new LogPosition(1, 4));
   }
 
   private void trimLog() {
@@ -115,8 +113,8 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
     }
   }
 
-  private LogStore createLog(int logId, int entryCount) {
-    LogStore created = store.openLog(logId);
+  private LogStore createLog(int entryCount) {
+    LogStore created = store.openLog(0);
     created.appendBatch(RecordBatch.createMarker(1, 0));
     for (int offset = 0; offset < entryCount; offset++) {
       byte[] entry = EntryFormat.encodeEntry(new byte[] {'c'}, offset, new byte[0]);

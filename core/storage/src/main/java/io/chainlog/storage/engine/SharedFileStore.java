@@ -128,17 +128,6 @@ public final class SharedFileStore implements NodeStore {
     return new SharedFileStore(nodeId, directory, executor, scheduler, options, random);
   }
 
-  /** Opens a store that is bound to no node. */
-  public static NodeStore openStore(
-      StorageDirectory directory,
-      StorageExecutor executor,
-      Scheduler scheduler,
-      StorageOptions options,
-      RandomGenerator random)
-      throws IOException {
-    return openStore("", directory, executor, scheduler, options, random);
-  }
-
   @Override
   public void setListener(Listener listener) {
     boolean isFirst = this.listener == null;

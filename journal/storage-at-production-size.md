@@ -1,0 +1,43 @@
+# The store at the size of a 2 TB log
+
+## Problem
+
+A replica that 1.0.0 copied at 16 MB/s had 750,000 segments and checkpoints of 43 MB. Append p99 was 55 to 100 ms under retention and
+241 ms during a trim. There were two causes: too many segments, and work on the core thread that was linear or quadratic in them.
+
+## Fewer segments
+
+Every checkpoint ends the open data files, and every copy write requested a checkpoint within 2 s. A copy now gets one when its file
+is full, when it is idle for 2 s, or when it ends. At 16 MB/s that is one file in 16 s, so by arithmetic an eighth of the segments.
+A crash repeats at most one file of the copy.
+
+Retention had the same effect more slowly: a trim requested a checkpoint within 30 s, which is 70 MB of an average log. That delay now
+grows by 50 ms for each data file. A trim needs no prompt checkpoint, because a restart repeats it.
+
+## Less work for each segment
+
+| Option | Verdict |
+| --- | --- |
+| A balanced tree | Not built. A checkpoint's snapshot would traverse it, where a list is one array copy |
+| Incremental checkpoints | Not built. 96,000 segments are 4.9 MB, twice, for each 256 MiB of data: 4% |
+| **The list, changed in place** | Extending a segment replaces one element, and a trim removes one sublist |
+
+A checkpoint now visits only the new runs, a search by time bisects, and a search by size starts at the oldest segment.
+`ProductionSizeBenchmark` at 100%, append p99 in ms, three alternating runs on a quiet 32-core machine, synced:
+
+| Phase | Before | After |
+| --- | --- | --- |
+| Steady | 4.7, 3.5, 1.9 | 6.1, 4.0, 3.4 |
+| Retention and a search by time | 38, 33, 28 | 4.8, 9.7, 10.0 |
+| Trim of half the log | 241, 254, 230 | 5.1, 1.2, 2.7 |
+| Deletion of the replica | 62, 67, 52 | 5.9, 5.1, 4.1 |
+| Copy, MB/s | 209, 423, 512 | 291, 501, 396 |
+
+The copy rate did not change, against expectation: its batches have 250 entries, so the list shifted rarely. The retention phase has one
+stall of 13 to 40 ms at every size, which was not traced.
+
+## Deleting files
+
+Deletions shared the checkpoint's queue, so the 8,000 files of a replica would have held back the next checkpoint and every copy. They now
+have their own queue and take a tenth of its time. Each checkpoint lists the files that are still to be deleted, which is also how
+recovery tells them from foreign files.
