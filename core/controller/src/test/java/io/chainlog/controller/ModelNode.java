@@ -349,7 +349,8 @@ final class ModelNode implements PollConnection {
                         cluster.logBytes - replica.storedBytes,
                         replica.storedBytes,
                         0,
-                        copyBlocker),
+                        copyBlocker,
+                        false),
                     busy ? ChainActivity.BUSY : ChainActivity.IDLE)));
     var descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", "", rack);
     return new Poll(

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class RecoveryTest {
   private static final long LOG_BYTES = 4L << 30;
   private static final AdminRequest ACCEPT_LOSS =
-      new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, false);
+      new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, false);
 
   private final ModelCluster cluster = ModelCluster.startCluster(4, 1, LOG_BYTES);
   private final ModelNode head = cluster.getMember(0);
@@ -77,7 +77,7 @@ class RecoveryTest {
 
     var preview =
         (AdminResponse.Result)
-            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, true));
+            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
     assertThat(preview.effects().getFirst()).contains("600 committed entries");
     assertWaiting("accept-data-loss");
     cluster.endOffset = 400;
@@ -102,7 +102,7 @@ class RecoveryTest {
   @Test
   void refusesToLoseMoreThanWasPreviewed() {
     loseAllButShortMiddle();
-    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, false);
+    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
     middle.killProcess();
     assertThat(cluster.sendAdmin(confirmation).toString())
         .contains("would now resume at offset 0, below the accepted offset 400");
@@ -202,7 +202,7 @@ class RecoveryTest {
 
     var preview =
         (AdminResponse.Result)
-            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, true));
+            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
 
     assertThat(String.join("\n", preview.effects()))
         .contains(

@@ -240,7 +240,7 @@ class RestoreTest {
     cluster.runFor(5000);
 
     assertThat(cluster.getLog().resolution()).contains("accept-data-loss");
-    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, false));
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, false));
     cluster.waitUntilWhole(10_000);
   }
 

@@ -115,6 +115,10 @@ public final class NodeContext {
     return health;
   }
 
+  public long getCopyDeadlineNanos() {
+    return environment.getCopyDeadlineNanos();
+  }
+
   public BulkPacer getBulkPacer() {
     return bulkPacer;
   }

@@ -140,7 +140,7 @@ public final class NodeCore {
       context.sendMessage(
           sender,
           new PeerMessage.FetchReply(
-              fetch.logId(), fetch.epoch(), fetch.fetchId(), false, List.of()));
+              fetch.logId(), fetch.epoch(), fetch.fetchId(), false, false, List.of()));
     }
   }
 

@@ -4,9 +4,13 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.replication.health.FailureTimeouts;
+import java.time.Duration;
 
 /** The outputs of a {@link NodeCore}. No method blocks or calls back into it. */
 public interface NodeEnvironment {
+  /** Requires 46 MB/s for a log of 2 TB. */
+  Duration DEFAULT_COPY_DEADLINE = Duration.ofHours(12);
+
   /**
    * Queues a message for the process {@code target}, and connects if needed. The message is dropped
    * if another process has that address, the connection fails, or its queue is past a hard limit.
@@ -37,6 +41,11 @@ public interface NodeEnvironment {
   /** Returns the lower bound of the failure detector's timeout. */
   default long getMinimumFailureTimeoutNanos() {
     return FailureTimeouts.DEFAULT_MINIMUM_NANOS;
+  }
+
+  /** Returns the time within which a copy should finish, even if that delays appends. */
+  default long getCopyDeadlineNanos() {
+    return DEFAULT_COPY_DEADLINE.toNanos();
   }
 
   /** Ends the process with an error: its disk failed or the controller rejected it. */

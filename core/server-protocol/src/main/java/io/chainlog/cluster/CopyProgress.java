@@ -7,10 +7,16 @@ import com.fasterxml.jackson.annotation.JsonValue;
  *
  * @param remainingBytes an estimate from the mean entry size
  * @param copiedBytes the bytes that this process has copied for the log
+ * @param missesDeadline whether at its mean rate it takes longer than the node's {@code
+ *     copy-deadline}
  */
 public record CopyProgress(
-    long remainingBytes, long copiedBytes, long bytesPerSecond, Blocker blocker) {
-  public static final CopyProgress NONE = new CopyProgress(0, 0, 0, Blocker.NONE);
+    long remainingBytes,
+    long copiedBytes,
+    long bytesPerSecond,
+    Blocker blocker,
+    boolean missesDeadline) {
+  public static final CopyProgress NONE = new CopyProgress(0, 0, 0, Blocker.NONE, false);
 
   /** What keeps a copy from going faster. JSON contains the description. */
   public enum Blocker {

@@ -159,19 +159,36 @@ public sealed interface PeerMessage {
       long contiguousOffset)
       implements CopyMessage {}
 
-  /** Asks any holder for its batches in a range. The requester checks them against its history. */
+  /**
+   * Asks any holder for its batches in a range. The requester checks them against its history.
+   *
+   * @param maxDelayMs for how long the holder may wait for its congested chain links
+   */
   @Tag(9)
-  record Fetch(int logId, long epoch, long fetchId, long fromOffset, long toOffset, int maxBytes)
+  record Fetch(
+      int logId,
+      long epoch,
+      long fetchId,
+      long fromOffset,
+      long toOffset,
+      int maxBytes,
+      int maxDelayMs)
       implements CopyMessage {}
 
   /**
    * Consecutive batches, the first of which contains the requested offset; none if it is not held.
    *
    * @param congested whether appends on the sender currently wait longer than usual for its disk
+   * @param linkCongested whether a chain link of the sender had a backlog during the fetch
    */
   @Tag(10)
   record FetchReply(
-      int logId, long epoch, long fetchId, boolean congested, List<RecordBatch> batches)
+      int logId,
+      long epoch,
+      long fetchId,
+      boolean congested,
+      boolean linkCongested,
+      List<RecordBatch> batches)
       implements CopyMessage {}
 
   /** A message about committed request ids, which any holder answers in any epoch. */

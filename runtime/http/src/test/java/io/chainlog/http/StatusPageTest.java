@@ -44,7 +44,7 @@ class StatusPageTest {
     var serving = new Replica("n1", ReplicaState.SERVING, 4_000_000_000L, CopyProgress.NONE, 0);
     var copy =
         new CopyProgress(
-            3_000_000_000L, 1_000_000_000L, 100_000_000, CopyProgress.Blocker.COPY_LIMIT);
+            3_000_000_000L, 1_000_000_000L, 100_000_000, CopyProgress.Blocker.COPY_LIMIT, false);
     var syncing = new Replica("n2", ReplicaState.SYNCING, 1_000_000_000L, copy, 30_000);
     var status =
         new ClusterStatus(

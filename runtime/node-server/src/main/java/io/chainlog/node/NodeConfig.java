@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param host a placement label, or empty
  * @param rack a placement label, or empty
  * @param clientThreadCount the number of event loops for client sockets
+ * @param copyDeadline the time within which a copy should finish, even if that delays appends
  * @param roundInterval the time between two polls of the client sockets under load
  * @param kafka null turns off the Kafka listener
  */
@@ -36,6 +37,7 @@ public record NodeConfig(
     SecurityConfig security,
     int maxPayloadBytes,
     int clientThreadCount,
+    Duration copyDeadline,
     Duration roundInterval,
     @Nullable KafkaConfig kafka) {
 
@@ -63,6 +65,10 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "round interval must be 0 to %d ms, got %d ms"
               .formatted(MAX_ROUND_INTERVAL.toMillis(), roundInterval.toMillis()));
+    }
+    if (!copyDeadline.isPositive() || copyDeadline.toDays() > 365) {
+      throw new IllegalArgumentException(
+          "copy-deadline must be positive and at most 365d, got " + copyDeadline);
     }
     clientAddress.checkExposure(security);
     peerAddress.checkExposure(security);

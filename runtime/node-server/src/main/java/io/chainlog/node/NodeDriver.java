@@ -61,6 +61,11 @@ final class NodeDriver implements NodeEnvironment {
     clientListener.startListening();
   }
 
+  @Override
+  public long getCopyDeadlineNanos() {
+    return runtime.config().copyDeadline().toNanos();
+  }
+
   NodeCore getCore() {
     return core;
   }

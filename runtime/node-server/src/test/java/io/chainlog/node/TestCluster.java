@@ -3,6 +3,7 @@ package io.chainlog.node;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.replication.NodeEnvironment;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
@@ -96,6 +97,7 @@ final class TestCluster implements AutoCloseable {
             security.getConfig(),
             maxPayloadBytes,
             1,
+            NodeEnvironment.DEFAULT_COPY_DEADLINE,
             NodeConfig.DEFAULT_ROUND_INTERVAL,
             /* kafka= */ null);
     configs.put(nodeId, config);

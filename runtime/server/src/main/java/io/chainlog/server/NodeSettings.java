@@ -8,6 +8,7 @@ import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.node.NodeConfig;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.replication.NodeEnvironment;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
@@ -71,6 +72,12 @@ public final class NodeSettings {
           "DURATION",
           "Time between polls of the client sockets under load; 0ms turns rounds off. Default: 2ms");
 
+  private static final Setting COPY_DEADLINE =
+      new Setting(
+          "copy-deadline",
+          "DURATION",
+          "A copy yields to appends only as far as it can finish in this time. Default: 12h");
+
   private NodeSettings() {}
 
   /** Returns empty settings that accept a node's keys. */
@@ -97,6 +104,7 @@ public final class NodeSettings {
             KAFKA_ALLOW_ANY_PARTITION,
             MAX_PAYLOAD,
             CLIENT_THREADS,
+            COPY_DEADLINE,
             ROUND_INTERVAL),
         "CHAINLOG_NODE_");
   }
@@ -126,6 +134,9 @@ public final class NodeSettings {
         settings
             .findValue(CLIENT_THREADS, Settings::parseInteger)
             .orElseGet(NodeConfig::getDefaultClientThreadCount),
+        settings
+            .findValue(COPY_DEADLINE, Units::parseDuration)
+            .orElse(NodeEnvironment.DEFAULT_COPY_DEADLINE),
         settings
             .findValue(ROUND_INTERVAL, Units::parseDuration)
             .orElse(NodeConfig.DEFAULT_ROUND_INTERVAL),

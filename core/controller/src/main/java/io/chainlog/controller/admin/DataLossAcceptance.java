@@ -3,6 +3,7 @@ package io.chainlog.controller.admin;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
@@ -38,6 +39,7 @@ final class DataLossAcceptance {
               .formatted(view.log().formatName()));
     }
 
+    checkLostEntryCount(request, view, lost);
     LogRecord log =
         view.log().editLog().acceptLostRanges(lost.ranges(), lost.idRanges()).buildLog();
     return AdminOutcome.createResult(
@@ -68,6 +70,7 @@ final class DataLossAcceptance {
     LostRanges lost =
         survivor == null ? LostRanges.NONE : LostRanges.findLostRanges(view, survivor);
 
+    checkLostEntryCount(request, view, lost);
     var effects = new ArrayList<>(DataLossEffects.listEffects(view, identity.nodeId(), position));
     if (survivor != null) {
       effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
@@ -90,6 +93,16 @@ final class DataLossAcceptance {
             new Change.PutLog(log, cause),
             new Change.ResetCommitOffset(view.getChain().logId(), commitOffset)),
         effects);
+  }
+
+  private static void checkLostEntryCount(
+      AdminRequest.AcceptDataLoss request, ChainView view, LostRanges lost) {
+    long entryCount = OffsetRanges.countEntries(lost.ranges());
+    if (!request.preview() && entryCount > request.maxLostEntries()) {
+      throw AdminException.rejectState(
+          "log %s would give up %d entries inside the log, more than the accepted %d; repeat the preview and set --lost-entries"
+              .formatted(view.log().formatName(), entryCount, request.maxLostEntries()));
+    }
   }
 
   private static NodeIdentity findEmptyNode(ChainView view, Placement placement) {

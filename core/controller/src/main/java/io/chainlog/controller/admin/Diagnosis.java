@@ -126,7 +126,13 @@ record Diagnosis(State state, String reason, String resolution) {
     }
     List<String> copyingIds =
         selectIds(members, member -> !view.isServing(member) || !member.holdsWholeLog());
-    return new Diagnosis(State.COPYING, "copying to " + String.join(", ", copyingIds), "");
+    List<String> lateIds =
+        selectIds(
+            members, member -> member.report() != null && member.report().copy().missesDeadline());
+    String lateness =
+        lateIds.isEmpty() ? "" : "; too slow for copy-deadline on " + String.join(", ", lateIds);
+    return new Diagnosis(
+        State.COPYING, "copying to " + String.join(", ", copyingIds) + lateness, "");
   }
 
   private static Diagnosis diagnoseRecovery(ChainView view) {

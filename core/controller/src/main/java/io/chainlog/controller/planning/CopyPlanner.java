@@ -186,7 +186,7 @@ final class CopyPlanner {
     long storedBytes = holder.node().poll() == null ? view.getLogBytes() : holder.getStoredBytes();
     return Math.clamp(
         storedBytes / AWAITED_BYTES_PER_MS,
-        isTarget ? Timeouts.TARGET_RESTART_MS : 0,
+        isTarget ? Timeouts.TARGET_RESTART_MS : Timeouts.SPARE_DELAY_MS,
         Timeouts.MAX_HOLDER_WAIT_MS);
   }
 

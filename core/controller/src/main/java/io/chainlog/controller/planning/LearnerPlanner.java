@@ -87,13 +87,25 @@ final class LearnerPlanner {
     boolean isRequiredToCommit =
         health.countLastingMembers() + joiningCount < view.topic().minChainLength();
     boolean allowsSpare = isRequiredToCommit || (isSpareDue() && hasUnreservedVacancy(learners));
+    boolean allowsIdleNode =
+        !view.log().isFenced()
+            && view.isBusy()
+            && view.shortMs() >= Timeouts.BUSY_SPARE_DELAY_MS
+            && hasUnreservedVacancy(learners);
     boolean isPlanned = !isUrgent && health.countLastingMembers() >= view.topic().chainLength();
     List<ReplicaView> candidates =
-        (allowsSpare ? placement.listCandidates(view) : view.replicas().values().stream())
+        (allowsSpare || allowsIdleNode
+                ? placement.listCandidates(view)
+                : view.replicas().values().stream())
             .filter(candidate -> isCandidate(candidate, peers))
             // A stalled learner that this decision drops must not be its own replacement.
             .filter(candidate -> !view.getChain().learners().contains(candidate.getIdentity()))
-            .filter(candidate -> allowsSpare || isFormerMember(candidate))
+            .filter(
+                candidate ->
+                    allowsSpare
+                        || isFormerMember(candidate)
+                        || (allowsIdleNode
+                            && placement.getLoads().countReplicas(candidate.getId()) == 0))
             .filter(candidate -> !isPlanned || acceptsPlannedCopy(candidate.node()))
             .toList();
     ReplicaView best =

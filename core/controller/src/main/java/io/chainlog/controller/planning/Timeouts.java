@@ -32,7 +32,10 @@ public final class Timeouts {
   /** How long a head may report incomplete deduplication state before it is replaced. */
   public static final long INCOMPLETE_HEAD_MS = 200;
 
-  /** How long a short chain waits for a former member before it recruits a spare. */
+  /** How long a busy short chain waits for a former member before it recruits an idle node. */
+  public static final long BUSY_SPARE_DELAY_MS = 100;
+
+  /** The same for any other chain, and the least time for which the spare's copy waits. */
   public static final long SPARE_DELAY_MS = 1500;
 
   /** The least time for which a new copy waits for an earlier target, which may be restarting. */

@@ -1,19 +1,16 @@
 package io.chainlog.replication.copy;
 
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.NodeContext;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Paces a node's copies and cold reads so that appends keep their latency. An append waits for
- * syncs and for messages between members. The rate rises while those take about as long as they do
- * without bulk transfers, and falls when they take longer.
- *
- * <p>To measure the undisturbed times, transfers pause briefly every three seconds. The pauses
- * follow the wall clock, so that sources and targets pause together; only speed depends on that.
+ * Starts a node's copies and cold reads at a rate at which appends keep their latency. The rate
+ * falls while the {@link CongestionEstimator} or a source reports congestion, but not below what
+ * the copies need to meet their deadlines.
  */
 public final class BulkPacer {
   /** The usual size of a transfer. Netty does not pool buffers for frames of about 1 MiB. */
@@ -25,61 +22,33 @@ public final class BulkPacer {
     long startTransfer();
   }
 
+  /** The rate that remains for readers and small copies on a congested disk. */
   private static final double MIN_BYTES_PER_SECOND = 16e6;
-  private static final double INITIAL_BYTES_PER_SECOND = 200e6;
-  private static final long PROBE_PERIOD_MS = 3000;
-  private static final long PROBE_DURATION_MS = 100;
-  private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final double TOLERATED_SLOWDOWN = 1.8;
-  private static final double TOLERATED_DELAY_NANOS = 500e3;
-
-  /** Without appends, only heartbeats must stay timely. */
-  private static final double IDLE_TOLERATED_DELAY_NANOS = 20e6;
-
-  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final double RATE_STEP_FACTOR = 1.06;
-
-  /** Unused time counts up to this. Otherwise every burst would wait, and so raise the rate. */
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  /** One slow tick alone never lowers the rate, because most have another cause. */
-  private static final double MAX_TICK_SHARE = 3;
-
-  private static final int SMOOTHED_TICK_COUNT = 4;
 
   /** A source of a copy slows its own cold reads first, because redundancy is more urgent. */
-  private static final double SOURCE_TOLERANCE_SHARE = 0.5;
+  private static final double MAX_SOURCE_LOAD = 0.5;
 
-  private static final int MAX_SHARED_LANE_COUNT = 12;
+  private static final int MAX_SHARED_STREAM_COUNT = 12;
 
   private final Scheduler scheduler;
+  private final CongestionEstimator congestion;
+  private final TransferRateLimiter limiter;
   private final ArrayDeque<Transfer> fetches = new ArrayDeque<>();
   private final ArrayDeque<Transfer> reads = new ArrayDeque<>();
-  private final SlowdownMeter syncs = new SlowdownMeter();
-  private final SlowdownMeter roundTrips = new SlowdownMeter();
   private FetchWindow window = new FetchWindow();
-  private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
-  private long nextStartNanos;
+  private int streamCount;
   private boolean timerPending;
   private boolean lastWasFetch;
-  private long lastTransferNanos;
-  private long lastSyncNanos;
-
-  /** The last completed interval without transfers. */
-  private long quietStartNanos;
-
-  private long quietEndNanos;
-  private double usedToleranceShare;
   private boolean sourceCongested;
-  private boolean rateLimited;
   private boolean servedCopy;
-  private int laneCount;
+
+  /** The sum of the rates that the copies' deadlines require. */
+  private long requiredBytesPerSecond;
 
   public BulkPacer(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.nextStartNanos = scheduler.getMonotonicNanos();
-    this.lastSyncNanos = nextStartNanos;
-    this.lastTransferNanos = nextStartNanos - QUIET_NANOS;
+    this.congestion = new CongestionEstimator(scheduler);
+    this.limiter = new TransferRateLimiter(scheduler.getMonotonicNanos());
   }
 
   /** Starts {@code read} when the rate allows it, never inside this call. */
@@ -90,37 +59,27 @@ public final class BulkPacer {
 
   /** Records a finished transfer, and corrects the rate's account by its actual size. */
   public void recordTransfer(long expectedBytes, List<RecordBatch> batches) {
-    recordDiskUse();
-    nextStartNanos += computeDurationNanos(RecordBatch.countBytes(batches) - expectedBytes);
+    congestion.recordTransfer();
+    limiter.addBytes(RecordBatch.countBytes(batches) - expectedBytes);
   }
 
   public void recordSync(long durationNanos) {
-    lastSyncNanos = scheduler.getMonotonicNanos();
-    recordDuration(syncs, durationNanos);
+    congestion.recordSync(durationNanos);
   }
 
   /** Records the time from a heartbeat to another member until its reply. */
   public void recordRoundTrip(long durationNanos) {
-    recordDuration(roundTrips, durationNanos);
+    congestion.recordRoundTrip(durationNanos);
   }
 
   public void handleTick() {
-    double addedNanos = syncs.takeAddedNanos() + roundTrips.takeAddedNanos();
-    double undisturbedNanos = syncs.getUndisturbedNanos() + roundTrips.getUndisturbedNanos();
-    boolean idle = scheduler.getMonotonicNanos() - lastSyncNanos > IDLE_NANOS;
-    double toleratedNanos =
-        undisturbedNanos * (TOLERATED_SLOWDOWN - 1)
-            + (idle ? IDLE_TOLERATED_DELAY_NANOS : TOLERATED_DELAY_NANOS);
-    double share = Math.clamp(addedNanos / toleratedNanos, -MAX_TICK_SHARE, MAX_TICK_SHARE);
-    usedToleranceShare += (share - usedToleranceShare) / SMOOTHED_TICK_COUNT;
-    boolean yielding = servedCopy && laneCount == 0 && usedToleranceShare > SOURCE_TOLERANCE_SHARE;
-    if (isCongested() || sourceCongested || yielding) {
-      bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond / RATE_STEP_FACTOR);
-    } else if (rateLimited || bytesPerSecond < INITIAL_BYTES_PER_SECOND) {
-      bytesPerSecond *= RATE_STEP_FACTOR;
-    }
+    congestion.handleTick();
+    boolean yielding = servedCopy && streamCount == 0 && congestion.getLoad() > MAX_SOURCE_LOAD;
+    // Waiting reads take every second turn.
+    double requiredRate = (double) requiredBytesPerSecond * (reads.isEmpty() ? 1 : 2);
+    limiter.adjustRate(
+        isCongested() || sourceCongested || yielding, Math.max(MIN_BYTES_PER_SECOND, requiredRate));
     sourceCongested = false;
-    rateLimited = false;
     servedCopy = false;
     if (!fetches.isEmpty()) {
       scheduleTransfers(0);
@@ -133,56 +92,69 @@ public final class BulkPacer {
     scheduleTransfers(0);
   }
 
+  void addRequiredRate(long bytesPerSecond) {
+    requiredBytesPerSecond += bytesPerSecond;
+  }
+
   int getFetchBytes() {
     return window.getFetchBytes();
+  }
+
+  /** Returns for how long a source may hold a fetch back for its chain links. */
+  int computeMaxFetchDelayMs() {
+    return window.computeMaxDelayMs(requiredBytesPerSecond);
   }
 
   void recordFetch(long startNanos) {
     window.recordFetch(startNanos);
   }
 
-  void recordFetchReply(long startNanos, long expectedBytes, List<RecordBatch> batches) {
-    recordTransfer(expectedBytes, batches);
+  void recordFetchReply(long startNanos, long expectedBytes, PeerMessage.FetchReply reply) {
+    recordTransfer(expectedBytes, reply.batches());
+    if (reply.congested()) {
+      recordSourceCongestion();
+    }
     // Slow fetches that delay nothing else wait for busy processors, not in a queue of their own.
     window.setPathState(
-        roundTrips.getUndisturbedNanos(), isCongested() ? 0 : 2 * MIN_BYTES_PER_SECOND);
-    window.recordReply(startNanos, scheduler.getMonotonicNanos(), RecordBatch.countBytes(batches));
-    scheduleTransfers(0);
-  }
-
-  void recordDiskUse() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    if (nowNanos - lastTransferNanos > QUIET_NANOS) {
-      quietStartNanos = lastTransferNanos + QUIET_NANOS;
-      quietEndNanos = nowNanos;
+        congestion.getBaselineRoundTripNanos(),
+        Math.max((double) requiredBytesPerSecond, isCongested() ? 0 : 2 * MIN_BYTES_PER_SECOND));
+    window.recordReply(
+        startNanos, scheduler.getMonotonicNanos(), RecordBatch.countBytes(reply.batches()));
+    if (reply.linkCongested()) {
+      window.recordLinkCongestion();
     }
-    lastTransferNanos = nowNanos;
-  }
-
-  void recordServedCopy() {
-    recordDiskUse();
-    servedCopy = true;
+    scheduleTransfers(0);
   }
 
   void recordSourceCongestion() {
     sourceCongested = true;
   }
 
-  boolean isCongested() {
-    return usedToleranceShare > 1;
+  void recordDiskUse() {
+    congestion.recordTransfer();
   }
 
-  /** Bounds the chunks in memory. A replica's first lane may use more of the limit. */
-  boolean acquireLane(boolean firstOfReplica, int maxLaneCount) {
-    if (laneCount >= maxLaneCount || (!firstOfReplica && laneCount >= MAX_SHARED_LANE_COUNT)) {
+  void recordServedCopy() {
+    congestion.recordTransfer();
+    servedCopy = true;
+  }
+
+  boolean isCongested() {
+    return congestion.getLoad() > 1;
+  }
+
+  /** Bounds the chunks in memory. A replica's first stream may use more of the limit. */
+  boolean acquireStream(boolean firstOfReplica, int maxStreamCount) {
+    if (streamCount >= maxStreamCount
+        || (!firstOfReplica && streamCount >= MAX_SHARED_STREAM_COUNT)) {
       return false;
     }
-    laneCount++;
+    streamCount++;
     return true;
   }
 
-  void releaseLane() {
-    if (--laneCount == 0) {
+  void releaseStream() {
+    if (--streamCount == 0) {
       // The next copy may take another path.
       window = new FetchWindow();
     }
@@ -208,51 +180,21 @@ public final class BulkPacer {
         // The next reply or tick continues.
         return;
       }
-      long probeRemainingMs = computeProbeRemainingMs(scheduler.getWallClockMillis());
-      if (probeRemainingMs > 0) {
-        scheduleTransfers(TimeUnit.MILLISECONDS.toNanos(probeRemainingMs));
-        return;
-      }
-      if (nextStartNanos - nowNanos > 0) {
-        rateLimited = true;
-        scheduleTransfers(Math.min(nextStartNanos - nowNanos, NodeContext.TICK_NANOS));
+      long pauseNanos = congestion.computePauseNanos();
+      long waitNanos =
+          pauseNanos > 0
+              ? pauseNanos
+              : Math.min(limiter.requestStart(nowNanos), NodeContext.TICK_NANOS);
+      if (waitNanos > 0) {
+        scheduleTransfers(waitNanos);
         return;
       }
       lastWasFetch = reads.isEmpty() || (canFetch && !lastWasFetch);
       long expectedBytes = (lastWasFetch ? fetches : reads).remove().startTransfer();
       if (expectedBytes > 0) {
-        long burstNanos = Math.max(BURST_NANOS, computeDurationNanos(CHUNK_BYTES));
-        long lateNanos = Math.min(nowNanos - nextStartNanos, burstNanos);
-        nextStartNanos = nowNanos - lateNanos + computeDurationNanos(expectedBytes);
-        recordDiskUse();
+        limiter.recordStart(expectedBytes, nowNanos);
+        congestion.recordTransfer();
       }
     }
-  }
-
-  /**
-   * Outside the common pause, the transfers of other nodes can delay an operation, so it counts as
-   * undisturbed only while the meter lacks samples.
-   */
-  private void recordDuration(SlowdownMeter meter, long durationNanos) {
-    long startMs = scheduler.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(durationNanos);
-    boolean disturbed = isDisturbed(durationNanos);
-    if (disturbed || computeProbeRemainingMs(startMs) > 0 || meter.lacksUndisturbedSamples()) {
-      meter.recordDuration(durationNanos, disturbed);
-    }
-  }
-
-  private static long computeProbeRemainingMs(long wallClockMs) {
-    return PROBE_DURATION_MS - Math.floorMod(wallClockMs, PROBE_PERIOD_MS);
-  }
-
-  /** Only the start counts. Otherwise operations would look disturbed because they were slow. */
-  private boolean isDisturbed(long durationNanos) {
-    long startNanos = scheduler.getMonotonicNanos() - durationNanos;
-    return startNanos - lastTransferNanos < QUIET_NANOS
-        && (startNanos - quietStartNanos < 0 || startNanos - quietEndNanos >= 0);
-  }
-
-  private long computeDurationNanos(long byteCount) {
-    return (long) (byteCount * 1e9 / bytesPerSecond);
   }
 }

@@ -9,6 +9,7 @@ import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.EpochRole;
 import io.chainlog.storage.LogStore;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * batch against its own epoch history.
  */
 public final class CopySource {
+  private static final int RETRY_DELAY_MS = 4;
+
   private final NodeContext node;
   private final LogStore log;
 
@@ -44,10 +47,23 @@ public final class CopySource {
             confirmsCopy ? log.getContiguousOffset() : PeerMessage.NO_OFFSET));
   }
 
+  /** Waits while a chain link has a backlog, because TCP would give the copy an equal share. */
   public void handleFetch(NodeIdentity requester, PeerMessage.Fetch fetch) {
+    serveFetch(requester, fetch, 0);
+  }
+
+  private void serveFetch(NodeIdentity requester, PeerMessage.Fetch fetch, int delayMs) {
+    if (delayMs + RETRY_DELAY_MS <= fetch.maxDelayMs()
+        && node.getWorkScheduler().isChainCongested()) {
+      node.getScheduler()
+          .schedule(
+              TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS),
+              () -> serveFetch(requester, fetch, delayMs + RETRY_DELAY_MS));
+      return;
+    }
     long toOffset = Math.min(fetch.toOffset(), log.getEndOffset());
     if (fetch.fromOffset() < log.getStartOffset() || fetch.fromOffset() >= toOffset) {
-      sendBatches(requester, fetch, List.of());
+      sendBatches(requester, fetch, delayMs > 0, List.of());
       return;
     }
     node.getBulkPacer().recordServedCopy();
@@ -55,11 +71,14 @@ public final class CopySource {
         fetch.fromOffset(),
         toOffset,
         Math.min(fetch.maxBytes(), BulkPacer.CHUNK_BYTES),
-        batches -> sendBatches(requester, fetch, batches));
+        batches -> sendBatches(requester, fetch, delayMs > 0, batches));
   }
 
   private void sendBatches(
-      NodeIdentity requester, PeerMessage.Fetch fetch, List<RecordBatch> batches) {
+      NodeIdentity requester,
+      PeerMessage.Fetch fetch,
+      boolean wasDelayed,
+      List<RecordBatch> batches) {
     node.sendMessage(
         requester,
         new PeerMessage.FetchReply(
@@ -67,6 +86,7 @@ public final class CopySource {
             fetch.epoch(),
             fetch.fetchId(),
             node.getBulkPacer().isCongested(),
+            wasDelayed || node.getWorkScheduler().isChainCongested(),
             batches));
   }
 }

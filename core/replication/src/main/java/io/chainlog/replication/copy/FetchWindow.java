@@ -17,6 +17,10 @@ final class FetchWindow {
 
   private static final int MAX_WINDOW_BYTES = 6 << 20;
   private static final double STEP_FACTOR = 1.02;
+  private static final double CONGESTION_FACTOR = 0.8;
+
+  /** Below {@link #EXPIRY_NANOS}, so that a delayed fetch still counts as in flight. */
+  private static final int MAX_DELAY_MS = 200;
 
   /** A fetch may take this long, in addition to twice the round trip. */
   private static final long TOLERATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -41,6 +45,15 @@ final class FetchWindow {
   int getFetchBytes() {
     return Math.clamp(
         (int) windowBytes / FETCHES_PER_WINDOW, MIN_FETCH_BYTES, BulkPacer.CHUNK_BYTES);
+  }
+
+  /** Returns the delay of each fetch at which the window still yields {@code bytesPerSecond}. */
+  int computeMaxDelayMs(long bytesPerSecond) {
+    return (int) Math.min(MAX_DELAY_MS, 1000L * MIN_WINDOW_BYTES / Math.max(1, bytesPerSecond));
+  }
+
+  void recordLinkCongestion() {
+    windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes * CONGESTION_FACTOR);
   }
 
   boolean hasCapacity(long nowNanos) {

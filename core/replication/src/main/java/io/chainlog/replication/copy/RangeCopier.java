@@ -47,6 +47,10 @@ public final class RangeCopier {
   /** The missing ranges that streams copy at present. */
   private List<OffsetRange> selectedRanges = List.of();
 
+  /** Null while there is nothing that this replica may copy. */
+  private @Nullable CopyDeadline deadline;
+
+  private long requiredBytesPerSecond;
   private long ticksWithoutSource;
   private long copiedEntryCount;
   private long lastFetchId;
@@ -68,6 +72,7 @@ public final class RangeCopier {
     if (configuration == null) {
       ticksWithoutSource = 0;
       List.copyOf(streams).forEach(this::closeStream);
+      updateDeadline(List.of());
     }
   }
 
@@ -76,6 +81,7 @@ public final class RangeCopier {
       gapWriter.executeLoss(configuration);
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();
+    updateDeadline(missingRanges);
     if (configuration == null || (streams.isEmpty() && missingRanges.isEmpty())) {
       ticksWithoutSource = 0;
       return;
@@ -120,10 +126,7 @@ public final class RangeCopier {
     stream.fetchId = CopyStream.NO_FETCH;
     fetchTimeoutNanos =
         Math.max(FETCH_TIMEOUT_NANOS, 4 * (node.getNowNanos() - stream.fetchStartNanos));
-    pacer.recordFetchReply(stream.fetchStartNanos, stream.fetchBytes, reply.batches());
-    if (reply.congested()) {
-      pacer.recordSourceCongestion();
-    }
+    pacer.recordFetchReply(stream.fetchStartNanos, stream.fetchBytes, reply);
     List<RecordBatch> batches =
         FetchVerifier.selectOwnBatches(
             log, sources.findSource(sender), stream.fromOffset, reply.batches());
@@ -138,11 +141,37 @@ public final class RangeCopier {
   public CopyProgress createProgress() {
     long bytesPerSecond = copiedBytes.computeRatePerSecond(node.getNowNanos());
     long missingEntryCount = OffsetRanges.countEntries(log.getMissingRanges());
+    long remainingBytes = missingEntryCount * estimateEntryBytes();
     return new CopyProgress(
-        missingEntryCount * estimateEntryBytes(),
+        remainingBytes,
         copiedBytes.getTotal(),
         bytesPerSecond,
-        missingEntryCount == 0 ? CopyProgress.Blocker.NONE : findBlocker());
+        missingEntryCount == 0 ? CopyProgress.Blocker.NONE : findBlocker(),
+        deadline != null
+            && deadline.isMissed(node.getNowNanos(), copiedBytes.getTotal(), remainingBytes));
+  }
+
+  private void updateDeadline(List<OffsetRange> missingRanges) {
+    long rate = 0;
+    if (configuration == null
+        || missingRanges.isEmpty()
+        || !listRestrictedRanges(configuration).isEmpty()) {
+      deadline = null;
+    } else {
+      if (deadline == null) {
+        deadline =
+            new CopyDeadline(
+                node.getCopyDeadlineNanos(), node.getNowNanos(), copiedBytes.getTotal());
+      }
+      rate =
+          (long)
+              deadline.computeMinBytesPerSecond(
+                  node.getNowNanos(),
+                  copiedBytes.getTotal(),
+                  OffsetRanges.countEntries(missingRanges) * estimateEntryBytes());
+    }
+    pacer.addRequiredRate(rate - requiredBytesPerSecond);
+    requiredBytesPerSecond = rate;
   }
 
   private CopyProgress.Blocker findBlocker() {
@@ -213,7 +242,7 @@ public final class RangeCopier {
   }
 
   private boolean openStream(long fromOffset, long toOffset) {
-    if (!pacer.acquireLane(streams.isEmpty(), node.getMemoryLimits().getCopyLaneCount())) {
+    if (!pacer.acquireStream(streams.isEmpty(), node.getMemoryLimits().getCopyLaneCount())) {
       return false;
     }
     var stream = new CopyStream(fromOffset, toOffset);
@@ -224,7 +253,7 @@ public final class RangeCopier {
 
   private void closeStream(CopyStream stream) {
     if (streams.remove(stream)) {
-      pacer.releaseLane();
+      pacer.releaseStream();
     }
   }
 
@@ -261,7 +290,8 @@ public final class RangeCopier {
             stream.fetchId,
             stream.fromOffset,
             stream.toOffset,
-            stream.fetchBytes));
+            stream.fetchBytes,
+            pacer.computeMaxFetchDelayMs()));
     pacer.recordFetch(stream.fetchStartNanos);
     return stream.fetchBytes;
   }

@@ -15,30 +15,30 @@ final class SlowdownMeter {
     }
   }
 
-  private final MovingAverage undisturbed = new MovingAverage();
+  private final MovingAverage baseline = new MovingAverage();
 
   /** Has one sample for each call of {@link #takeAddedNanos}. */
-  private final MovingAverage disturbed = new MovingAverage();
+  private final MovingAverage loaded = new MovingAverage();
 
   private long recentTotalNanos;
   private int recentCount;
 
-  void recordDuration(long durationNanos, boolean isDisturbed) {
-    if (isDisturbed) {
+  void recordDuration(long durationNanos, boolean isDuringTransfer) {
+    if (isDuringTransfer) {
       recentTotalNanos += durationNanos;
       recentCount++;
     } else {
-      undisturbed.addSample(durationNanos);
+      baseline.addSample(durationNanos);
     }
   }
 
-  boolean lacksUndisturbedSamples() {
-    return undisturbed.sampleCount < AVERAGED_SAMPLE_COUNT;
+  boolean lacksBaselineSamples() {
+    return baseline.sampleCount < AVERAGED_SAMPLE_COUNT;
   }
 
-  /** Transfers shorten nothing, so the disturbed time limits the effect of a stall in a pause. */
-  double getUndisturbedNanos() {
-    return Math.min(undisturbed.nanos, disturbed.nanos);
+  /** The latency during transfers is an upper bound, which limits the effect of one stall. */
+  double getBaselineLatencyNanos() {
+    return Math.min(baseline.nanos, loaded.nanos);
   }
 
   /**
@@ -51,7 +51,7 @@ final class SlowdownMeter {
     long meanNanos = recentTotalNanos / recentCount;
     recentTotalNanos = 0;
     recentCount = 0;
-    disturbed.addSample(meanNanos);
-    return undisturbed.sampleCount == 0 ? 0 : (double) meanNanos - getUndisturbedNanos();
+    loaded.addSample(meanNanos);
+    return baseline.sampleCount == 0 ? 0 : (double) meanNanos - getBaselineLatencyNanos();
   }
 }

@@ -160,6 +160,16 @@ class BulkPacerTest {
     assertThat(precedingReadCounts).containsExactly(0);
   }
 
+  @Test
+  void keepsRateThatCopyDeadlineRequires() {
+    syncs.disturbedDurationMs = 50;
+    pacer.addRequiredRate(50_000_000);
+    submitEndlessReads();
+    runFor(5000);
+
+    assertThat(runFor(1000)).isBetween(85, 130);
+  }
+
   private void submitEndlessReads() {
     pacer.submitRead(
         () -> {

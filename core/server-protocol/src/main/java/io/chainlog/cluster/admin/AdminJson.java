@@ -29,7 +29,12 @@ public final class AdminJson {
 
   /** Decodes a request, or throws {@link MalformedDataException}. */
   public static AdminRequest decodeRequest(String json) {
-    return decodeJson(json, AdminRequest.class);
+    ObjectNode request = decodeJson(json, ObjectNode.class);
+    // Release 1.0.0 did not have this key.
+    if (request.has("min_resume_offset")) {
+      request.putIfAbsent("max_lost_entries", request.numberNode(0));
+    }
+    return decodeJson(request.toString(), AdminRequest.class);
   }
 
   /** Decodes a response, or throws {@link MalformedDataException}. */

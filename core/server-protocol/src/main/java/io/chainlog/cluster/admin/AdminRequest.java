@@ -99,11 +99,13 @@ public sealed interface AdminRequest {
   record DeclareNodeLost(String node, boolean preview) implements AdminRequest {}
 
   /**
-   * Resumes a waiting log from its longest reachable replica, whatever that replica lacks.
+   * Gives up the entries of which no node that is up has an intact copy.
    *
-   * @param minResumeOffset from the preview; the request fails if that replica now ends below it
+   * @param minResumeOffset from the preview; the request fails if the log would resume below it
+   * @param maxLostEntries from the preview; the most entries that are given up inside the log
    */
-  record AcceptDataLoss(String topic, int log, long minResumeOffset, boolean preview)
+  record AcceptDataLoss(
+      String topic, int log, long minResumeOffset, long maxLostEntries, boolean preview)
       implements AdminRequest {}
 
   /** Deletes a diverged replica, so that its node can hold the log again. */

@@ -6,6 +6,7 @@ import io.chainlog.node.NodeConfig;
 import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeServer;
 import io.chainlog.node.warmup.ScriptedController;
+import io.chainlog.replication.NodeEnvironment;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.memory.MemoryDirectory;
@@ -86,6 +87,7 @@ final class WarmUpCluster implements AutoCloseable {
             securityConfig,
             NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
             /* clientThreadCount= */ 1,
+            NodeEnvironment.DEFAULT_COPY_DEADLINE,
             NodeConfig.DEFAULT_ROUND_INTERVAL,
             /* kafka= */ null);
     servers.add(NodeServer.startServer(config, IN_MEMORY));

@@ -184,7 +184,7 @@ public final class Operator {
     if (lost == null
         || lost.members().stream().noneMatch(member -> cluster.runsOnSameDisk(member.identity()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
-      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), 0, false));
+      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), 0, Long.MAX_VALUE, false));
     }
   }
 
@@ -194,7 +194,8 @@ public final class Operator {
         && cluster.getChecker().getLog(log.logId()).hasDestroyedRanges()
         && areAllNodesUp()) {
       cluster.countState(RareState.RANGE_GIVEN_UP);
-      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), Long.MAX_VALUE, false));
+      sendRequest(
+          new AdminRequest.AcceptDataLoss(TOPIC, log.log(), Long.MAX_VALUE, Long.MAX_VALUE, false));
     }
   }
 

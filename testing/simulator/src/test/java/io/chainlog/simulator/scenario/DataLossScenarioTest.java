@@ -35,6 +35,8 @@ class DataLossScenarioTest extends Scenario {
     waitForLostRange(lost);
 
     assertThat(acceptLoss(0, true).toString()).contains("offsets 3 to " + (joinOffset - 1));
+    assertThat(acceptLoss(lost.countEntries() - 1, false))
+        .isInstanceOf(AdminResponse.Failure.class);
     assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
     assertRecovery();
 
@@ -249,9 +251,9 @@ class DataLossScenarioTest extends Scenario {
   private AdminResponse acceptLoss(long maxLostEntries, boolean preview) {
     var responses = new ArrayList<AdminResponse>();
     operator.sendRequest(
-        new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, Long.MAX_VALUE, preview),
+        new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, Long.MAX_VALUE, maxLostEntries, preview),
         responses::add);
-    waitUntil("an answer for " + maxLostEntries, () -> !responses.isEmpty());
+    waitUntil("the controller has answered", () -> !responses.isEmpty());
     return responses.getFirst();
   }
 

@@ -155,27 +155,38 @@ public final class LogCommand {
 
   @Command(
       name = "accept-data-loss",
-      description = "Resume a waiting log from its longest reachable replica, whatever that lacks.")
+      description = "Give up the entries of which no running node has an intact copy.")
   void acceptDataLoss(
       @Mixin LogOptions logOptions,
       @Option(
               names = "--resume-offset",
               paramLabel = "OFFSET",
               converter = Converters.NonNegative.class,
-              description = "The offset in the preview. Required with --yes.")
+              description = "The offset at which the preview resumes the log, if it does.")
           @Nullable Long resumeOffset,
+      @Option(
+              names = "--lost-entries",
+              paramLabel = "COUNT",
+              converter = Converters.NonNegative.class,
+              description = "The number of entries that the preview gives up, if it does.")
+          @Nullable Long lostEntryCount,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
-    if (resumeOffset == null && !change.isPreview()) {
+    if (resumeOffset == null && lostEntryCount == null && !change.isPreview()) {
       throw new CommandException(
-          "--yes requires --resume-offset with the offset at which the preview resumes the log");
+          "--yes requires --resume-offset with the offset at which the preview resumes the log, or --lost-entries with the number of entries that it gives up");
     }
+    long defaultResumeOffset = change.isPreview() ? 0 : Long.MAX_VALUE;
     LogName log = logOptions.getLogName();
     SilentNodeProbe.checkNodesStopped(connection, _ -> true);
     connection.sendChange(
         new AdminRequest.AcceptDataLoss(
-            log.topic(), log.index(), resumeOffset == null ? 0 : resumeOffset, change.isPreview()),
+            log.topic(),
+            log.index(),
+            resumeOffset == null ? defaultResumeOffset : resumeOffset,
+            lostEntryCount == null ? 0 : lostEntryCount,
+            change.isPreview()),
         output);
   }
 
