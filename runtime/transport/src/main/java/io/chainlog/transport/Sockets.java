@@ -38,9 +38,10 @@ public final class Sockets {
 
   /**
    * Without this limit the kernel queues megabytes, so that a backlog is invisible to the node and
-   * a replay goes on using the link after it was slowed.
+   * a replay goes on using the link after it was slowed. A lower one leaves a busy link idle
+   * whenever its thread is a few milliseconds late.
    */
-  private static final long MAX_UNSENT_BYTES = 128 << 10;
+  private static final long MAX_UNSENT_BYTES = 512 << 10;
 
   private final SecurityContext security;
 

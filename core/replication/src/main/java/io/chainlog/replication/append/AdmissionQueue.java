@@ -60,6 +60,17 @@ final class AdmissionQueue {
     flow.entryBytes += held.append.getEntryLength();
   }
 
+  /**
+   * Restores the priority of connections whose appends have committed. Otherwise a device that once
+   * had a backlog would depend on the bulk window until that backlog is gone.
+   */
+  void promoteSparseFlows() {
+    for (int count = bulkFlows.size(); count > 0; count--) {
+      Flow flow = bulkFlows.remove();
+      (flow.isNextAppendBulk() ? bulkFlows : sparseFlows).add(flow);
+    }
+  }
+
   /** Removes the next append to admit, or returns null if there is none. */
   @Nullable HeldAppend pollAppend(boolean includesBulk) {
     while (!sparseFlows.isEmpty()) {

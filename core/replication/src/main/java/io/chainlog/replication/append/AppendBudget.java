@@ -56,6 +56,10 @@ public final class AppendBudget {
       limit.nodeBytes += byteCount;
     }
 
+    long getBytes() {
+      return logBytes;
+    }
+
     void releaseAll() {
       addBytes(-logBytes);
     }

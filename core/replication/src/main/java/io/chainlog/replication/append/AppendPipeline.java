@@ -101,7 +101,11 @@ public final class AppendPipeline {
    * flight the batch grows instead, so the batch size follows the load without a fixed delay.
    */
   public void flushAppends() {
+    long firstOffset = sequencer.getEntries().getFirstOffset();
     sequencer.acknowledgeCommitted();
+    if (sequencer.getEntries().getFirstOffset() > firstOffset) {
+      waiting.promoteSparseFlows();
+    }
     while (clientQueues.hasReadyClient() && canAdmit()) {
       clientQueues.resumeReadyClient();
     }

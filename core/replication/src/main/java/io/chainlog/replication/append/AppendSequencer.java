@@ -129,6 +129,9 @@ final class AppendSequencer {
       return;
     }
     long slotCount = commitOffset - entries.getFirstOffset();
+    bulkWindow.recordTotal(
+        account.getBytes()
+            - (entries.getEndOffset() - entries.getFirstOffset() + retries.size()) * SLOT_BYTES);
     bulkWindow.recordCommit(
         commitOffset, entries.countBulkBytes(commitOffset), replica.getNode().getNowNanos());
     long entryBytes = entries.acknowledgeEntries(commitOffset);

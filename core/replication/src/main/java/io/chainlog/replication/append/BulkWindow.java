@@ -31,6 +31,9 @@ final class BulkWindow {
 
   private boolean burstEndScheduled;
 
+  /** The other uncommitted bytes at the last commit. They alone may exceed the target latency. */
+  private long sparseBytes;
+
   /** Committed bytes, with an exponential decay whose time constant is the target latency. */
   private double recentBytes;
 
@@ -44,7 +47,7 @@ final class BulkWindow {
   }
 
   boolean hasCapacity() {
-    long limitBytes = Math.max(MIN_LIMIT_BYTES, (long) recentBytes);
+    long limitBytes = Math.max(Math.max(MIN_LIMIT_BYTES, sparseBytes), (long) recentBytes);
     // After a burst of the whole window, the durable offset would queue behind all of it on the
     // link. It would then commit at once, and the link would be idle until the next burst.
     return uncommittedBytes < limitBytes && burstBytes < limitBytes / 2;
@@ -78,6 +81,11 @@ final class BulkWindow {
     saturated = false;
     burstBytes = 0;
     baseLatencyNanos = MAX_BASE_LATENCY_NANOS;
+  }
+
+  /** Takes all uncommitted bytes of the log, so that bulk traffic always gets half of the chain. */
+  void recordTotal(long totalBytes) {
+    sparseBytes = totalBytes - uncommittedBytes;
   }
 
   void recordSeal(long endOffset, long nowNanos) {

@@ -48,6 +48,19 @@ final class AdmissionQueueTest {
     assertThat(queue.exceedsBulkDelay(new RecordingConnection(), lateNanos)).isFalse();
   }
 
+  @Test
+  void servesABackloggedDeviceAgainWhenItsAppendsHaveCommitted() {
+    RecordingConnection device = addAppends(20, 1000);
+    device.getAppendLoad().addBytes(8000);
+    queue.promoteSparseFlows();
+    assertThat(queue.pollAppend(false)).isNull();
+
+    device.getAppendLoad().addBytes(-8000);
+    queue.promoteSparseFlows();
+
+    assertThat(queue.pollAppend(false).connection).isSameAs(device);
+  }
+
   private RecordingConnection addAppends(int appendCount, int payloadBytes) {
     var connection = new RecordingConnection();
     for (int requestId = 0; requestId < appendCount; requestId++) {

@@ -3,6 +3,7 @@ package io.chainlog.replication.append;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,5 +40,16 @@ final class BulkWindowTest {
         window.recordSeal(commitOffset + sealTimesMs.size(), nowMs * 1_000_000L);
       }
     }
+  }
+
+  @Test
+  void admitsAsMuchAsTheSparseTrafficHasUncommitted() {
+    var window = new BulkWindow(0);
+    window.addBytes(2 << 20);
+    assertThat(window.hasCapacity()).isFalse();
+
+    window.recordTotal(5 << 20);
+
+    assertThat(window.hasCapacity()).isTrue();
   }
 }

@@ -20,7 +20,7 @@ public final class Network {
   private static final long MAX_STRAY_DELAY_NANOS = EventLoop.convertMillis(3_000);
 
   /** A socket accepts this many unsent bytes before its process notices a backlog. */
-  static final int KERNEL_UNSENT_BYTES = 128 << 10;
+  static final int KERNEL_UNSENT_BYTES = 512 << 10;
 
   private final EventLoop loop;
   private final Map<String, Uplink> uplinks = new HashMap<>();
