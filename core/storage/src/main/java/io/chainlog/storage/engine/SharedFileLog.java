@@ -414,7 +414,9 @@ final class SharedFileLog implements LogStore {
   }
 
   private void appendMarker(EpochHistory.Marker marker) {
-    queueRecord(
+    // The commit record names the previous epoch, which attaches the marker after lost records.
+    queueRepeatedRecord(RecordType.COMMIT, state.history.getLastEpoch(), state.commitOffset);
+    queueRepeatedRecord(
         marker.continuesTerm() ? RecordType.CONTINUING_MARKER : RecordType.MARKER,
         marker.position().epoch(),
         marker.position().offset());
