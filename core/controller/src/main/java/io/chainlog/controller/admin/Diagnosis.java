@@ -107,7 +107,7 @@ record Diagnosis(State state, String reason, String resolution) {
               .formatted(head.getId()),
           "if this lasts, repair the link from the controller leader to " + head.getId());
     }
-    if (view.isWhole()) {
+    if (view.isFullyReplicated()) {
       return new Diagnosis(State.WHOLE, "", "");
     }
     int liveCount = members.size() - silentIds.size();
@@ -125,7 +125,7 @@ record Diagnosis(State state, String reason, String resolution) {
           findRepairAdvice(view));
     }
     List<String> copyingIds =
-        selectIds(members, member -> !view.isServing(member) || !member.holdsWholeLog());
+        selectIds(members, member -> !view.isServing(member) || !member.hasAllEntries());
     List<String> lateIds =
         selectIds(
             members, member -> member.report() != null && member.report().copy().missesDeadline());

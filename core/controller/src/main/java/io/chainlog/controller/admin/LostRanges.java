@@ -29,7 +29,7 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
 
   static LostRanges findLostRanges(ChainView view, ReplicaView reference) {
     ReplicaReport own = reference.report();
-    if (own == null || reference.holdsWholeLog()) {
+    if (own == null || reference.hasAllEntries()) {
       return NONE;
     }
     // Only the nodes can compare the histories of uncommitted or diverged entries.

@@ -128,7 +128,7 @@ public final class MaintenanceOperations {
                           !stoppedIds.contains(member.getId())
                               && member.node().isUsable()
                               && view.isServing(member)
-                              && member.holdsWholeLog())
+                              && member.hasAllEntries())
                   .map(ReplicaView::node)
                   .toList();
       List<String> grantedIds = listIds(others.stream().filter(NodeView::isInMaintenance).toList());

@@ -26,7 +26,7 @@ final class NodeOperations {
   static boolean isNeeded(ChainView view, NodeView node) {
     return view.log().dependsOnStorage(node.getIdentity())
         || view.log().getMemberIds().contains(node.getId())
-        || (view.replicas().containsKey(node.getId()) && !view.isWhole());
+        || (view.replicas().containsKey(node.getId()) && !view.isFullyReplicated());
   }
 
   AdminOutcome drainNode(boolean preview, Placement placement) {

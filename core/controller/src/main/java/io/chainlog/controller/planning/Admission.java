@@ -28,7 +28,7 @@ final class Admission {
     List<NodeView> nodes = others.stream().map(ReplicaView::node).toList();
     int sharedDomainCount = Placement.countSharedDomains(leaving.node(), nodes);
     return listLearners(view, others, Severity.LATE).stream()
-        .filter(learner -> learner.holdsWholeLog() && learner.node().isAvailable())
+        .filter(learner -> learner.hasAllEntries() && learner.node().isAvailable())
         .filter(learner -> Placement.countSharedDomains(learner.node(), nodes) <= sharedDomainCount)
         .toList();
   }

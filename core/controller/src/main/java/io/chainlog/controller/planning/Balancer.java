@@ -58,7 +58,7 @@ public final class Balancer {
 
   private static boolean isMovable(ChainView view) {
     int chainLength = view.topic().chainLength();
-    return view.isWhole()
+    return view.isFullyReplicated()
         && view.getChain().members().size() == chainLength
         && new ChainHealth(view).getStayingMembers().size() == chainLength;
   }

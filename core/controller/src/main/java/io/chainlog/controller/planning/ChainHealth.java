@@ -91,7 +91,7 @@ public final class ChainHealth {
       return new Intent(Departure.AFTER_REPLACEMENT, node.formatSlowness());
     }
     // If no member has the whole log, another node's copy would stall at the same range.
-    if (replica.isCopyStalled() && workingMembers.stream().anyMatch(ReplicaView::holdsWholeLog)) {
+    if (replica.isCopyStalled() && workingMembers.stream().anyMatch(ReplicaView::hasAllEntries)) {
       return new Intent(Departure.AFTER_REPLACEMENT, "makes no progress with its copy");
     }
     return new Intent(Departure.NONE, "");
@@ -144,7 +144,7 @@ public final class ChainHealth {
   private boolean isDueForSlownessRemoval(ReplicaView member) {
     return !view.isHead(member)
         && isSlow(member, Slowness.PRESENT)
-        && ((isSlow(member, Slowness.LASTING) && view.isWhole())
+        && ((isSlow(member, Slowness.LASTING) && view.isFullyReplicated())
             || !Admission.listStandbys(view, workingMembers, member).isEmpty());
   }
 }

@@ -123,7 +123,7 @@ final class ChainPlanner {
             .orElse(0);
     return Comparator.comparing(health::getDeparture)
         .thenComparing(member -> !member.node().acceptsHeadRole())
-        .thenComparing(member -> !member.holdsWholeLog())
+        .thenComparing(member -> !member.hasAllEntries())
         // The clients of a stopping head have already moved to the second member.
         .thenComparing(
             member -> !isHeadStopping && loads.countHeads(member.getId()) >= minHeadCount + 2);
@@ -210,7 +210,7 @@ final class ChainPlanner {
               .filter(this::isStaying)
               .max(
                   Comparator.comparingLong(
-                      m -> m.holdsWholeLog() ? -1 : view.estimateBytesToCopy(m)))
+                      m -> m.hasAllEntries() ? -1 : view.estimateBytesToCopy(m)))
               .orElseThrow();
       members.remove(surplus);
       reasons.add("%s is surplus and has the most to copy".formatted(surplus.getId()));
@@ -224,7 +224,7 @@ final class ChainPlanner {
             !member.getId().equals(leaving.getId())
                 && health.getDeparture(member) != Departure.IMMEDIATE;
     return countMembers(remains) >= view.topic().chainLength()
-        && countMembers(remains.and(view::isServing).and(ReplicaView::holdsWholeLog))
+        && countMembers(remains.and(view::isServing).and(ReplicaView::hasAllEntries))
             >= countRequiredCopies(leaving);
   }
 
@@ -255,7 +255,7 @@ final class ChainPlanner {
   private List<ChainMember> listMembers() {
     var next = new ArrayList<ChainMember>();
     for (ReplicaView member : members) {
-      boolean isServing = view.isMember(member) ? view.isServing(member) : member.holdsWholeLog();
+      boolean isServing = view.isMember(member) ? view.isServing(member) : member.hasAllEntries();
       next.add(
           new ChainMember(
               member.getIdentity(),

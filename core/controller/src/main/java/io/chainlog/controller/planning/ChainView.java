@@ -127,11 +127,11 @@ public record ChainView(
   }
 
   /** Returns whether the epoch is active on a full chain of live members with the whole log. */
-  public boolean isWhole() {
+  public boolean isFullyReplicated() {
     return log.isActive()
         && getRegisteredMembers().stream()
                 .filter(member -> member.node().isLive() && isServing(member))
-                .filter(member -> member.holdsWholeLog() && !member.isDiverged())
+                .filter(member -> member.hasAllEntries() && !member.isDiverged())
                 .count()
             >= topic.chainLength();
   }
@@ -145,7 +145,7 @@ public record ChainView(
   /** Counts the live members that hold the whole log. */
   public long countLiveCopies() {
     return getRegisteredMembers().stream()
-        .filter(member -> member.node().isLive() && member.holdsWholeLog())
+        .filter(member -> member.node().isLive() && member.hasAllEntries())
         .count();
   }
 
@@ -159,7 +159,7 @@ public record ChainView(
     for (ReplicaView holder : replicas.values()) {
       if (isMember(holder)) {
         memberBytes = Math.max(memberBytes, holder.getStoredBytes());
-        hasCompleteMember |= holder.holdsWholeLog();
+        hasCompleteMember |= holder.hasAllEntries();
       } else if (!holder.isDiverged()) {
         holderBytes = Math.max(holderBytes, holder.getStoredBytes());
       }

@@ -102,10 +102,10 @@ final class CopyPlanner {
     }
     // Before it is aligned with the head, a replica does not know what it lacks.
     return isListed(replica)
-        ? replica.holdsWholeLog()
+        ? replica.hasAllEntries()
             && (view.isServing(replica)
                 || replica.hasStatus(view.getEpoch(), ReplicaReport.Status.READY_TO_JOIN))
-        : view.isWhole();
+        : view.isFullyReplicated();
   }
 
   private CopyTarget updateTarget(CopyTarget target, ReplicaView replica) {

@@ -51,7 +51,7 @@ final class DeletionPlanner {
     long delayMs = node.node().draining() ? Timeouts.BALANCE_MS : Timeouts.DELETION_MS;
     if (Math.min(holder.durations().listingMs(), node.uptimeMs()) >= delayMs
         && view.log().move() == null
-        && view.isWhole()) {
+        && view.isFullyReplicated()) {
       long endOffset = Math.max(report.durablePosition().offset(), report.commitOffset());
       return new DeletionOrder(holder.getIdentity(), DeletionOrder.Kind.SURPLUS_REPLICA, endOffset);
     }

@@ -44,13 +44,13 @@ public final class LogPlanner {
     ReplicaMove move = view.log().move();
     return move == null
             || (view.log().getMemberIds().contains(move.sourceNode())
-                && isTargetFit(view, move, placement))
+                && isTargetEligible(view, move, placement))
         ? view.log()
         : view.log().editLog().setMove(null).buildLog();
   }
 
   /** A target may restart or be in backoff, because its copy resumes. */
-  private static boolean isTargetFit(ChainView view, ReplicaMove move, Placement placement) {
+  private static boolean isTargetEligible(ChainView view, ReplicaMove move, Placement placement) {
     ReplicaView target = view.replicas().get(move.targetNode());
     if (target != null
         && (target.isDiverged()

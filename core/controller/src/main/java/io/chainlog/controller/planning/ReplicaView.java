@@ -60,7 +60,7 @@ public record ReplicaView(
     return report != null && report.complete();
   }
 
-  public boolean holdsWholeLog() {
+  public boolean hasAllEntries() {
     return report != null && report.complete() && report.missingRanges().isEmpty();
   }
 

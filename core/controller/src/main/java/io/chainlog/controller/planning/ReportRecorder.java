@@ -31,7 +31,7 @@ final class ReportRecorder {
       updateMemberStates(view, editor);
       updateHolders(view, editor);
     }
-    if (!view.getChain().repairs().lostRanges().isEmpty() && view.isWhole()) {
+    if (!view.getChain().repairs().lostRanges().isEmpty() && view.isFullyReplicated()) {
       editor.clearLostRanges();
     }
     return editor.buildLog();
@@ -46,7 +46,7 @@ final class ReportRecorder {
       boolean isAligned =
           member.hasStatus(view.getEpoch(), ReplicaReport.Status.ACTIVE)
               || CoverageRule.isMemberOfAllEpochs(view.log().epochs(), member.getIdentity());
-      if (member.holdsWholeLog() && isAligned) {
+      if (member.hasAllEntries() && isAligned) {
         editor.setMemberState(member.getIdentity(), ChainMember.State.SERVING);
       } else if (!member.isComplete()) {
         editor.setMemberState(member.getIdentity(), ChainMember.State.SYNCING);
@@ -57,7 +57,7 @@ final class ReportRecorder {
   private static void updateHolders(ChainView view, LogEditor editor) {
     for (ReplicaView holder : view.replicas().values()) {
       if (!DeletionPlanner.isNeeded(view, holder)
-          && (holder.node().isLost() ? view.isWhole() : isEmpty(view, holder))) {
+          && (holder.node().isLost() ? view.isFullyReplicated() : isEmpty(view, holder))) {
         editor.removeHolder(holder.getId());
       }
     }

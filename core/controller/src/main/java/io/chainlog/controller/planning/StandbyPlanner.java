@@ -67,7 +67,7 @@ public final class StandbyPlanner {
                 view.log().move() == null
                     && placement.getLoads().countReplicas(learner.getId()) == 1)
         .filter(learner -> !hasLongFailure(view, learner) && !view.lacksSpace(learner))
-        .sorted(Comparator.comparing(learner -> !learner.holdsWholeLog()))
+        .sorted(Comparator.comparing(learner -> !learner.hasAllEntries()))
         .limit(1)
         .toList();
   }
@@ -156,7 +156,7 @@ public final class StandbyPlanner {
   }
 
   private static boolean isSteady(ChainView view) {
-    return view.isWhole()
+    return view.isFullyReplicated()
         && view.log().move() == null
         && view.getChain().learners().size() <= 1
         && new ChainHealth(view).countMissingMembers() == 0;

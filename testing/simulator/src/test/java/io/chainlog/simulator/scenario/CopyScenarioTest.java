@@ -1,22 +1,24 @@
 package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.chainlog.cluster.admin.AdminRequest;
-import java.util.ArrayList;
+
 import io.chainlog.cluster.ChainMember;
-import io.chainlog.protocol.EntryFormat;
-import java.util.List;
-import io.chainlog.simulator.runtime.Network;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
-import org.junit.jupiter.api.RepeatedTest;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.Network;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
 /** Copies that compete with appends for a link or for disk space. */
 class CopyScenarioTest extends Scenario {
   private static final int REPETITION_COUNT = 3;
 
- private Network.Rule copyBlocker;
+  private Network.Rule copyBlocker;
 
   @RepeatedTest(REPETITION_COUNT)
   void leavesNarrowLinkToAppendsThatNeedMostOfIt() {
@@ -41,12 +43,17 @@ class CopyScenarioTest extends Scenario {
     operator.sendRequest(new AdminRequest.SetCopyLimit(200_000));
     runFor(1_000);
     network.removeRule(copyBlocker);
-    waitUntil("D has copied a part", () -> getReplica(nodeD).getMissingRanges().getFirst().fromOffset() > 6);
+    waitUntil(
+        "D has copied a part",
+        () -> getReplica(nodeD).getMissingRanges().getFirst().fromOffset() > 6);
 
     nodeD.fillDisk(0);
-    waitUntil("D has freed its copy", () -> getReplica(nodeD).getMissingRanges().getFirst().fromOffset() == 0);
+    waitUntil(
+        "D has freed its copy",
+        () -> getReplica(nodeD).getMissingRanges().getFirst().fromOffset() == 0);
 
-    assertThat(getReplica(nodeD).getMissingRanges().getLast().toOffset()).isLessThanOrEqualTo(memberOffset);
+    assertThat(getReplica(nodeD).getMissingRanges().getLast().toOffset())
+        .isLessThanOrEqualTo(memberOffset);
     assertThat(getReplica(nodeD).getCommitOffset()).isGreaterThan(memberOffset);
   }
 
@@ -86,13 +93,16 @@ class CopyScenarioTest extends Scenario {
 
   private void appendLargeEntries(int entryCount) {
     for (int count = 0; count < entryCount; count++) {
-      assertThat(waitForResponse(sendLargeAppend(200_000))).isInstanceOf(Response.Acknowledged.class);
+      assertThat(waitForResponse(sendLargeAppend(200_000)))
+          .isInstanceOf(Response.Acknowledged.class);
     }
     // Without an append rate, the log gets no standby.
     runFor(3_000);
   }
 
   private List<Response> sendLargeAppend(int payloadBytes) {
-    return sendEntry(nodeA, EntryFormat.encodeEntry(new byte[] {'c'}, createRequestId(), new byte[payloadBytes]));
+    return sendEntry(
+        nodeA,
+        EntryFormat.encodeEntry(new byte[] {'c'}, createRequestId(), new byte[payloadBytes]));
   }
 }
