@@ -24,7 +24,15 @@ public final class CoverageRule {
       LogPosition position,
       long commitOffset,
       boolean damagedSuffix,
-      boolean tornSuffix) {}
+      boolean tornSuffix) {
+    /**
+     * A torn suffix may be a synced entry whose sectors were zeroed. A replica without a marker may
+     * have lost every record of a log that no checkpoint listed, which leaves no log to flag.
+     */
+    private boolean mayHideDamage() {
+      return tornSuffix || position.epoch() == 0;
+    }
+  }
 
   /** The result of {@link #evaluateReports}. */
   public sealed interface Result {}
@@ -108,8 +116,8 @@ public final class CoverageRule {
     if (haveAllReported || isNoNodeMissing) {
       return !undamagedReports.isEmpty();
     }
-    // Torn suffixes on all reporting disks may be one synced entry whose sectors were zeroed.
-    return undamagedReports.size() >= 2 && !undamagedReports.stream().allMatch(Report::tornSuffix);
+    return undamagedReports.size() >= 2
+        && !undamagedReports.stream().allMatch(Report::mayHideDamage);
   }
 
   private static boolean hasReported(NodeIdentity member, List<Report> reports) {

@@ -116,6 +116,20 @@ class CoverageRuleTest {
   }
 
   @Test
+  void reliesOnOneEmptyReplicaButNotOnTwoWhileMemberIsMissing() {
+    List<EpochRecord> epochs = List.of(createEpoch(1, "ABC"));
+    Report emptyA = createReport(createRestarted("A"), 0, 0);
+    Report emptyB = createReport(createRestarted("B"), 0, 0);
+
+    assertThat(evaluateReports(epochs, emptyA, emptyB))
+        .isEqualTo(new CoverageRule.Uncovered(1, List.of("C")));
+    assertThat(evaluateReports(epochs, emptyA, createReport(createRestarted("B"), 1, 0)))
+        .isInstanceOf(CoverageRule.Covered.class);
+    assertThat(evaluateReports(epochs, emptyA, emptyB, createReport(createRestarted("C"), 0, 0)))
+        .isInstanceOf(CoverageRule.Covered.class);
+  }
+
+  @Test
   void waitsWhenEveryMemberHasDamagedSuffix() {
     List<EpochRecord> epochs =
         List.of(new EpochRecord(1, List.of(createOriginal("A"), createOriginal("B"))));
