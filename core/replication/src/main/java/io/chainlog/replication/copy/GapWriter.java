@@ -4,6 +4,7 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.replication.ClusterClock;
 import io.chainlog.storage.LogStore;
 import java.util.List;
 import org.slf4j.Logger;
@@ -19,10 +20,12 @@ final class GapWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(GapWriter.class);
 
   private final LogStore log;
+  private final ClusterClock clock;
   private boolean writing;
 
-  GapWriter(LogStore log) {
+  GapWriter(LogStore log, ClusterClock clock) {
     this.log = log;
+    this.clock = clock;
   }
 
   /** Returns a gap for as much of {@code range} as one batch can count. */
@@ -53,7 +56,9 @@ final class GapWriter {
   }
 
   /**
-   * The gap takes the next batch's time, so that a search for a lost entry's time finds the gap.
+   * The gap takes the next batch's time, so that a search for a lost entry's time finds the gap. At
+   * the end of the log it takes the current time: retention trims everything before an expired
+   * batch, including newer entries that this replica has not copied yet.
    */
   private void writeGap(OffsetRange range) {
     writing = true;
@@ -68,7 +73,7 @@ final class GapWriter {
           }
           long timestampMs =
               nextBatches.isEmpty()
-                  ? log.getLastTimestampMs()
+                  ? Math.max(log.getLastTimestampMs(), clock.readTimestampMs())
                   : nextBatches.getFirst().getTimestampMs();
           RecordBatch gap = createGap(log, range, timestampMs);
           LOGGER.warn("logId={}: storing {} for an accepted data loss", log.getLogId(), gap);

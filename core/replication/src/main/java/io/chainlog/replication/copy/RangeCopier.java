@@ -62,7 +62,7 @@ public final class RangeCopier {
     this.log = replica.getLog();
     this.pacer = node.getBulkPacer();
     this.sources = new CopySources(node, log);
-    this.gapWriter = new GapWriter(log);
+    this.gapWriter = new GapWriter(log, node.getClock());
     this.copiedBytes = new RateMeter(node.getNowNanos());
     this.limitedUntilNanos = node.getNowNanos();
   }
