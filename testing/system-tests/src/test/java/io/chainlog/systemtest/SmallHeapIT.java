@@ -47,6 +47,7 @@ final class SmallHeapIT {
             .putNodeSetting("client-threads", "2");
     List.of(
             "-XX:-UseG1GC",
+            "-XX:-UseShenandoahGC",
             "-XX:+UseSerialGC",
             "-Xms48m",
             "-Xmx96m",

@@ -3,6 +3,7 @@ package io.chainlog.launcher;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.chainlog.launcher.LocalClusterOptions.ProcessOptions;
 import java.io.File;
@@ -59,6 +60,9 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
       return sizing;
     }
     sizing.addAll(readOptions("node"));
+    if (hasShenandoah()) {
+      sizing.addAll(readOptions("low-pause"));
+    }
     if (memoryBytes < nodeCount * FULL_SIZE_NODE_BYTES) {
       sizing.addAll(readOptions("low-memory"));
     }
@@ -109,6 +113,16 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
       options.addAll(readOptions("few-processors"));
     }
     return options;
+  }
+
+  private static boolean hasShenandoah() {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .getVMOption("ShenandoahGCMode");
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   private static List<String> readOptions(String name) {
