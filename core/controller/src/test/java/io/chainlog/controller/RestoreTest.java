@@ -281,6 +281,32 @@ class RestoreTest {
     assertThat(cluster.getLog().otherReplicas())
         .extracting(LogStatus.Replica::state)
         .containsExactly(LogStatus.ReplicaState.DIVERGED);
+
+    // A later rebuild neither waits for the diverged replica nor forgets that it has diverged.
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    cluster.runFor(5000);
+    List.of(tail, spare)
+        .forEach(node -> cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)));
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    cluster.runFor(2000);
+    assertThat(cluster.getLog().otherReplicas())
+        .extracting(LogStatus.Replica::state)
+        .containsExactly(LogStatus.ReplicaState.DIVERGED);
+  }
+
+  @Test
+  void keepsHeadThatFinishesSyncAfterItsRecoveryReport() {
+    cluster.nodes.forEach(ModelNode::startProcess);
+    restoreControllers(oldSnapshot);
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntil(1000, () -> cluster.getChanges().size() == 2);
+    ModelNode newHead = cluster.getMember(0);
+
+    newHead.replicas.get(0).position = new LogPosition(1, 1002);
+    newHead.sendPoll();
+
+    assertThat(cluster.getLog().otherReplicas()).isEmpty();
   }
 
   @Test

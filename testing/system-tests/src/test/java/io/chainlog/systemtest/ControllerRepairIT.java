@@ -119,10 +119,13 @@ final class ControllerRepairIT {
   }
 
   @Test
-  void keepsRunningClientOffLogsThatLostTheirName() {
+  void keepsRunningClientOffLogsThatLostTheirName() throws IOException {
     try (var client = connectClient()) {
       LocalProcess stale = createTopicWithoutOneController(client);
-      cluster.getNodes().forEach(LocalProcess::killProcess);
+      for (LocalProcess node : cluster.getNodes()) {
+        node.killProcess();
+        Files.delete(node.getDataDirectory().resolve("catalog"));
+      }
       restoreControllers(stale);
       cluster.getNodes().forEach(LocalProcess::startProcess);
       waitForPolls();

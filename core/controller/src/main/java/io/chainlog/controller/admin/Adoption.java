@@ -177,7 +177,23 @@ public final class Adoption {
 
   /** Keeps nothing of the table's record but its losses: its offsets may be of another history. */
   private void fenceLog(TopicDescriptor topic, int logId, List<Catalog.AcceptedLoss> knownLosses) {
-    Map<NodeIdentity, ReplicaReport> witnesses = reports.getOrDefault(logId, Map.of());
+    var losses =
+        new LinkedHashSet<>(
+            state.hasLog(logId) ? state.getLog(logId).dataLosses() : List.<DataLoss>of());
+    for (Catalog.AcceptedLoss loss : knownLosses) {
+      losses.removeIf(
+          other -> other.epoch() == loss.epoch() && other.ranges().equals(loss.ranges()));
+      losses.add(new DataLoss(loss.epoch(), loss.resumePosition(), loss.ranges(), List.of()));
+    }
+    var witnesses = new LinkedHashMap<>(reports.getOrDefault(logId, Map.of()));
+    // A recovery ignores the report of a diverged replica, so it must not wait for one.
+    witnesses
+        .entrySet()
+        .removeIf(
+            witness ->
+                witness.getValue().status() == ReplicaReport.Status.DIVERGED
+                    || losses.stream()
+                        .anyMatch(loss -> loss.hasDiscarded(witness.getKey(), witness.getValue())));
     long lastEpoch =
         Math.max(
             knownEpoch + SKIPPED_NUMBER_COUNT,
@@ -186,12 +202,13 @@ public final class Adoption {
         LogRecord.createLog(topic.name(), logId - topic.logIds().getFirst(), logId, 1, List.of())
             .editLog()
             .fenceUnknownEpochs(lastEpoch, List.copyOf(witnesses.keySet()));
-    var losses =
-        new LinkedHashSet<>(
-            state.hasLog(logId) ? state.getLog(logId).dataLosses() : List.<DataLoss>of());
-    knownLosses.forEach(
-        loss -> losses.add(new DataLoss(loss.epoch(), loss.resumePosition(), loss.ranges())));
-    losses.add(new DataLoss(lastEpoch + 1, UNDECIDED_POSITION, List.of()));
+
+    losses.add(
+        new DataLoss(
+            lastEpoch + 1,
+            UNDECIDED_POSITION,
+            List.of(),
+            witnesses.keySet().stream().map(NodeIdentity::incarnation).toList()));
     witnesses.values().stream()
         .max(Comparator.comparing(ReplicaReport::durablePosition))
         .ifPresent(longest -> editor.raiseTrimOffset(longest.startOffset()));
@@ -220,7 +237,10 @@ public final class Adoption {
         log.dataLosses().stream()
             .map(
                 loss ->
-                    isUndecided(loss) ? new DataLoss(loss.epoch(), position, loss.ranges()) : loss)
+                    isUndecided(loss)
+                        ? new DataLoss(
+                            loss.epoch(), position, loss.ranges(), loss.witnessIncarnations())
+                        : loss)
             .toList();
     return new Change.PutLog(log.editLog().setDataLosses(losses).buildLog(), change.cause());
   }

@@ -147,7 +147,9 @@ public final class ClusterObserver {
                   ? new ReplicaView.Durations(0, 0, learnerMs, listingMs)
                   : tracker.getDurations(learnerMs, listingMs),
               timers.isAvoided(node.getIdentity(), nowMs),
-              node.isLive() && tracker != null && log.hasDiscarded(tracker.getReport())));
+              node.isLive()
+                  && tracker != null
+                  && log.hasDiscarded(node.getIdentity(), tracker.getReport())));
     }
     return new ChainView(
         log,

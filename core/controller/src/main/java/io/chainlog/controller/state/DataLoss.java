@@ -2,6 +2,7 @@ package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
@@ -12,16 +13,20 @@ import java.util.List;
  *
  * @param resumePosition where the log resumed, or the start of {@code epoch} if it kept its end
  * @param ranges the offsets inside the log that were given up; they are never assigned again
+ * @param witnessIncarnations the processes whose reports an adoption used. What they sync after a
+ *     report never committed.
  */
 public record DataLoss(
     long epoch,
     LogPosition resumePosition,
-    @JsonProperty(defaultValue = "[]") List<OffsetRange> ranges) {
+    @JsonProperty(defaultValue = "[]") List<OffsetRange> ranges,
+    @JsonProperty(defaultValue = "[]") List<Long> witnessIncarnations) {
   /** Returns whether a replica holds entries that were given up. */
-  public boolean hasDiscarded(ReplicaReport report) {
+  public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
     LogPosition position = report.durablePosition();
     // A replica without a marker since the decision has no gap for it, so it holds real entries.
     return position.epoch() < epoch
+        && !witnessIncarnations.contains(holder.incarnation())
         && (resumePosition.isBefore(position)
             || !OffsetRanges.intersectRanges(ranges, report.listCommittedRanges()).isEmpty());
   }

@@ -99,7 +99,7 @@ public final class LogEditor {
     copyTargets.clear();
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
-    dataLosses.add(new DataLoss(epoch, position, List.of()));
+    dataLosses.add(new DataLoss(epoch, position, List.of(), List.of()));
     lostRanges =
         OffsetRanges.intersectRanges(lostRanges, OffsetRanges.createRanges(0, position.offset()));
     trimOffset = Math.min(trimOffset, position.offset());
@@ -165,7 +165,7 @@ public final class LogEditor {
    */
   public LogEditor acceptLostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
     if (!ranges.isEmpty()) {
-      dataLosses.add(new DataLoss(epoch, new LogPosition(epoch, 0), ranges));
+      dataLosses.add(new DataLoss(epoch, new LogPosition(epoch, 0), ranges, List.of()));
     }
     lostRanges = OffsetRanges.mergeRanges(lostRanges, OffsetRanges.mergeRanges(ranges, idRanges));
     return this;

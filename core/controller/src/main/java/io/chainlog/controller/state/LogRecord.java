@@ -85,8 +85,8 @@ public record LogRecord(
   }
 
   /** Returns whether a replica holds entries that were given up. */
-  public boolean hasDiscarded(ReplicaReport report) {
-    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(report));
+  public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
+    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(holder, report));
   }
 
   public @Nullable CopyTarget findCopyTarget(NodeIdentity identity) {
