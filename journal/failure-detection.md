@@ -39,3 +39,17 @@ age, so that was often a healthy one. It now compares with the commit offset, wh
 
 Learners became ready within a round trip, and then joined before they had the clients' highest request ids. If the last older member
 failed in the next milliseconds, the log had to wait for it. A learner now waits up to 100 ms for those ids.
+
+## What a change of head costs
+
+`hot-log.json` (21,000 appends/s, 2,500 clients, TLS) on separate 4-core machines, one run on each of three sets of machines. The head is frozen
+at peak. The read-back was cut short, so these histories are unchecked. The rows differ in other changes too, and the last two use Shenandoah.
+
+| Rule for moving a working head | Such moves under load | Worst wait after the freeze, ms |
+| --- | --- | --- |
+| Slower than its followers | 5 | 420, 2,376, 2,589 |
+| Mean delay of 35 ms, a stall of 70 ms, or clients 50 ms late | 5 | 1,425, 881, 11,141 |
+| Mean delay of 50 ms for 3 s, a stall of 100 ms (200 for a disk), or clients 500 ms late | 0 | 627, 864, 4,456 |
+
+The third set was seconds behind before the freeze in both of the last rows. In the second row, a handover for waits of 300 ms was followed by waits of 1,425.
+In the last row the new epoch came about 100 ms after the freeze, so most of the wait is the new head's backlog.

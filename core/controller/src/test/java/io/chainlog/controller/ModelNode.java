@@ -321,7 +321,8 @@ final class ModelNode implements PollConnection {
         0,
         severity,
         cluster.getNode(peer.nodeId()).slowness,
-        false);
+        false,
+        0);
   }
 
   Poll createPoll() {

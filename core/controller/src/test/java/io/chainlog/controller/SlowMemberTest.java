@@ -20,7 +20,7 @@ class SlowMemberTest {
     var denseCluster = ModelCluster.startCluster(6, 64, 0);
     denseCluster.nodes.subList(0, 3).forEach(node -> pauseBriefly(denseCluster, node));
     var headCounts = denseCluster.getStatus().nodes().stream().map(NodeStatus::headCount).toList();
-    denseCluster.nodes.subList(3, 5).forEach(node -> node.slowness = Slowness.PRESENT);
+    denseCluster.nodes.subList(3, 5).forEach(node -> node.slowness = Slowness.LASTING);
     denseCluster.runFor(6000);
 
     var nodes = denseCluster.getStatus().nodes();

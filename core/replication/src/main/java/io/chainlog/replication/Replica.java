@@ -88,7 +88,7 @@ final class Replica {
   void handleLateAppend(
       ClientConnection connection, Request.ReportLateAppend report, int watcherCount) {
     recordActivity();
-    if (report.waitedMs() >= ChainMonitor.LATE_CLIENT_MS
+    if (report.waitedMs() >= ChainMonitor.computeLateClientMs(context.computeAppendsPerSecond())
         && context.createRoute().addresses().indexOf(report.headAddress()) == 0) {
       monitor.recordLateClient(connection, watcherCount);
     }

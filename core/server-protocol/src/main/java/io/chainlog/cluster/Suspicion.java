@@ -66,17 +66,6 @@ public record Suspicion(
     }
   }
 
-  public Suspicion(
-      NodeIdentity suspect,
-      Severity severity,
-      Reason reason,
-      int delayMs,
-      Severity recentSeverity,
-      Slowness slowness,
-      boolean unfitAsHead) {
-    this(suspect, severity, reason, delayMs, recentSeverity, slowness, unfitAsHead, 0);
-  }
-
   /** Returns the suspicion of a peer without a history. */
   public static Suspicion createSuspicion(NodeIdentity suspect, Severity severity, Reason reason) {
     Severity recentSeverity = severity == Severity.FAILED ? Severity.STALLED : severity;

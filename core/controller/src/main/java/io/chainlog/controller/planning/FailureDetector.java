@@ -128,13 +128,14 @@ public final class FailureDetector {
     if (view.isHead(member)) {
       // A new head is slow while it absorbs the clients and the backlog of the previous one.
       return view.headAgeMs() < Timeouts.NEW_HEAD_MS
-              || delayMs < HandoverPlanner.computeMinimumDelayMs(member)
+              || delayMs < ChangeCost.estimateHeadChangeMs(member)
               || others.stream().noneMatch(other -> ChainPlanner.canBecomeHead(view, other))
           ? Severity.FAILED
           : Severity.STALLED;
     }
     int vacancyCount = view.topic().chainLength() - others.size();
     return Admission.listStandbys(view, remaining, member).size() >= Math.max(1, vacancyCount)
+            && delayMs >= ChangeCost.estimateSwapMs(member)
         ? Severity.LATE
         : Severity.STALLED;
   }

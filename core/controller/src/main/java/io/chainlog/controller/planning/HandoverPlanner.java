@@ -1,7 +1,6 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ChainActivity.HeadComplaint;
-import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.state.Change;
 import java.util.Comparator;
@@ -14,21 +13,8 @@ import org.jspecify.annotations.Nullable;
  * member does not circulate among them.
  */
 final class HandoverPlanner {
-  private static final long APPENDS_PER_SECOND_PER_MS = 300;
-  private static final long MAX_MINIMUM_DELAY_MS = 100;
 
   private HandoverPlanner() {}
-
-  /**
-   * Returns the delay of {@code head} below which a change of head costs more than it saves. All
-   * clients move and resend, so the cost grows with the rate of appends.
-   */
-  static long computeMinimumDelayMs(ReplicaView head) {
-    ReplicaReport report = head.report();
-    return report == null
-        ? 0
-        : Math.min(report.appendsPerSecond() / APPENDS_PER_SECOND_PER_MS, MAX_MINIMUM_DELAY_MS);
-  }
 
   static Change.@Nullable PutLog planHandover(ChainHealth health, Placement placement) {
     ChainView view = health.getView();
@@ -83,13 +69,14 @@ final class HandoverPlanner {
       return "keeps many clients waiting, although the chain commits promptly";
     }
     // A loaded head is always slower than its followers, and so would its successor be.
-    long minimumDelayMs = computeMinimumDelayMs(head) / 2;
+    // A reconnect of all clients slows it for a second or two.
+    long minimumDelayMs = ChangeCost.estimateHeadChangeMs(head) / 2;
     boolean isHarmful =
         health.getWorkingMembers().stream()
             .skip(1)
             .map(member -> member.node().findSuspicion(head.getIdentity()))
             .allMatch(suspicion -> suspicion != null && suspicion.meanDelayMs() >= minimumDelayMs);
-    return isHarmful && health.isSlow(head, Suspicion.Slowness.PRESENT)
+    return isHarmful && health.isSlow(head, Suspicion.Slowness.LASTING)
         ? head.node().formatSlowness()
         : null;
   }

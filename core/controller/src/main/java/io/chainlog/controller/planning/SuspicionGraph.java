@@ -96,8 +96,14 @@ final class SuspicionGraph {
     return stalledLinkReportCount >= 2 ? Severity.LATE : Severity.NONE;
   }
 
+  /**
+   * A disk's delay counts half, because a stalled disk resumes far more often than a silent node.
+   */
   long getLongestDelayMs(ReplicaView member) {
-    return listSuspicionsOf(member).stream().mapToInt(Suspicion::delayMs).max().orElse(0);
+    return listSuspicionsOf(member).stream()
+        .mapToInt(found -> found.delayMs() / (found.reason() == Reason.DISK_STALLED ? 2 : 1))
+        .max()
+        .orElse(0);
   }
 
   String formatEvidence(ReplicaView member) {

@@ -22,8 +22,9 @@ import java.util.concurrent.TimeUnit;
  * </ul>
  */
 public final class ChainMonitor {
-  /** A client that has waited less long is no evidence against the head. */
-  public static final int LATE_CLIENT_MS = 50;
+  private static final long MIN_LATE_CLIENT_MS = 50;
+  private static final long CHEAP_HANDOVER_APPENDS_PER_SECOND = 5000;
+  private static final long APPENDS_PER_SECOND_PER_MS = 30;
 
   private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(375);
@@ -108,6 +109,13 @@ public final class ChainMonitor {
   public void recordEntries() {
     recordRequest();
     lateClients.recordAppend();
+  }
+
+  /** Returns the wait from which a client counts as late: about what a handover would cost it. */
+  public static long computeLateClientMs(long appendsPerSecond) {
+    return Math.max(
+        MIN_LATE_CLIENT_MS,
+        (appendsPerSecond - CHEAP_HANDOVER_APPENDS_PER_SECOND) / APPENDS_PER_SECOND_PER_MS);
   }
 
   /** One of {@code watcherCount} clients reports that the head does not acknowledge its append. */
