@@ -3,8 +3,8 @@
 ## Problem
 
 In the first full-size run one head was overloaded for a minute and set the cluster's p99 to 473 ms
-([real-machines.md](real-machines.md)). It answered every heartbeat, so nothing replaced it. The rules are in
-[docs/membership.md](../docs/membership.md#slow-members).
+([real-machines.md](real-machines.md)). It answered every heartbeat, so nothing replaced it. This is the design of 1.0.0, which
+[failure-detection.md](failure-detection.md) replaced.
 
 ## Options
 
