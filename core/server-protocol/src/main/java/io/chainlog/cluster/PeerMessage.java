@@ -140,6 +140,7 @@ public sealed interface PeerMessage {
    *
    * @param commonOffset the end of the prefix that the holder shares with the query's position
    * @param markerEpoch the epoch of the holder's last marker
+   * @param gapRanges the offsets whose entries the holder has replaced with gaps
    * @param copying whether the holder is filling {@code missingRanges}
    * @param contiguousOffset from an active member with complete deduplication state, the end of its
    *     gap-free, committed and durable prefix; otherwise {@link #NO_OFFSET}
@@ -155,6 +156,7 @@ public sealed interface PeerMessage {
       LogPosition endPosition,
       long markerEpoch,
       List<OffsetRange> missingRanges,
+      List<OffsetRange> gapRanges,
       boolean copying,
       long contiguousOffset)
       implements CopyMessage {}

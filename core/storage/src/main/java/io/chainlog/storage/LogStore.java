@@ -119,6 +119,9 @@ public interface LogStore extends RequestIndex {
   /** Returns the sorted, disjoint ranges that were skipped or found damaged. */
   List<OffsetRange> getMissingRanges();
 
+  /** Returns the sorted, disjoint ranges that hold gaps for an accepted loss. */
+  List<OffsetRange> getGapRanges();
+
   /**
    * Stores consecutive committed batches, outside the ordered stream. Those that are not missing
    * are ignored. The callback runs once the rest are readable and no longer missing; after a crash

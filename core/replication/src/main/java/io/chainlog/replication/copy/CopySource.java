@@ -43,6 +43,7 @@ public final class CopySource {
             HistoryComparison.getPositionAt(log, log.getEndOffset()),
             log.getEndPosition().epoch(),
             log.getMissingRanges(),
+            log.getGapRanges(),
             role != null,
             confirmsCopy ? log.getContiguousOffset() : PeerMessage.NO_OFFSET));
   }

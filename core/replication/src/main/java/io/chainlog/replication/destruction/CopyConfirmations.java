@@ -2,10 +2,13 @@ package io.chainlog.replication.destruction;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.replication.copy.HistoryComparison;
 import io.chainlog.storage.LogStore;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -69,14 +72,13 @@ public final class CopyConfirmations {
 
   /** Returns whether an active member's history lacks an entry that this replica has committed. */
   public boolean provesDivergence(ChainConfiguration chain) {
-    return listCurrentReports(chain)
-        .anyMatch(report -> report.commonOffset() < log.getCommitOffset());
+    return listCurrentReports(chain).anyMatch(this::lacksOwnEntry);
   }
 
   /** Counts the members that durably hold all that this replica has committed below the offset. */
   long countCopies(ChainConfiguration chain, long belowOffset) {
     return listCurrentReports(chain)
-        .filter(report -> report.commonOffset() >= log.getCommitOffset())
+        .filter(report -> !lacksOwnEntry(report))
         .filter(
             report ->
                 report.contiguousOffset()
@@ -84,6 +86,16 @@ public final class CopyConfirmations {
                         belowOffset,
                         Math.max(log.getCommitOffset(), report.commitPosition().offset())))
         .count();
+  }
+
+  /** A gap is no copy of the entries that this replica still holds at its offsets. */
+  private boolean lacksOwnEntry(PeerMessage.RangeReport report) {
+    List<OffsetRange> entryRanges =
+        OffsetRanges.subtractRanges(
+            OffsetRanges.createRanges(log.getStartOffset(), log.getCommitOffset()),
+            OffsetRanges.mergeRanges(log.getMissingRanges(), log.getGapRanges()));
+    return report.commonOffset() < log.getCommitOffset()
+        || !OffsetRanges.intersectRanges(entryRanges, report.gapRanges()).isEmpty();
   }
 
   private Stream<PeerMessage.RangeReport> listCurrentReports(ChainConfiguration chain) {

@@ -234,6 +234,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public List<OffsetRange> getGapRanges() {
+    return state.gapOffsets.listRanges();
+  }
+
+  @Override
   public void fillBatches(List<RecordBatch> batches, Runnable callback) {
     services.copyWriter().storeBatches(this, batches, null, () -> runUnlessDeleted(callback));
   }

@@ -73,6 +73,29 @@ class DataLossScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void keepsReplicaThatWasDownWhenItsRangeWasGivenUpInTheSameEpoch() {
+    startChain(2);
+    runFor(3_000);
+    long epoch = getChain().epoch();
+    nodeB.crashProcess();
+    var lost = new OffsetRange(0, 3);
+    nodeA.getProcess().submitTask(() -> getReplica(nodeA).discardRange(lost));
+    log.recordDestruction(List.of(lost));
+    runFor(3_000);
+    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
+    assertThat(getChain().epoch()).isEqualTo(epoch);
+    cluster.addNode();
+    waitUntil("the chain is whole", operator::areChainsWhole);
+
+    nodeB.startProcess();
+    operator.sendRequest(new AdminRequest.DrainNode(nodeB.getName(), false));
+    runFor(70_000);
+
+    assertThat(getReplica(nodeB)).isNotNull();
+    assertThat(operator.getLogs().getFirst().otherReplicas().toString()).contains("DIVERGED");
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void ignoresDeletionOrderThatArrivesAfterTheMembersLostTheirDisks() {
     orderDeletionOnTail();
     nodeC.pauseProcess();
@@ -195,6 +218,7 @@ class DataLossScenarioTest extends Scenario {
             position,
             position,
             position.epoch(),
+            List.of(),
             List.of(),
             false,
             position.offset());
