@@ -76,8 +76,14 @@ majority decides, and that halt is not stored, so it ends by itself.
 The simulator broke the first version in 20 of 261 seeds: to a deposed leader, every node has an unknown leader, and it rejected
 them. A rejection now waits until a later command of that leader has committed.
 
+Restores under load in the simulator found three more defects. A node that had lost its disk took the empty controllers' cluster
+id and blocked the adoption. A head that finished a sync after its recovery report counted as diverged. One copy's node was a
+majority of one while no other node polled.
+
 ## Not solved
 
+- A *controller* of a restored copy keeps the group id unless `controller restore` has run on it, so the original's controllers do
+  not refuse it if it is given their addresses.
 - Copying old directories back to all controllers, without `controller restore`, is noticed only through nodes that know more.
 - A node that joined after the backup is unknown if every node that stored it is also lost. The preview says that entries which
   the listed nodes lack are lost.

@@ -353,4 +353,17 @@ class RestoreTest {
 
     assertThat(tail.clusterId).isEqualTo(head.clusterId);
   }
+
+  @Test
+  void keepsDecidingWhileOnlyNodeOfRestoredCopyPolls() {
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    spare.startProcess();
+    spare.stamp = new TableStamp(spare.stamp.version() + 10, 42);
+
+    cluster.runFor(5000);
+
+    assertThat(cluster.getStatus().halt()).isEmpty();
+    assertThat(spare.tableVersion).isZero();
+  }
 }

@@ -130,9 +130,11 @@ public final class StaleStateGuard {
     } else if (newerState.isEmpty()) {
       newerState = conflict.description();
     }
+    boolean areMostPollersForeign = foreignNodes.size() > consistentNodeIds.size();
     isOutnumbered =
-        foreignNodes.size() > consistentNodeIds.size()
-            && (isOutnumbered || hasObservedNodes(nowMs));
+        areMostPollersForeign
+            && (isOutnumbered
+                || (hasObservedNodes(nowMs) && 2L * foreignNodes.size() > countExpectedNodes()));
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
       return new PollReply.Halted(recordObservation(poll, conflict, nowMs));
@@ -141,9 +143,15 @@ public final class StaleStateGuard {
       return null;
     }
     // Controllers without a topic may have lost their disks, and then need this node's data.
-    return hasObservedNodes(nowMs) && !state.getLogIds().isEmpty()
+    return hasObservedNodes(nowMs) && !areMostPollersForeign && !state.getLogIds().isEmpty()
         ? new PollReply.Rejected(identity.incarnation(), conflict.description())
         : new PollReply.Halted(false);
+  }
+
+  private long countExpectedNodes() {
+    return state.getNodes().stream()
+        .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED)
+        .count();
   }
 
   /** Returns whether the process must send its catalog. */
