@@ -137,14 +137,18 @@ final class GroupStore {
     return (commit == null ? CompletableFuture.allOf() : commit.completion())
         .handle((_, _) -> operation)
         .thenCompose(Supplier::get)
-        .whenCompleteAsync(
-            (_, failure) -> {
-              // A store refuses a topic that was deleted and created again.
-              if (ChainlogException.findErrorCode(failure) == ErrorCode.UNKNOWN_TOPIC) {
-                checkpoints = new CheckpointStore(client);
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (ChainlogException.findErrorCode(failure) != ErrorCode.UNKNOWN_TOPIC) {
+                return CompletableFuture.failedFuture(failure);
               }
+              // A store refuses a topic that was deleted and created again.
+              checkpoints = new CheckpointStore(client);
+              return operation.get();
             },
-            loop);
+            loop)
+        // The next operation on this log starts on the thread that completes this one.
+        .whenCompleteAsync((_, _) -> {}, loop);
   }
 
   private <T> CompletableFuture<T> reportFailure(CompletableFuture<T> operation) {
