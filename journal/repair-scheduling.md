@@ -13,3 +13,7 @@ copies shared a spare and neither finished, or an urgent copy filled the disk of
 - **Displacement.** A returning target used to need less than half of the spare's remaining bytes, so one at 40% lost to an
   empty spare. Any clear saving now suffices. In the model a restart at 40% copies 1.00 times the log.
   A first version copied 1.25 times when the leader changed during the wait, because the new leader had no report of the absent target and ended the wait.
+- **The node's reserve.** The first run on real machines (3.3 GB disks, logs of 1.2 GB) failed before any fault. Reservations counted
+  the 1 GiB that a node keeps free as available, so a copy filled the disk, was discarded to free it, and started again: 3.5 GB copied for
+  0.6 GB stored. The model's disks had no reserve. Moves out of a shared rack had also put two growing logs on one node within
+  seconds of a removal; they now wait 10 s and need headroom.

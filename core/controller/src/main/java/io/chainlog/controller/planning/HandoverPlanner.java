@@ -1,6 +1,8 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ChainActivity.HeadComplaint;
+import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.state.Change;
 import java.util.Comparator;
@@ -57,8 +59,10 @@ final class HandoverPlanner {
       ChainHealth health, ReplicaView head, HeadComplaint complaint) {
     // Another head would refuse appends for the same reason.
     boolean canAdmit =
-        health.getWorkingMembers().stream()
-            .allMatch(member -> member.node().hasMajorityContact() && !member.node().isDiskFull());
+        !isBlockedByRepair(health.getView(), head)
+            && health.getWorkingMembers().stream()
+                .allMatch(
+                    member -> member.node().hasMajorityContact() && !member.node().isDiskFull());
     if (complaint == HeadComplaint.UNREACHABLE && canAdmit) {
       return "is not reached by its clients";
     }
@@ -79,5 +83,14 @@ final class HandoverPlanner {
     return isHarmful && health.isSlow(head, Suspicion.Slowness.LASTING)
         ? head.node().formatSlowness()
         : null;
+  }
+
+  /** Returns whether appends wait for disk space, or retries for entries that no holder has. */
+  private static boolean isBlockedByRepair(ChainView view, ReplicaView head) {
+    ReplicaReport report = head.report();
+    return view.getChain().repairs().outOfSpace()
+        || (report != null
+            && report.copy().blocker() == CopyProgress.Blocker.NO_SOURCE
+            && view.countLiveCopies() == 0);
   }
 }

@@ -46,7 +46,10 @@ final class LearnerPlanner {
       return recruitLearners(learners, health.countMissingMembers());
     }
     // Until the epoch is active, the members may still report a failed one again.
-    if (!view.log().isActive()) {
+    // A new learner stays briefly too, so that a flapping suspicion does not cost a command each.
+    if (!view.log().isActive()
+        || learners.stream()
+            .anyMatch(learner -> learner.durations().listingMs() < Timeouts.LIVE_MS)) {
       return learners;
     }
     List<ReplicaView> cheaperReplica = chooseCheaperReplica();

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.invariant;
 
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -86,6 +87,12 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
     ReferenceLog log = sent.log();
     if (offset < 0 || offset > log.getCommitOffset()) {
       return false;
+    }
+    OffsetRange lost = log.findLostRange(offset);
+    if (lost != null) {
+      // The times of lost entries are unknown, and a read of this offset fails.
+      return lost.fromOffset() == 0
+          || log.getEntry(lost.fromOffset() - 1).batch().getTimestampMs() < timestampMs;
     }
     boolean skipsNone =
         offset == 0 || log.getEntry(offset - 1).batch().getTimestampMs() < timestampMs;
