@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -35,6 +36,7 @@ public final class NodeContext {
   private final WorkScheduler workScheduler;
   private final DataDestroyer destroyer;
   private final ClusterClock clock;
+private final NodeLatencies latencies = new NodeLatencies();
 
   NodeContext(
       NodeIdentity identity,
@@ -83,7 +85,9 @@ public final class NodeContext {
     return clock;
   }
 
-  public long getNowNanos() {
+  public NodeLatencies getLatencies() { return latencies; }
+
+public long getNowNanos() {
     return scheduler.getMonotonicNanos();
   }
 

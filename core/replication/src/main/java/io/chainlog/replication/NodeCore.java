@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -198,7 +199,9 @@ public final class NodeCore {
     return context.getHealth().getDelays();
   }
 
-  public MemoryLimits getMemoryLimits() {
+  public NodeLatencies getLatencies() { return context.getLatencies(); }
+
+public MemoryLimits getMemoryLimits() {
     return context.getMemoryLimits();
   }
 
@@ -272,7 +275,7 @@ public final class NodeCore {
       syncInFlight = false;
       long durationNanos = scheduler.getMonotonicNanos() - syncStartNanos;
       context.getHealth().recordSync(durationNanos);
-      context.getBulkPacer().recordSync(durationNanos);
+      context.getBulkPacer().recordSync(durationNanos); getLatencies().sync().recordDuration(durationNanos, 1);
     }
     flushQueue.handleSync();
   }

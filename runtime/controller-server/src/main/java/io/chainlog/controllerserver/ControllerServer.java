@@ -125,9 +125,9 @@ public final class ControllerServer implements AutoCloseable {
     channels.add(listener);
     Optional<ListenAddress> httpAddress = config.findHttpListenAddress();
     if (httpAddress.isPresent()) {
-      var endpoints = new MonitoringEndpoints(new ControllerProbe(driver, replica, scheduler));
+      var endpoints = new MonitoringEndpoints(new ControllerProbe(driver, replica, scheduler), security);
       resources.push(
-          HttpListener.startListener(httpAddress.get(), security, endpoints.createRoutes()));
+          HttpListener.startListener(httpAddress.get(), security, endpoints.createRoutes(), endpoints::recordHttpError));
     }
     replica.joinGroup();
     LOGGER.info(

@@ -1,5 +1,16 @@
 package io.chainlog.http;
 
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.Rectangle;
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -33,62 +44,42 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Renders the page in headless Chromium, which must be on the PATH. */
+/** Renders the page in headless Chromium. */
 class StatusPageTest {
   private static final String MARKUP = "<img src=x>";
+  private static final String COMMAND = "chainlog node declare-lost n3";
+  private static final Replica SERVING = new Replica("n1", ReplicaState.SERVING, 4_000_000_000L, CopyProgress.NONE, 0);
 
-  @TempDir Path directory;
+  private static ChromeDriver browser;
+
+  private volatile CompletableFuture<String> responseJson;
+  private SecurityContext security;
+  private HttpListener listener;
+
+  @BeforeAll
+  static void startBrowser() { browser = Chromium.startBrowser(); }
+
+  @AfterAll
+  static void stopBrowser() { if (browser != null) { browser.quit(); } }
+
+  @AfterEach
+  void closePage() {
+    browser.get("about:blank");
+    browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    listener.close();
+    security.close();
+  }
 
   @Test
   void showsChainsCopyProgressAndChangesAsText() throws Exception {
-    var serving = new Replica("n1", ReplicaState.SERVING, 4_000_000_000L, CopyProgress.NONE, 0);
     var copy =
         new CopyProgress(
             3_000_000_000L, 1_000_000_000L, 100_000_000, CopyProgress.Blocker.COPY_LIMIT, false);
     var syncing = new Replica("n2", ReplicaState.SYNCING, 1_000_000_000L, copy, 30_000);
-    var status =
-        new ClusterStatus(
-            1,
-            9,
-            false,
-            "",
-            0,
-            List.of(
-                new NodeStatus(
-                    "n3",
-                    "h:1",
-                    NodeStatus.State.DOWN,
-                    "",
-                    "",
-                    "",
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                    false,
-                    NodeDelay.UNKNOWN,
-                    0)),
-            List.of(new ControllerStatus("c1", "h:2", true, true)),
-            List.of(
-                createLog(0, LogStatus.State.WHOLE, List.of(serving)),
-                createLog(1, LogStatus.State.COPYING, List.of(serving, syncing))),
-            List.of(
-                new Reconfiguration(
-                    1,
-                    0,
-                    "parcels",
-                    1,
-                    2,
-                    Reconfiguration.Kind.FAILURE,
-                    List.of("n1"),
-                    List.of("n3"),
-                    List.of(),
-                    MARKUP)),
-            new ClusterStatus.Counters(0, 0, 0, 0, 0),
-            List.of());
+setStatus(List.of(createLog(0, LogStatus.State.WHOLE, List.of(SERVING), ""), createLog(1, LogStatus.State.COPYING, List.of(SERVING, syncing), "")),
+List.of(createChange(1, 1, Reconfiguration.Kind.FAILURE)));
 
-    String page = renderPage(new AdminResponse.Status(status));
+String page = openPage("n3 down");
 
     assertThat(page)
         .containsSubsequence(
@@ -99,71 +90,123 @@ class StatusPageTest {
         .doesNotContain(MARKUP);
   }
 
+
   @Test
   void showsReasonWhenControllersAreUnavailable() throws Exception {
-    String page =
-        renderPage(new AdminResponse.Failure(AdminResponse.Code.UNAVAILABLE, "no majority"));
-    assertThat(page).contains("Status unavailable", ">no majority<");
+    setResponse(new AdminResponse.Failure(AdminResponse.Code.UNAVAILABLE, "no majority"));
+
+    assertThat(openPage("no majority")).contains("Status unavailable", ">no majority<");
   }
 
-  private static LogStatus createLog(int index, LogStatus.State state, List<Replica> members) {
-    return new LogStatus(
-        "parcels", index, index, 2, state, true, 2, 0, 5, 100, 6000, 100, members, List.of(), "",
-        "");
+  @Test
+  void isGreenOnlyWithoutWarnings() throws Exception {
+    setStatus(List.of(), List.of());
+    openPage("All chains are whole");
+    assertThat(findElement("health").getDomAttribute("class")).contains("good");
+
+    setStatus(List.of(), List.of(), MARKUP);
+
+    waitUntilShown("warnings: 1");
+    assertThat(findElement("health").getDomAttribute("class")).doesNotContain("good");
+    waitUntilShown(MARKUP);
   }
 
-  /** Returns the document after its script has run. */
-  private String renderPage(AdminResponse response) throws Exception {
-    Optional<Path> chromium =
-        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-            .map(entry -> Path.of(entry, "chromium"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(chromium.isPresent(), "chromium is not on the PATH");
+  @Test
+  void namesAffectedLogsAfterTheirRepair() throws Exception {
+    setStatus(IntStream.range(0, 64).mapToObj(index -> createLog(index, LogStatus.State.WHOLE, List.of(SERVING), "")).toList(),
+        IntStream.range(0, 110).mapToObj(index -> createChange(index + 1, index % 55, index < 55 ? Reconfiguration.Kind.FAILURE : Reconfiguration.Kind.JOIN)).toList());
+    openPage("55 logs lost n3");
+
+    findElement("filter").sendKeys("n3");
+
+    assertThat(browser.findElements(By.cssSelector("#logs tr"))).hasSize(55);
+    assertThat(findElement("logs").getText()).contains("parcels/54", "(lost n3)");
+  }
+
+  @Test
+  void linksToOtherNodesWhileRequestIsUnanswered() throws Exception {
+    setStatus(List.of(), List.of());
+    openPage("All chains are whole");
+    String json = responseJson.join();
+
+    responseJson = new CompletableFuture<>();
+
+    waitUntilShown("Waiting for 127.0.0.1");
+    assertThat(findElement("health").getText()).isEqualTo("Status unavailable");
+    assertThat(findElement("other-nodes").findElements(By.tagName("a"))).extracting(link -> link.getDomAttribute("href")).containsExactly("http://n1.test:7402/");
+    responseJson.complete(json);
+    waitUntilShown("All chains are whole");
+    assertThat(findElement("other-nodes").isDisplayed()).isFalse();
+  }
+
+  @Test
+  void fitsResolutionInNarrowScreen() throws Exception {
+    browser.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+    setStatus(List.of(createWaitingLog(0, "n3")), List.of());
+    openPage(COMMAND);
+
+    Rectangle bounds = browser.findElement(By.cssSelector("[data-key=resolution]")).getRect();
+
+    assertThat(bounds.getX() + bounds.getWidth()).isBetween(300, 390);
+  }
+
+  @Test
+  void keepsSelectionWhileRowsAndTextChange() throws Exception {
+    setStatus(List.of(createWaitingLog(0, "n3"), createWaitingLog(1, "n3")), List.of());
+    openPage(COMMAND);
+    browser.executeScript("""
+        const text = document.querySelectorAll("[data-key=resolution]")[1].firstChild;
+        getSelection().setBaseAndExtent(text, text.data.indexOf("chainlog"), text, text.length);
+        """);
+
+    setStatus(List.of(createLog(0, LogStatus.State.WHOLE, List.of(SERVING), ""), createWaitingLog(1, "n2 or n3")), List.of());
+
+    waitUntilShown("n2 or n3");
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo(COMMAND);
+  }
+
+  private static LogStatus createWaitingLog(int index, String nodeIds) {
+    return createLog(index, LogStatus.State.WAITING, List.of(SERVING), "start %s, or for each disk that is gone run: %s".formatted(nodeIds, COMMAND));
+  }
+
+  private static LogStatus createLog(int index, LogStatus.State state, List<Replica> members, String resolution) {
+    return new LogStatus("parcels", index, index, 2, state, true, 2, 0, 5, 100, 6000, 100, members, List.of(), "", resolution);
+  }
+
+  private static Reconfiguration createChange(int sequence, int logIndex, Reconfiguration.Kind kind) {
+    return new Reconfiguration(sequence, System.currentTimeMillis(), "parcels", logIndex, 2, kind, List.of("n1"), kind == Reconfiguration.Kind.FAILURE ? List.of("n3") : List.of(), List.of(), MARKUP);
+  }
+
+  private static NodeStatus createNode(String id, NodeStatus.State state, String httpAddress) {
+    return new NodeStatus(id, "h:1", state, httpAddress, "", "", 0, 0, 0, 0, 0, false, NodeDelay.UNKNOWN, 0);
+  }
+
+  private void setStatus(List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {
+    setResponse(new AdminResponse.Status(new ClusterStatus(1, 9, false, "", 0,
+        List.of(createNode("n1", NodeStatus.State.UP, "n1.test:7402"), createNode("n2", NodeStatus.State.UP, ""), createNode("n3", NodeStatus.State.DOWN, "n3.test:7402")),
+        List.of(new ControllerStatus("c1", "h:2", true, true)), logs, changes, new ClusterStatus.Counters(0, 0, 0, 0, 0), List.of(warnings))));
+  }
+
+  private void setResponse(AdminResponse response) {
+    responseJson = CompletableFuture.completedFuture(AdminJson.encodeJson(response));
+  }
+
+  /** Returns the document once it shows {@code expectedText}. */
+  private String openPage(String expectedText) throws Exception {
     ListenAddress address;
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = ListenAddress.createLoopback(socket.getLocalPort());
     }
-    var endpoints =
-        new StatusEndpoints(_ -> CompletableFuture.completedFuture(AdminJson.encodeJson(response)));
-    try (var security = SecurityContext.loadContext(SecurityConfig.LOOPBACK_ONLY);
-        var _ = HttpListener.startListener(address, security, endpoints.createRoutes())) {
-      return runBrowser(chromium.orElseThrow(), "http://" + address.bind() + "/");
-    }
+    security = SecurityContext.loadContext(SecurityConfig.LOOPBACK_ONLY);
+    listener = HttpListener.startListener(address, security, new StatusEndpoints(_ -> responseJson).createRoutes(), _ -> {});
+    browser.get("http://" + address.bind() + "/");
+    waitUntilShown(expectedText);
+    return browser.getPageSource();
   }
 
-  private String runBrowser(Path chromium, String url) throws Exception {
-    var command =
-        new ArrayList<>(
-            List.of(
-                chromium.toString(),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + directory.resolve("profile"),
-                "--virtual-time-budget=5000",
-                "--dump-dom",
-                url));
-    if (System.getProperty("user.name").equals("root")) {
-      // Chromium refuses to start as root with its sandbox.
-      command.add("--no-sandbox");
-    }
-    Path output = directory.resolve("page.html");
-    Process browser =
-        new ProcessBuilder(command)
-            .redirectOutput(output.toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try {
-      assertThat(browser.waitFor(60, TimeUnit.SECONDS)).as("Chromium has exited").isTrue();
-    } finally {
-      browser.destroyForcibly();
-    }
-    return Files.readString(output);
+  private static void waitUntilShown(String expectedText) {
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(browser.executeScript("return document.body.innerText")).asString().contains(expectedText));
   }
+
+  private static WebElement findElement(String id) { return browser.findElement(By.id(id)); }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
 import io.chainlog.http.api.ClientGateway;
@@ -164,9 +165,9 @@ public final class NodeServer implements AutoCloseable {
     var driver = new NodeDriver(runtime, store, catalogFile, clientLoops);
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
-    ListenAddress httpAddress = config.httpAddress();
+    var checkpointGateway = new ClientGateway(config.clientAddress().advertised().toString(), security); resources.push(checkpointGateway); ListenAddress httpAddress = config.httpAddress();
     if (httpAddress != null) {
-      var probe = new NodeProbe(driver, store, coreLoop);
+      var probe = new NodeProbe(driver, store, coreLoop, new ReaderLagMetrics(checkpointGateway::getClient));
       resources.push(
           NodeHttpServer.startServer(
               httpAddress, config.clientAddress().advertised(), security, probe));
@@ -181,12 +182,10 @@ public final class NodeServer implements AutoCloseable {
       resources.push(gateway);
       gateway.startListening(security, config.computeConnectionLimits().kafkaLimit());
     }
-    var compactorGateway =
-        new ClientGateway(config.clientAddress().advertised().toString(), security);
-    resources.push(compactorGateway);
+    
     resources.push(
         CheckpointCompactor.startCompactor(
-            compactorGateway::getClient,
+            checkpointGateway::getClient,
             () ->
                 CompletableFuture.supplyAsync(
                     () -> CheckpointCompactor.findHeadedLogs(driver.getCore()), coreLoop)));

@@ -89,27 +89,14 @@ public final class StatusBuilder {
             .flatMap(log -> log.members().stream())
             .collect(Collectors.groupingBy(LogStatus.Replica::node, Collectors.counting()));
 
-    controllers.stream()
-        .filter(controller -> !controller.up())
-        .forEach(
-            controller ->
-                warnings.add(
-                    "controller %s at %s does not answer the leader; start or replace it"
-                        .formatted(controller.id(), controller.address())));
+    List<NodeStatus> nodeStatuses = nodes.stream().map(node -> buildNode(node, replicaCounts.getOrDefault(node.getId(), 0L).intValue(), loads.countHeads(node.getId()))).toList(); warnings.addAll(StatusWarnings.listWarnings(controllers, nodeStatuses, logs));
     return new ClusterStatus(
         settings.clusterId(),
         tableVersion,
         halt == null && logs.stream().allMatch(log -> log.state() == LogStatus.State.WHOLE),
         halt == null ? "" : halt.reason() + "; " + halt.resolution(),
         settings.copyLimitBytesPerSecond(),
-        nodes.stream()
-            .map(
-                node ->
-                    buildNode(
-                        node,
-                        replicaCounts.getOrDefault(node.getId(), 0L).intValue(),
-                        loads.countHeads(node.getId())))
-            .toList(),
+        nodeStatuses,
         controllers,
         logs,
         reconfigurations,

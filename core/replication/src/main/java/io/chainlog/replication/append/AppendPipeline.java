@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.replication.metrics.AppendTimer;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
@@ -23,7 +24,7 @@ public final class AppendPipeline {
   private final AppendAdmission admission;
   private final AppendBudget.Account heldAccount;
   private final AdmissionQueue waiting = new AdmissionQueue();
-  private final ClientQueues clientQueues;
+  private final ClientQueues clientQueues; private final AppendTimer timer;
 
   private MemberRole role;
   private boolean outOfSpace;
@@ -35,7 +36,7 @@ public final class AppendPipeline {
     this.role = role;
     this.sealNanos = node.getNowNanos();
     this.sequencer = new AppendSequencer(replica);
-    this.admission = new AppendAdmission(replica, sequencer);
+    this.timer = new AppendTimer(node.getLatencies().append(), node::getNowNanos, sequencer.getEntries().getEndOffset()); this.admission = new AppendAdmission(replica, sequencer);
     this.heldAccount = node.getAppendBudget().held.openAccount();
     this.clientQueues = new ClientQueues(replica, sequencer.getEntries(), this::admitHeldAppend);
   }
@@ -67,8 +68,7 @@ public final class AppendPipeline {
     if (admitting
         && !clientQueues.isClientQueued(append)
         && admission.admitAppend(connection, append, null, null, isDiskFull())
-            == AppendAdmission.Outcome.FINISHED) {
-      return;
+            == AppendAdmission.Outcome.FINISHED) { timer.recordAdmission(sequencer.getEntries().getEndOffset(), timer.readArrivalNanos()); return;
     }
     long nowNanos = node.getNowNanos();
     if (bulk
@@ -84,7 +84,7 @@ public final class AppendPipeline {
     }
     var held = new HeldAppend(connection, append);
     heldAccount.addBytes(held.getByteCount());
-    if (admitting) {
+    if (admitting) { held.arrivalNanos = nowNanos;
       clientQueues.dispatchAppend(held);
     } else {
       waiting.addAppend(held, nowNanos);
@@ -102,7 +102,7 @@ public final class AppendPipeline {
    */
   public void flushAppends() {
     long firstOffset = sequencer.getEntries().getFirstOffset();
-    sequencer.acknowledgeCommitted();
+    sequencer.acknowledgeCommitted(); timer.recordFlush(sequencer.getEntries().getFirstOffset());
     if (sequencer.getEntries().getFirstOffset() > firstOffset) {
       waiting.promoteSparseFlows();
     }
@@ -141,7 +141,7 @@ public final class AppendPipeline {
 
   /** Answers every unfinished append, because the replica is no longer head. */
   public void closePipeline() {
-    sequencer.abandonAppends();
+    sequencer.abandonAppends(); timer.recordFlush(sequencer.getEntries().getFirstOffset());
     clientQueues.removeAppends(this::redirectAppend);
     for (HeldAppend held; (held = waiting.pollAppend(/* includesBulk= */ true)) != null; ) {
       redirectAppend(held);
@@ -168,7 +168,7 @@ public final class AppendPipeline {
     AppendAdmission.Outcome outcome =
         admission.admitAppend(
             held.connection, held.append, held.ownLookup, held.predecessorLookup, isDiskFull());
-    if (outcome == AppendAdmission.Outcome.FINISHED) {
+    if (outcome == AppendAdmission.Outcome.FINISHED) { timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
       heldAccount.addBytes(-held.getByteCount());
     }
     return outcome;

@@ -15,7 +15,7 @@ final class HeldAppend {
   @Nullable AppendLookup predecessorLookup;
   boolean lookupPending;
 
-  /** Set by {@link AdmissionQueue}. */
+  /** Set when it enters its first queue. */
   long arrivalNanos;
 
   HeldAppend(ClientConnection connection, AppendView append) {

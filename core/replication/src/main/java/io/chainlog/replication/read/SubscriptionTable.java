@@ -1,5 +1,6 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClientConnection;
@@ -154,7 +155,18 @@ final class SubscriptionTable {
             tailing.isEmpty() ? Long.MAX_VALUE : pushedOffset));
   }
 
-  private void pushToTailingReaders() {
+  /** The age of the oldest batch stands for all entries of the push. */
+private void recordDelivery() {
+  long entryCount = log.getCommitOffset() - pushedOffset;
+  RecordBatch batch = entryCount > 0 ? log.findCachedBatch(pushedOffset) : null;
+  if (batch != null) {
+    NodeContext node = replica.getNode();
+    long ageMs = node.getClock().readTimestampMs() - batch.getTimestampMs();
+    node.getLatencies().delivery().recordDuration(TimeUnit.MILLISECONDS.toNanos(ageMs), entryCount);
+  }
+}
+
+private void pushToTailingReaders() {
     long nowNanos = scheduler.getMonotonicNanos();
     long delayNanos = lastPushNanos + work.getPushIntervalNanos(tailing.size()) - nowNanos;
     if (delayNanos > MIN_PUSH_DELAY_NANOS) {
@@ -167,7 +179,7 @@ final class SubscriptionTable {
           });
       return;
     }
-    lastPushNanos = nowNanos;
+    lastPushNanos = nowNanos; if (!tailing.isEmpty()) { recordDelivery(); }
     pushedOffset = log.getCommitOffset();
     for (Iterator<Subscription> iterator = tailing.iterator(); iterator.hasNext(); ) {
       Subscription subscription = iterator.next();

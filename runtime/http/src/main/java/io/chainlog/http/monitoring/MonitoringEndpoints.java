@@ -1,5 +1,7 @@
 package io.chainlog.http.monitoring;
 
+import io.chainlog.transport.EventCounts;
+import io.chainlog.transport.security.SecurityContext;
 import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.Route;
@@ -28,11 +30,12 @@ import java.util.function.Consumer;
 public final class MonitoringEndpoints {
   private static final long PROBE_TIMEOUT_SECONDS = 5;
 
-  private final ProcessProbe probe;
+  private final ProcessProbe probe; private final SecurityContext security; private final EventCounts<ErrorCode> httpErrors = new EventCounts<>(ErrorCode.class);
 
-  public MonitoringEndpoints(ProcessProbe probe) {
-    this.probe = probe;
-  }
+  public MonitoringEndpoints(ProcessProbe probe, SecurityContext security) { this.probe = probe; this.security = security; }
+
+/** Counts an error response of the listener that serves these routes. */
+public void recordHttpError(ErrorCode code) { httpErrors.recordEvent(code); }
 
   public List<Route> createRoutes() {
     return List.of(
@@ -65,8 +68,7 @@ public final class MonitoringEndpoints {
 
   private void checkReadiness(Exchange exchange) {
     exchange.respondWhenDone(
-        limitWait(probe.findWaitReason()),
-        reason ->
+        limitWait(probe.findWaitReason()).thenApply(this::selectWaitReason), reason ->
             exchange.sendJson(
                 reason.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
                 json -> {
@@ -75,7 +77,10 @@ public final class MonitoringEndpoints {
                 }));
   }
 
-  private void sendMetrics(Exchange exchange) {
+  /** An expired certificate comes first, because it causes the loss of contact with peers. */
+private String selectWaitReason(String processReason) { String securityReason = security.findWaitReason(); return securityReason.isEmpty() ? processReason : securityReason; }
+
+private void sendMetrics(Exchange exchange) {
     checkMonitoringPermission(exchange);
     exchange.respondWhenDone(
         limitWait(probe.collectMetrics()),
@@ -87,7 +92,7 @@ public final class MonitoringEndpoints {
                     Unpooled.wrappedBuffer(formatMetrics(metrics)))));
   }
 
-  private static byte[] formatMetrics(MetricSet metrics) {
+  private byte[] formatMetrics(MetricSet metrics) { CommonMetrics.addMetrics(metrics, security); metrics.addCounters("http_errors", "Refused HTTP requests.", "code", httpErrors);
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     metrics.addSnapshotsTo(snapshots);
     JvmRegistry.INSTANCE.scrape().forEach(snapshots::metricSnapshot);

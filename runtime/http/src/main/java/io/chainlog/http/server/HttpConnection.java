@@ -1,5 +1,6 @@
 package io.chainlog.http.server;
 
+import java.util.function.Consumer;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.InputBudget;
@@ -55,7 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final InputBudget.Account inputAccount;
 
   /** Bounds the bodies that handlers hold on the heap. */
-  private final ByteBudget handlerBudget;
+  private final ByteBudget handlerBudget; private final Consumer<ErrorCode> errorRecorder;
 
   private State state = State.READING;
   private Router.@Nullable Match match;
@@ -71,12 +72,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       Router router,
       ConnectionTable connections,
       InputBudget inputBudget,
-      ByteBudget handlerBudget) {
+      ByteBudget handlerBudget, Consumer<ErrorCode> errorRecorder) {
     this.channel = channel;
     this.router = router;
     this.connections = connections;
     this.inputAccount = inputBudget.openAccount(this);
-    this.handlerBudget = handlerBudget;
+    this.handlerBudget = handlerBudget; this.errorRecorder = errorRecorder;
   }
 
   boolean isHeadRequest() {
@@ -153,7 +154,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     closeChannel();
   }
 
-  void sendError(HttpError error) {
+  void sendError(HttpError error) { errorRecorder.accept(error.getCode());
     ByteBuf content =
         Json.writeLine(
             channel.alloc().buffer(),

@@ -1,5 +1,7 @@
 package io.chainlog.http.server;
 
+import java.util.function.Consumer;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
@@ -47,7 +49,9 @@ public final class HttpListener implements AutoCloseable {
   private final BacklogLimiter backlogLimiter = new BacklogLimiter(MAX_UNWRITABLE_COUNT);
   private final Router router;
 
-  private HttpListener(Router router) {
+  private final Consumer<ErrorCode> errorRecorder;
+
+private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) { this.errorRecorder = errorRecorder;
     this.router = router;
     var _ =
         group.scheduleWithFixedDelay(
@@ -55,8 +59,8 @@ public final class HttpListener implements AutoCloseable {
   }
 
   public static HttpListener startListener(
-      ListenAddress address, SecurityContext security, List<Route> routes) throws IOException {
-    var listener = new HttpListener(new Router(routes, security));
+      ListenAddress address, SecurityContext security, List<Route> routes, Consumer<ErrorCode> errorRecorder) throws IOException {
+    var listener = new HttpListener(new Router(routes, security), errorRecorder);
     try {
       var _ =
           new Sockets(security)
@@ -88,6 +92,6 @@ public final class HttpListener implements AutoCloseable {
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(64 << 10)),
             new FlowControlHandler(),
-            new HttpConnection(channel, router, connections, inputBudget, handlerBudget));
+            new HttpConnection(channel, router, connections, inputBudget, handlerBudget, errorRecorder));
   }
 }

@@ -1,10 +1,17 @@
 // Renders /v1/status. Text from the cluster only ever becomes a text node, never markup.
 
+import { patchChildren } from "./patch.js";
+
 /** @typedef {Record<string, any>} Json A record of the io.chainlog.cluster.admin package. */
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
-const MAX_CHANGE_COUNT = 6;
+const STALE_DELAY_MS = 1500;
+const MAX_GROUP_COUNT = 3;
+const MAX_GROUP_GAP_MS = 60_000;
+const MAX_LISTED_COUNT = 6;
+const RECENT_FAILURE_MS = 3_600_000;
+const FAILURE_KINDS = ["FAILURE", "FENCE"];
 const LOG_STATES_BY_URGENCY = ["WAITING", "SHORT", "COPYING", "WHOLE"];
 
 /** @type {Record<string, string>} */
@@ -12,7 +19,7 @@ const SEVERITIES = {
   WHOLE: "good",
   COPYING: "busy", SYNCING: "busy", LEARNER: "busy", JOIN: "busy", PLANNED: "busy",
   SHORT: "warning", STOPPING: "warning", DRAINING: "warning", BACKOFF: "warning", RECOVERY: "warning",
-  SLOW: "warning",
+  SLOW: "warning", MAINTENANCE: "warning",
   WAITING: "bad", DOWN: "bad", LOST: "bad", DIVERGED: "bad", "DISK FULL": "bad", FAILURE: "bad", FENCE: "bad",
 };
 
@@ -28,6 +35,18 @@ function createElement(tag, className, ...children) {
   element.append(...children);
   return element;
 }
+
+/** @type {(key: string, element: HTMLElement) => HTMLElement} */
+function setKey(key, element) {
+  element.dataset.key = key;
+  return element;
+}
+
+/** @type {(id: string, ...children: Node[]) => void} */
+const renderChildren = (id, ...children) => patchChildren(getElement(id), children);
+
+/** @type {(item: Json) => string} */
+const formatLogName = (item) => `${item.topic}/${item.log}`;
 
 /** @type {(text: string, state: string) => HTMLElement} */
 const createBadge = (text, state) => createElement("span", `badge ${SEVERITIES[state] ?? ""}`, text);
@@ -68,10 +87,11 @@ function createCopyProgress({ node, copy, stored_bytes, copy_time_left_ms }) {
   return createElement("div", "", bar, parts.filter(Boolean).join(", "));
 }
 
-/** @type {(log: Json) => HTMLElement[]} */
-function createLogRows(log) {
+/** @type {(log: Json, failedNodes: string[]) => HTMLElement[]} */
+function createLogRows(log, failedNodes) {
   const chain = log.members.flatMap((member) => ["→", createNodeBadge(member.node, member.state)]);
   const others = log.other_replicas.flatMap((other) => ["+", createNodeBadge(other.node, other.state)]);
+  const losses = failedNodes.map((node) => createElement("span", "muted", `(lost ${node})`));
   const numbers = [
     formatNumber(log.appends_per_second),
     formatNumber(log.commit_offset),
@@ -79,45 +99,81 @@ function createLogRows(log) {
     formatNumber(log.epoch),
   ];
   const row = createElement("tr", "",
-    createElement("td", "", `${log.topic}/${log.log}`),
+    createElement("td", "", formatLogName(log)),
     createElement("td", "", createBadge(log.state.toLowerCase(), log.state)),
-    createElement("td", "", createElement("div", "members", ...chain.slice(1), ...others)),
+    createElement("td", "", createElement("div", "members", ...chain.slice(1), ...others, ...losses)),
     ...numbers.map((text) => createElement("td", "number", text)));
   const details = [
     ...[...log.members, ...log.other_replicas]
       .filter((replica) => replica.copy.remaining_bytes > 0)
       .map(createCopyProgress),
-    ...(log.state === "COPYING" ? [] : [log.wait_reason, log.resolution])
-      .filter(Boolean)
-      .map((text) => createElement("div", "muted", text)),
+    ...(log.state === "COPYING" ? [] : ["wait_reason", "resolution"])
+      .filter((field) => log[field])
+      .map((field) => setKey(field, createElement("div", "muted", log[field]))),
   ];
+  // The state determines the order, so rows that keep their keys never move.
+  const key = `${log.state} ${formatLogName(log)}`;
+  setKey(key, row);
   if (details.length === 0) return [row];
   const cell = Object.assign(createElement("td", "", ...details), { colSpan: 6 });
-  return [row, createElement("tr", "detail", createElement("td", ""), cell)];
+  return [row, setKey(`${key} detail`, createElement("tr", "detail", createElement("td", ""), cell))];
 }
 
-/** Lists the logs that need attention first. @type {(logs: Json[]) => void} */
-function renderLogs(logs) {
+/** Lists the logs that need attention first. @type {(status: Json) => void} */
+function renderLogs({ logs, changes }) {
+  const failures = Map.groupBy(
+    changes.filter((change) => change.kind === "FAILURE" && Date.now() - change.time_ms < RECENT_FAILURE_MS),
+    formatLogName);
+  const listFailedNodes = (log) => [...new Set(failures.get(formatLogName(log))?.flatMap((change) => change.removed))];
   const filter = getElement("filter").value.trim();
   const getUrgency = (log) => LOG_STATES_BY_URGENCY.indexOf(log.state);
   const rows = logs
     .filter((log) =>
-      [`${log.topic}/${log.log}`, ...log.members.map((member) => member.node)]
+      [formatLogName(log), ...log.members.map((member) => member.node), ...listFailedNodes(log)]
         .some((name) => name.includes(filter)))
     .toSorted((first, second) => getUrgency(first) - getUrgency(second))
-    .flatMap(createLogRows);
+    .flatMap((log) => createLogRows(log, listFailedNodes(log)));
   const message = logs.length === 0 ? "The cluster has no topic yet." : "No log matches the filter.";
   const emptyCell = Object.assign(createElement("td", "muted", message), { colSpan: 7 });
-  getElement("logs").replaceChildren(...(rows.length > 0 ? rows : [createElement("tr", "", emptyCell)]));
+  renderChildren("logs", ...(rows.length > 0 ? rows : [createElement("tr", "", emptyCell)]));
 }
 
-/** @type {(change: Json) => HTMLElement} */
-function createChange(change) {
-  return createElement("li", "",
-    createElement("span", "muted", new Date(change.time_ms).toLocaleString("sv-SE"), " "),
-    createBadge(change.kind.toLowerCase(), change.kind),
-    ` ${change.topic}/${change.log}`,
-    createElement("div", "muted", `epoch ${change.epoch}: ${change.reason}`));
+/** Groups changes of one kind and cause that follow each other closely. The newest come first.
+ * @type {(changes: Json[]) => Json[][]} */
+function groupChanges(changes) {
+  const groups = [];
+  const openGroups = new Map();
+  for (const change of changes.toReversed()) {
+    const key = change.kind === "FAILURE" ? `FAILURE ${change.removed}` : change.kind;
+    const group = openGroups.get(key);
+    if (group && group.at(-1).time_ms - change.time_ms < MAX_GROUP_GAP_MS) {
+      group.push(change);
+    } else {
+      groups.push([change]);
+      openGroups.set(key, groups.at(-1));
+    }
+  }
+  return groups;
+}
+
+/** @type {(group: Json[]) => HTMLElement} */
+function createChangeGroup(group) {
+  const first = group.at(-1);
+  const names = [...new Set(group.toReversed().map(formatLogName))];
+  const omittedCount = names.length - MAX_LISTED_COUNT;
+  return setKey(`change ${first.sequence}`, createElement("li", "",
+    createElement("span", "muted", new Date(first.time_ms).toLocaleString("sv-SE"), " "),
+    createBadge(first.kind.toLowerCase(), first.kind),
+    ` ${names.length} ${names.length === 1 ? "log" : "logs"}`,
+    first.kind === "FAILURE" && first.removed.length > 0 ? ` lost ${first.removed.join(", ")}` : "",
+    createElement("div", "", names.slice(0, MAX_LISTED_COUNT).join(", "), omittedCount > 0 ? ` and ${omittedCount} more` : ""),
+    createElement("div", "muted", `${formatLogName(first)}, epoch ${first.epoch}: ${first.reason}`)));
+}
+
+/** @type {(id: string, changes: Json[]) => void} */
+function renderChanges(id, changes) {
+  const items = groupChanges(changes).slice(0, MAX_GROUP_COUNT).map(createChangeGroup);
+  renderChildren(id, ...(items.length > 0 ? items : [createElement("li", "muted", "None.")]));
 }
 
 /** @type {(status: Json) => void} */
@@ -126,11 +182,12 @@ function renderStatus(status) {
   const sumLogs = (field) => logs.reduce((sum, log) => sum + log[field], 0);
   const countState = (items, state) => items.filter((item) => item.state === state).length;
   const worstState = LOG_STATES_BY_URGENCY.find((state) => countState(logs, state) > 0) ?? "WHOLE";
-  const problemCount = countState(nodes, "DOWN") + status.warnings.length;
-  if (worstState !== "WHOLE") {
+  if (status.halt) {
+    renderHealth("The controllers have halted", "WAITING");
+  } else if (worstState !== "WHOLE") {
     renderHealth(`${countState(logs, worstState)} of ${logs.length} chains ${worstState.toLowerCase()}`, worstState);
-  } else if (problemCount > 0) {
-    renderHealth(`Chains are whole; other problems: ${problemCount}`, "SHORT");
+  } else if (status.warnings.length > 0) {
+    renderHealth(`Chains are whole; warnings: ${status.warnings.length}`, "SHORT");
   } else {
     renderHealth("All chains are whole", worstState);
   }
@@ -141,21 +198,20 @@ function renderStatus(status) {
     "Append rate": `${formatBytes(sumLogs("append_bytes_per_second"))}/s`,
     "Size, one copy": formatBytes(sumLogs("stored_bytes")),
   };
-  getElement("totals").replaceChildren(
+  renderChildren("totals",
     ...Object.entries(totals).map(([name, value]) =>
       createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))));
-  renderLogs(logs);
-  const changes = status.changes.slice(-MAX_CHANGE_COUNT).toReversed().map(createChange);
-  getElement("changes").replaceChildren(
-    ...(changes.length > 0 ? changes : [createElement("li", "muted", "No chain has changed.")]));
-  getElement("nodes").replaceChildren(
+  renderLogs(status);
+  renderChanges("failures", status.changes.filter((change) => FAILURE_KINDS.includes(change.kind)));
+  renderChanges("changes", status.changes.filter((change) => !FAILURE_KINDS.includes(change.kind)));
+  renderChildren("nodes",
     ...nodes
       .toSorted((first, second) => Number(first.state === "UP") - Number(second.state === "UP"))
       .map((node) =>
         Object.assign(createNodeBadge(node.id, node.disk_full ? "DISK FULL" : node.state), {
           title: `${node.address}, ${node.replica_count} replicas, ${formatBytes(node.free_disk_bytes)} free`,
         })));
-  getElement("controllers").replaceChildren(
+  renderChildren("controllers",
     ...status.controllers.map(({ id, leader, up }) =>
       up ? createBadge(leader ? `${id} leader` : id, leader ? "WHOLE" : "") : createNodeBadge(id, "DOWN")));
   getElement("updated").textContent = `Updated ${new Date().toLocaleTimeString("sv-SE")}`;
@@ -167,40 +223,67 @@ function renderHealth(text, state) {
   Object.assign(getElement("health"), { textContent: text, className: `badge ${SEVERITIES[state]}` });
 }
 
-/** @type {(message: string) => void} */
-function renderError(message) {
-  Object.assign(getElement("error"), { textContent: message, hidden: message === "" });
+/** @type {(messages: string[]) => void} */
+function renderNotices(messages) {
+  renderChildren("error", ...messages.map((message) => createElement("div", "", message)));
+  getElement("error").hidden = messages.length === 0;
 }
 
-/** After a failure the last status stays on the page, dimmed. @type {() => Promise<void>} */
+/** @type {() => HTMLElement[]} */
+function createNodeLinks() {
+  return (latestStatus?.nodes ?? [])
+    .filter(({ state, http_address }) =>
+      state === "UP" && http_address !== location.host && /^[\w.:[\]-]+$/.test(http_address))
+    .slice(0, MAX_LISTED_COUNT)
+    .map((node) =>
+      Object.assign(createElement("a", "badge", node.id), { href: `${location.protocol}//${node.http_address}/` }));
+}
+
+/** The last status stays on the page, dimmed. @type {(message: string) => void} */
+function renderFailure(message) {
+  renderHealth("Status unavailable", "WAITING");
+  renderNotices([message]);
+  const links = createNodeLinks();
+  renderChildren("other-nodes", new Text("This page on other nodes:"), ...links);
+  getElement("other-nodes").hidden = links.length === 0;
+  getElement("content").classList.add("stale");
+}
+
+/** @type {() => Promise<void>} */
 async function refreshStatus() {
+  // The request continues, because a node needs 10 s to report that no controller answers.
+  const staleTimer = setTimeout(renderFailure, STALE_DELAY_MS, `Waiting for ${location.host} or the controllers to answer.`);
+  let response;
+  let body;
   try {
     const credential = sessionStorage.getItem("credential");
-    const response = await fetch("v1/status", {
-      headers: credential ? { Authorization: `Bearer ${credential}` } : {},
+    response = await fetch("v1/status", {
+      // A valid credential is unchanged by the encoding, and any other gets the node's refusal.
+      headers: credential ? { Authorization: `Bearer ${encodeURI(credential)}` } : {},
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
-    const body = await response.json();
-    getElement("sign-in").hidden = response.status !== 401 && response.status !== 403;
-    if (!response.ok) throw new Error(body.message);
-    latestStatus = body;
-    renderStatus(body);
-    renderError(body.halt ? `The controller leader has stopped deciding: ${body.halt}` : body.warnings.join(". "));
-    getElement("content").classList.remove("stale");
-  } catch (error) {
-    renderHealth("Status unavailable", "WAITING");
-    renderError(error.message);
-    getElement("content").classList.add("stale");
+    body = await response.json();
+  } catch {
+    return renderFailure(`${location.host} does not answer.`);
+  } finally {
+    clearTimeout(staleTimer);
   }
+  getElement("sign-in").hidden = response.status !== 401 && response.status !== 403;
+  if (!response.ok) return renderFailure(body.message);
+  latestStatus = body;
+  renderStatus(body);
+  renderNotices(body.halt ? [`The controller leader has stopped deciding: ${body.halt}`] : body.warnings);
+  getElement("other-nodes").hidden = true;
+  getElement("content").classList.remove("stale");
 }
 
 /** @type {() => Promise<void>} */
 async function runRefreshLoop() {
-  if (!document.hidden || latestStatus === null) await refreshStatus();
+  if (!document.hidden || latestStatus === null) await refreshStatus().catch((error) => renderFailure(error.message));
   setTimeout(runRefreshLoop, REFRESH_INTERVAL_MS);
 }
 
-getElement("filter").addEventListener("input", () => latestStatus && renderLogs(latestStatus.logs));
+getElement("filter").addEventListener("input", () => latestStatus && renderLogs(latestStatus));
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("credential", getElement("credential").value.trim());

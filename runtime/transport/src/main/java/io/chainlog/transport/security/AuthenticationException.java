@@ -4,7 +4,15 @@ package io.chainlog.transport.security;
 public final class AuthenticationException extends Exception {
   private static final long serialVersionUID = 1L;
 
-  public AuthenticationException(String message) {
-    super(message, null, false, false);
-  }
+  /** The label under which the failure is counted. */
+public enum Reason { MISSING, MALFORMED, UNKNOWN_KEY, NOT_YET_VALID, EXPIRED, REVOKED }
+
+private final Reason reason;
+
+/** For malformed input. */
+public AuthenticationException(String message) { this(Reason.MALFORMED, message); }
+
+AuthenticationException(Reason reason, String message) { super(message, null, false, false); this.reason = reason; }
+
+Reason getReason() { return reason; }
 }

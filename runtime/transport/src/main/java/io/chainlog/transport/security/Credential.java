@@ -1,5 +1,7 @@
 package io.chainlog.transport.security;
 
+import java.time.Duration;
+import io.chainlog.transport.security.AuthenticationException.Reason;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -27,6 +29,9 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
       new Credential("", Permissions.UNRESTRICTED, Instant.MAX);
 
   private static final int MAX_TOKEN_LENGTH = 8192;
+
+/** An issuer that sets {@code nbf} to its present time may be this far ahead of a node. */
+private static final Duration ISSUER_CLOCK_TOLERANCE = Duration.ofMinutes(5);
 
   String signToken(byte[] key) {
     var claims =
@@ -63,7 +68,7 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
   /** Checks the signature against each of {@code keys}. The caller checks expiry and revocation. */
   static Credential verifyToken(String token, List<byte[]> keys) throws AuthenticationException {
     if (token.isEmpty()) {
-      throw new AuthenticationException("this cluster requires a credential");
+      throw new AuthenticationException(Reason.MISSING, "this cluster requires a credential");
     }
     if (token.length() > MAX_TOKEN_LENGTH) {
       throw new AuthenticationException("credential is longer than " + MAX_TOKEN_LENGTH);
@@ -78,7 +83,7 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
     } catch (ParseException | JOSEException | RuntimeException _) {
       throw new AuthenticationException("credential is malformed");
     }
-    throw new AuthenticationException("credential was not issued by this cluster");
+    throw new AuthenticationException(Reason.UNKNOWN_KEY, "credential was not issued by this cluster");
   }
 
   /** Returns the id in {@code text} if it is a token, which is not verified, else {@code text}. */
@@ -93,9 +98,9 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
   private static Credential parseClaims(JWTClaimsSet claims)
       throws ParseException, AuthenticationException {
     if (claims.getNotBeforeTime() != null
-        && Instant.now().isBefore(claims.getNotBeforeTime().toInstant())) {
+        && Instant.now().plus(ISSUER_CLOCK_TOLERANCE).isBefore(claims.getNotBeforeTime().toInstant())) {
       throw new AuthenticationException(
-          "credential id=%s is not valid before %s"
+          Reason.NOT_YET_VALID, "credential id=%s is not valid before %s"
               .formatted(claims.getJWTID(), claims.getNotBeforeTime().toInstant()));
     }
     var actions =

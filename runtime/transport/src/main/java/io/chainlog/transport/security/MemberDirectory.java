@@ -1,5 +1,12 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.platform.SecurityFileReader;
+import java.security.PublicKey;
+import java.util.Collections;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -14,17 +21,22 @@ import org.jspecify.annotations.Nullable;
  * certificate cannot keep a revoked credential or a removed key valid.
  */
 final class MemberDirectory {
-  private final ReloadableValue<TlsMaterial> tls;
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberDirectory.class);
+private static final Duration WARNING_INTERVAL = Duration.ofHours(1);
+private static final String MEMBER_ID_PREFIX = "member-";
+
+private final Path authorityFile;
+private final ReloadableValue<TlsMaterial> tls;
   private final ReloadableValue<List<byte[]>> credentialKeys;
   private final ReloadableValue<Set<String>> revokedIds;
   private final AtomicInteger keyGeneration = new AtomicInteger();
-  private volatile String memberToken;
+  private volatile String memberToken; private Instant nextWarningTime = Instant.MIN;
 
   MemberDirectory(Path directory, @Nullable String advertisedHost) throws IOException {
-    tls =
+    authorityFile = directory.resolve(SecurityFiles.CA_CERTIFICATE); tls =
         new ReloadableValue<>(
             () -> new TlsMaterial(directory, advertisedHost),
-            directory.resolve(SecurityFiles.CA_CERTIFICATE),
+            authorityFile,
             directory.resolve(SecurityFiles.MEMBER_CERTIFICATE),
             directory.resolve(SecurityFiles.MEMBER_KEY));
     Path keyFile = directory.resolve(SecurityFiles.CREDENTIAL_KEYS);
@@ -57,20 +69,51 @@ final class MemberDirectory {
   }
 
   synchronized void reloadIfChanged() {
-    revokedIds.reloadIfChanged();
-    boolean tlsReloaded = tls.reloadIfChanged();
-    boolean keysReloaded = credentialKeys.reloadIfChanged();
+    revokedIds.reloadIfChanged(() -> {});
+    boolean tlsReloaded = tls.reloadIfChanged(this::checkSameAuthority);
+    boolean keysReloaded = credentialKeys.reloadIfChanged(this::checkSameAuthority);
     if (tlsReloaded || keysReloaded) {
       memberToken = signMemberToken();
     }
     if (keysReloaded) {
-      keyGeneration.incrementAndGet();
-    }
+      keyGeneration.incrementAndGet(); }
+Instant now = Instant.now();
+if (getValidity().isRenewalDue(now) && now.isAfter(nextWarningTime)) {
+  nextWarningTime = now.plus(WARNING_INTERVAL);
+  LOGGER.warn("New connections need a valid certificate: {}", getValidity().describeExpiry(now));
+}
+}
+
+CertificateValidity getValidity() { return CertificateValidity.findFirstToExpire(getTls().certificateChain); }
+
+boolean hasReloadFailure() { return tls.hasFailure() || credentialKeys.hasFailure() || revokedIds.hasFailure(); }
+
+/** A member's own credential is renewed with its certificate. */
+static boolean isMemberCredential(Credential credential) {
+  return credential.id().startsWith(MEMBER_ID_PREFIX) && credential.permissions().equals(Permissions.UNRESTRICTED);
+}
+
+/** The files of an unrelated authority would make this process reject every peer and client. */
+private void checkSameAuthority() throws IOException {
+  List<X509Certificate> authorities;
+  try {
+    authorities = SecurityFileReader.readCertificates(authorityFile);
+  } catch (IOException _) {
+    // The TLS loader reports this, and it must not keep a removed credential key valid.
+    return;
   }
+  if (Collections.disjoint(listPublicKeys(authorities), listPublicKeys(getTls().trustedCertificates))) {
+    throw new IOException(authorityFile + " has none of the authorities in use; write the directory with this cluster's authority, or list both the old and the new one first");
+  }
+}
+
+private static List<PublicKey> listPublicKeys(List<X509Certificate> certificates) {
+  return certificates.stream().map(X509Certificate::getPublicKey).toList();
+}
 
   private String signMemberToken() {
     Instant expiresAt = getTls().certificateChain.getFirst().getNotAfter().toInstant();
-    return new Credential("member-" + UUID.randomUUID(), Permissions.UNRESTRICTED, expiresAt)
+    return new Credential(MEMBER_ID_PREFIX + UUID.randomUUID(), Permissions.UNRESTRICTED, expiresAt)
         .signToken(getCredentialKeys().getFirst());
   }
 }

@@ -15,11 +15,13 @@ final class ReloadableValue<T> {
     T loadValue() throws IOException;
   }
 
+interface Precondition { void checkFiles() throws IOException; }
+
   private final List<Path> files;
   private final Loader<T> loader;
   private volatile T value;
   private List<String> fileVersions;
-  private @Nullable String lastFailure;
+  private volatile @Nullable String lastFailure;
 
   ReloadableValue(Loader<T> loader, Path... files) throws IOException {
     this.files = List.of(files);
@@ -28,7 +30,9 @@ final class ReloadableValue<T> {
     value = loader.loadValue();
   }
 
-  T getValue() {
+  boolean hasFailure() { return lastFailure != null; }
+
+T getValue() {
     return value;
   }
 
@@ -36,15 +40,14 @@ final class ReloadableValue<T> {
    * Returns whether the value was replaced. A failure is retried, because its remedy, such as
    * chown, may leave the versions unchanged.
    */
-  boolean reloadIfChanged() {
+  boolean reloadIfChanged(Precondition precondition) {
     List<String> versions = readFileVersions();
     boolean changed = !versions.equals(fileVersions);
     if (!changed && lastFailure == null) {
       return false;
     }
     fileVersions = versions;
-    try {
-      value = loader.loadValue();
+    try { precondition.checkFiles(); value = loader.loadValue();
       lastFailure = null;
       LOGGER.info("Reloaded {}", files);
       return true;

@@ -1,5 +1,8 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.transport.security.AuthenticationException.Reason;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -165,17 +168,51 @@ class CredentialTest {
 
   @Test
   void refusesTokenBeforeItsNotBeforeTime() throws Exception {
-    SignedJWT issued = SignedJWT.parse(authority.issueCredential(TRUCK, VALIDITY).token());
-    var claims =
-        new JWTClaimsSet.Builder(issued.getJWTClaimsSet())
-            .notBeforeTime(Date.from(Instant.now().plus(Duration.ofHours(1))));
-    var token = new SignedJWT(issued.getHeader(), claims.build());
-    token.sign(
-        new MACSigner(
-            SecurityFiles.readCredentialKeys(memberDirectory.resolve("credential.keys"))
-                .getFirst()));
+    assertRefused(signFutureToken(Duration.ofHours(1)), "not valid before");
+  }
 
-    assertRefused(token.serialize(), "not valid before");
+  @Test
+  void acceptsTokenOfIssuerWhoseClockIsAhead() throws Exception {
+    assertThat(security.authenticateClient(signFutureToken(Duration.ofMinutes(4))).permissions()).isEqualTo(TRUCK);
+  }
+
+  @Test
+  void refusesFilesOfUnrelatedAuthorityUntilBothAreListed() throws Exception {
+    String token = authority.issueCredential(TRUCK, VALIDITY).token();
+    var oldChain = security.createKeyManager().getCertificateChain("");
+    Path otherMember = directory.resolve("other-member");
+    ClusterAuthority.createOrOpenAuthority(directory.resolve("other")).writeMemberDirectory(otherMember, List.of("127.0.0.1"), VALIDITY);
+    for (String file : List.of("ca.crt", "credential.keys", "member.crt", "member.key")) {
+      Files.move(otherMember.resolve(file), memberDirectory.resolve(file), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    security.reloadIfChanged();
+
+    assertThat(security.authenticateClient(token).permissions()).isEqualTo(TRUCK);
+    assertThat(security.createKeyManager().getCertificateChain("")).isEqualTo(oldChain);
+    assertThat(security.findStatus().orElseThrow().hasReloadFailure()).isTrue();
+
+    Files.write(memberDirectory.resolve("ca.crt"), Files.readAllBytes(authority.getCaCertificateFile()), StandardOpenOption.APPEND);
+    security.reloadIfChanged();
+
+    assertThat(security.createKeyManager().getCertificateChain("")).isNotEqualTo(oldChain);
+    assertThat(security.findStatus().orElseThrow().hasReloadFailure()).isFalse();
+  }
+
+  @Test
+  void reportsFailuresAndFirstClientCredentialToExpire() throws Exception {
+    var expiring = authority.issueCredential(TRUCK, Duration.ofDays(2));
+    security.authenticateClient(expiring.token());
+    security.authenticateClient(authority.issueCredential(TRUCK, Duration.ofDays(3)).token());
+    security.authenticateClient(security.getMemberToken());
+    assertRefused("", "requires a credential");
+
+    SecurityStatus status = security.findStatus().orElseThrow();
+
+    var counts = new HashMap<Reason, Long>();
+    status.authenticationFailures().visitCounts(counts::put);
+    assertThat(counts).containsEntry(Reason.MISSING, 1L).containsEntry(Reason.EXPIRED, 0L);
+    assertThat(status.expiringCredential()).contains(expiring.claims());
   }
 
   @Test
@@ -233,6 +270,14 @@ class CredentialTest {
       assertThat(node.createKeyManager().getCertificateChain("")).isEqualTo(expectedChain);
     }
     SecurityContext.loadContext(security.getConfig(), "Node-5.nodes.test").close();
+  }
+
+  private String signFutureToken(Duration delay) throws Exception {
+    SignedJWT issued = SignedJWT.parse(authority.issueCredential(TRUCK, VALIDITY).token());
+    var claims = new JWTClaimsSet.Builder(issued.getJWTClaimsSet()).notBeforeTime(Date.from(Instant.now().plus(delay)));
+    var token = new SignedJWT(issued.getHeader(), claims.build());
+    token.sign(new MACSigner(SecurityFiles.readCredentialKeys(memberDirectory.resolve("credential.keys")).getFirst()));
+    return token.serialize();
   }
 
   private void assertRefused(String token, String reason) {

@@ -1,5 +1,7 @@
 package io.chainlog.cli.security;
 
+import io.chainlog.transport.security.SecurityFiles;
+import java.nio.file.Files;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.transport.security.ClusterAuthority;
 import java.io.IOException;
@@ -13,7 +15,7 @@ import picocli.CommandLine.Option;
 /** {@code chainlog certificate}. */
 @Command(description = "Create and renew a cluster's certificates.")
 public final class CertificateCommand {
-  record Created(String authorityDir, String securityDir, String caFile) {}
+  record Created(String authorityDir, String securityDir, String caFile, boolean authorityCreated) {}
 
   @Command(
       name = "create",
@@ -46,14 +48,14 @@ public final class CertificateCommand {
           Duration validity,
       @Mixin OutputOptions output)
       throws IOException {
-    ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
+    boolean isNewAuthority = !Files.exists(authorityDirectory.resolve(SecurityFiles.CA_CERTIFICATE)); ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
     authority.writeMemberDirectory(memberDirectory, hosts, validity);
     Path caFile = authority.getCaCertificateFile();
     output.printResult(
-        new Created(authorityDirectory.toString(), memberDirectory.toString(), caFile.toString()),
+        new Created(authorityDirectory.toString(), memberDirectory.toString(), caFile.toString(), isNewAuthority),
         () ->
             List.of(
-                "For nodes and controllers: --security-dir " + memberDirectory,
+                (isNewAuthority ? "Created a NEW authority in %s. No existing cluster accepts its files; to renew, give that cluster's --authority." : "Signed by the existing authority in %s.").formatted(authorityDirectory.toAbsolutePath()), "For nodes and controllers: --security-dir " + memberDirectory,
                 "For clients:               --ca-file " + caFile));
   }
 }
