@@ -1,6 +1,7 @@
 package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class StatusWarningsTest {
@@ -14,7 +15,10 @@ class StatusWarningsTest {
     cluster.runFor(10_000);
 
     assertThat(cluster.getStatus().whole()).isTrue();
-    assertThat(cluster.getStatus().warnings()).singleElement().asString().contains("down: " + spare.id);
+    assertThat(cluster.getStatus().warnings())
+        .singleElement()
+        .asString()
+        .contains("down: " + spare.id);
     spare.startProcess();
     cluster.waitUntil(10_000, () -> cluster.getStatus().warnings().isEmpty());
   }
@@ -27,7 +31,10 @@ class StatusWarningsTest {
     }
     cluster.runFor(1000);
     cluster.createTopic(1);
-    assertThat(cluster.getStatus().warnings()).singleElement().asString().contains("one rack or host: events/0");
+    assertThat(cluster.getStatus().warnings())
+        .singleElement()
+        .asString()
+        .contains("one rack or host: events/0");
 
     cluster.addNode().rack = "rack2";
 

@@ -1,6 +1,5 @@
 package io.chainlog.replication;
 
-import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -10,6 +9,7 @@ import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.PeerHealthMonitor;
+import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.replication.schedule.FollowerBudget;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
@@ -36,7 +36,7 @@ public final class NodeContext {
   private final WorkScheduler workScheduler;
   private final DataDestroyer destroyer;
   private final ClusterClock clock;
-private final NodeLatencies latencies = new NodeLatencies();
+  private final NodeLatencies latencies = new NodeLatencies();
 
   NodeContext(
       NodeIdentity identity,
@@ -85,9 +85,11 @@ private final NodeLatencies latencies = new NodeLatencies();
     return clock;
   }
 
-  public NodeLatencies getLatencies() { return latencies; }
+  public NodeLatencies getLatencies() {
+    return latencies;
+  }
 
-public long getNowNanos() {
+  public long getNowNanos() {
     return scheduler.getMonotonicNanos();
   }
 

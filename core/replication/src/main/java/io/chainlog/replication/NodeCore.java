@@ -1,6 +1,5 @@
 package io.chainlog.replication;
 
-import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -14,6 +13,7 @@ import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.health.DelayMeter;
+import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import java.util.LinkedHashMap;
@@ -199,9 +199,11 @@ public final class NodeCore {
     return context.getHealth().getDelays();
   }
 
-  public NodeLatencies getLatencies() { return context.getLatencies(); }
+  public NodeLatencies getLatencies() {
+    return context.getLatencies();
+  }
 
-public MemoryLimits getMemoryLimits() {
+  public MemoryLimits getMemoryLimits() {
     return context.getMemoryLimits();
   }
 
@@ -275,7 +277,8 @@ public MemoryLimits getMemoryLimits() {
       syncInFlight = false;
       long durationNanos = scheduler.getMonotonicNanos() - syncStartNanos;
       context.getHealth().recordSync(durationNanos);
-      context.getBulkPacer().recordSync(durationNanos); getLatencies().sync().recordDuration(durationNanos, 1);
+      context.getBulkPacer().recordSync(durationNanos);
+      getLatencies().sync().recordDuration(durationNanos, 1);
     }
     flushQueue.handleSync();
   }

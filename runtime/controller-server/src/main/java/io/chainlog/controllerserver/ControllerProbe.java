@@ -1,12 +1,12 @@
 package io.chainlog.controllerserver;
 
-import io.chainlog.controller.admin.StatusWarnings;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.controller.admin.StatusWarnings;
 import io.chainlog.controllerserver.raft.RaftReplica;
 import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
@@ -71,7 +71,11 @@ final class ControllerProbe implements ProcessProbe {
         "cluster_controllers_down",
         "Controllers that the leader does not reach.",
         status.controllers().stream().filter(controller -> !controller.up()).count());
-    metrics.addGauge("cluster_colocated_logs", "Logs with two members on one rack or host.", StatusWarnings.listColocatedLogs(status.nodes(), status.logs()).size()); for (NodeStatus node : status.nodes()) {
+    metrics.addGauge(
+        "cluster_colocated_logs",
+        "Logs with two members on one rack or host.",
+        StatusWarnings.listColocatedLogs(status.nodes(), status.logs()).size());
+    for (NodeStatus node : status.nodes()) {
       metrics.addGauge(
           "cluster_clock_skew_seconds",
           "A node's wall clock minus the cluster time.",
@@ -100,8 +104,16 @@ final class ControllerProbe implements ProcessProbe {
         "Whether the log commits nothing.",
         log.state() == LogStatus.State.WAITING,
         labels);
-    metrics.addGauge("log_complete_copies", "Live members that hold the whole log.", log.members().stream().filter(member -> member.state() == LogStatus.ReplicaState.SERVING).count(), labels);
-metrics.addGauge("log_chain_length", "Copies that the topic requires.", log.chainLength(), labels); metrics.addGauge("log_epoch", "Current epoch.", log.epoch(), labels);
+    metrics.addGauge(
+        "log_complete_copies",
+        "Live members that hold the whole log.",
+        log.members().stream()
+            .filter(member -> member.state() == LogStatus.ReplicaState.SERVING)
+            .count(),
+        labels);
+    metrics.addGauge(
+        "log_chain_length", "Copies that the topic requires.", log.chainLength(), labels);
+    metrics.addGauge("log_epoch", "Current epoch.", log.epoch(), labels);
     metrics.addGauge("log_commit_offset", "Entries ever committed.", log.commitOffset(), labels);
     metrics.addGauge("log_stored_bytes", "Size of one replica.", log.storedBytes(), labels);
     metrics.addGauge(

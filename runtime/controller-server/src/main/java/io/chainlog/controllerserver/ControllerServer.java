@@ -125,9 +125,11 @@ public final class ControllerServer implements AutoCloseable {
     channels.add(listener);
     Optional<ListenAddress> httpAddress = config.findHttpListenAddress();
     if (httpAddress.isPresent()) {
-      var endpoints = new MonitoringEndpoints(new ControllerProbe(driver, replica, scheduler), security);
+      var endpoints =
+          new MonitoringEndpoints(new ControllerProbe(driver, replica, scheduler), security);
       resources.push(
-          HttpListener.startListener(httpAddress.get(), security, endpoints.createRoutes(), endpoints::recordHttpError));
+          HttpListener.startListener(
+              httpAddress.get(), security, endpoints.createRoutes(), endpoints::recordHttpError));
     }
     replica.joinGroup();
     LOGGER.info(

@@ -34,10 +34,13 @@ public final class NodeHttpServer implements AutoCloseable {
     var routes = new ArrayList<Route>();
     routes.addAll(new AppendEndpoints(gateway).createRoutes());
     routes.addAll(new ReadEndpoints(gateway).createRoutes());
-    var monitoring = new MonitoringEndpoints(probe, security); routes.addAll(monitoring.createRoutes());
+    var monitoring = new MonitoringEndpoints(probe, security);
+    routes.addAll(monitoring.createRoutes());
     routes.addAll(
         new StatusEndpoints(json -> gateway.getClient().sendAdminRequest(json)).createRoutes());
-    return new NodeHttpServer(HttpListener.startListener(address, security, routes, monitoring::recordHttpError), gateway);
+    return new NodeHttpServer(
+        HttpListener.startListener(address, security, routes, monitoring::recordHttpError),
+        gateway);
   }
 
   /** Closes the client first, so that appends in progress are answered as refused or unknown. */

@@ -1,18 +1,7 @@
 package io.chainlog.http;
 
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.Rectangle;
-import org.openqa.selenium.By;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.NodeDelay;
@@ -30,25 +19,28 @@ import io.chainlog.http.server.HttpListener;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
-import java.io.File;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Rectangle;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
 
 /** Renders the page in headless Chromium. */
 class StatusPageTest {
   private static final String MARKUP = "<img src=x>";
   private static final String COMMAND = "chainlog node declare-lost n3";
-  private static final Replica SERVING = new Replica("n1", ReplicaState.SERVING, 4_000_000_000L, CopyProgress.NONE, 0);
+  private static final Replica SERVING =
+      new Replica("n1", ReplicaState.SERVING, 4_000_000_000L, CopyProgress.NONE, 0);
 
   private static ChromeDriver browser;
 
@@ -57,10 +49,16 @@ class StatusPageTest {
   private HttpListener listener;
 
   @BeforeAll
-  static void startBrowser() { browser = Chromium.startBrowser(); }
+  static void startBrowser() {
+    browser = Chromium.startBrowser();
+  }
 
   @AfterAll
-  static void stopBrowser() { if (browser != null) { browser.quit(); } }
+  static void stopBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
 
   @AfterEach
   void closePage() {
@@ -76,10 +74,13 @@ class StatusPageTest {
         new CopyProgress(
             3_000_000_000L, 1_000_000_000L, 100_000_000, CopyProgress.Blocker.COPY_LIMIT, false);
     var syncing = new Replica("n2", ReplicaState.SYNCING, 1_000_000_000L, copy, 30_000);
-setStatus(List.of(createLog(0, LogStatus.State.WHOLE, List.of(SERVING), ""), createLog(1, LogStatus.State.COPYING, List.of(SERVING, syncing), "")),
-List.of(createChange(1, 1, Reconfiguration.Kind.FAILURE)));
+    setStatus(
+        List.of(
+            createLog(0, LogStatus.State.WHOLE, List.of(SERVING), ""),
+            createLog(1, LogStatus.State.COPYING, List.of(SERVING, syncing), "")),
+        List.of(createChange(1, 1, Reconfiguration.Kind.FAILURE)));
 
-String page = openPage("n3 down");
+    String page = openPage("n3 down");
 
     assertThat(page)
         .containsSubsequence(
@@ -89,7 +90,6 @@ String page = openPage("n3 down");
         .contains("n3 down", "c1 leader", "epoch 2: &lt;img src=x&gt;")
         .doesNotContain(MARKUP);
   }
-
 
   @Test
   void showsReasonWhenControllersAreUnavailable() throws Exception {
@@ -113,8 +113,18 @@ String page = openPage("n3 down");
 
   @Test
   void namesAffectedLogsAfterTheirRepair() throws Exception {
-    setStatus(IntStream.range(0, 64).mapToObj(index -> createLog(index, LogStatus.State.WHOLE, List.of(SERVING), "")).toList(),
-        IntStream.range(0, 110).mapToObj(index -> createChange(index + 1, index % 55, index < 55 ? Reconfiguration.Kind.FAILURE : Reconfiguration.Kind.JOIN)).toList());
+    setStatus(
+        IntStream.range(0, 64)
+            .mapToObj(index -> createLog(index, LogStatus.State.WHOLE, List.of(SERVING), ""))
+            .toList(),
+        IntStream.range(0, 110)
+            .mapToObj(
+                index ->
+                    createChange(
+                        index + 1,
+                        index % 55,
+                        index < 55 ? Reconfiguration.Kind.FAILURE : Reconfiguration.Kind.JOIN))
+            .toList());
     openPage("55 logs lost n3");
 
     findElement("filter").sendKeys("n3");
@@ -133,7 +143,9 @@ String page = openPage("n3 down");
 
     waitUntilShown("Waiting for 127.0.0.1");
     assertThat(findElement("health").getText()).isEqualTo("Status unavailable");
-    assertThat(findElement("other-nodes").findElements(By.tagName("a"))).extracting(link -> link.getDomAttribute("href")).containsExactly("http://n1.test:7402/");
+    assertThat(findElement("other-nodes").findElements(By.tagName("a")))
+        .extracting(link -> link.getDomAttribute("href"))
+        .containsExactly("http://n1.test:7402/");
     responseJson.complete(json);
     waitUntilShown("All chains are whole");
     assertThat(findElement("other-nodes").isDisplayed()).isFalse();
@@ -141,7 +153,9 @@ String page = openPage("n3 down");
 
   @Test
   void fitsResolutionInNarrowScreen() throws Exception {
-    browser.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", true));
     setStatus(List.of(createWaitingLog(0, "n3")), List.of());
     openPage(COMMAND);
 
@@ -154,37 +168,89 @@ String page = openPage("n3 down");
   void keepsSelectionWhileRowsAndTextChange() throws Exception {
     setStatus(List.of(createWaitingLog(0, "n3"), createWaitingLog(1, "n3")), List.of());
     openPage(COMMAND);
-    browser.executeScript("""
+    browser.executeScript(
+        """
         const text = document.querySelectorAll("[data-key=resolution]")[1].firstChild;
         getSelection().setBaseAndExtent(text, text.data.indexOf("chainlog"), text, text.length);
         """);
 
-    setStatus(List.of(createLog(0, LogStatus.State.WHOLE, List.of(SERVING), ""), createWaitingLog(1, "n2 or n3")), List.of());
+    setStatus(
+        List.of(
+            createLog(0, LogStatus.State.WHOLE, List.of(SERVING), ""),
+            createWaitingLog(1, "n2 or n3")),
+        List.of());
 
     waitUntilShown("n2 or n3");
     assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo(COMMAND);
   }
 
   private static LogStatus createWaitingLog(int index, String nodeIds) {
-    return createLog(index, LogStatus.State.WAITING, List.of(SERVING), "start %s, or for each disk that is gone run: %s".formatted(nodeIds, COMMAND));
+    return createLog(
+        index,
+        LogStatus.State.WAITING,
+        List.of(SERVING),
+        "start %s, or for each disk that is gone run: %s".formatted(nodeIds, COMMAND));
   }
 
-  private static LogStatus createLog(int index, LogStatus.State state, List<Replica> members, String resolution) {
-    return new LogStatus("parcels", index, index, 2, state, true, 2, 0, 5, 100, 6000, 100, members, List.of(), "", resolution);
+  private static LogStatus createLog(
+      int index, LogStatus.State state, List<Replica> members, String resolution) {
+    return new LogStatus(
+        "parcels",
+        index,
+        index,
+        2,
+        state,
+        true,
+        2,
+        0,
+        5,
+        100,
+        6000,
+        100,
+        members,
+        List.of(),
+        "",
+        resolution);
   }
 
-  private static Reconfiguration createChange(int sequence, int logIndex, Reconfiguration.Kind kind) {
-    return new Reconfiguration(sequence, System.currentTimeMillis(), "parcels", logIndex, 2, kind, List.of("n1"), kind == Reconfiguration.Kind.FAILURE ? List.of("n3") : List.of(), List.of(), MARKUP);
+  private static Reconfiguration createChange(
+      int sequence, int logIndex, Reconfiguration.Kind kind) {
+    return new Reconfiguration(
+        sequence,
+        System.currentTimeMillis(),
+        "parcels",
+        logIndex,
+        2,
+        kind,
+        List.of("n1"),
+        kind == Reconfiguration.Kind.FAILURE ? List.of("n3") : List.of(),
+        List.of(),
+        MARKUP);
   }
 
   private static NodeStatus createNode(String id, NodeStatus.State state, String httpAddress) {
-    return new NodeStatus(id, "h:1", state, httpAddress, "", "", 0, 0, 0, 0, 0, false, NodeDelay.UNKNOWN, 0);
+    return new NodeStatus(
+        id, "h:1", state, httpAddress, "", "", 0, 0, 0, 0, 0, false, NodeDelay.UNKNOWN, 0);
   }
 
   private void setStatus(List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {
-    setResponse(new AdminResponse.Status(new ClusterStatus(1, 9, false, "", 0,
-        List.of(createNode("n1", NodeStatus.State.UP, "n1.test:7402"), createNode("n2", NodeStatus.State.UP, ""), createNode("n3", NodeStatus.State.DOWN, "n3.test:7402")),
-        List.of(new ControllerStatus("c1", "h:2", true, true)), logs, changes, new ClusterStatus.Counters(0, 0, 0, 0, 0), List.of(warnings))));
+    setResponse(
+        new AdminResponse.Status(
+            new ClusterStatus(
+                1,
+                9,
+                false,
+                "",
+                0,
+                List.of(
+                    createNode("n1", NodeStatus.State.UP, "n1.test:7402"),
+                    createNode("n2", NodeStatus.State.UP, ""),
+                    createNode("n3", NodeStatus.State.DOWN, "n3.test:7402")),
+                List.of(new ControllerStatus("c1", "h:2", true, true)),
+                logs,
+                changes,
+                new ClusterStatus.Counters(0, 0, 0, 0, 0),
+                List.of(warnings))));
   }
 
   private void setResponse(AdminResponse response) {
@@ -198,15 +264,25 @@ String page = openPage("n3 down");
       address = ListenAddress.createLoopback(socket.getLocalPort());
     }
     security = SecurityContext.loadContext(SecurityConfig.LOOPBACK_ONLY);
-    listener = HttpListener.startListener(address, security, new StatusEndpoints(_ -> responseJson).createRoutes(), _ -> {});
+    listener =
+        HttpListener.startListener(
+            address, security, new StatusEndpoints(_ -> responseJson).createRoutes(), _ -> {});
     browser.get("http://" + address.bind() + "/");
     waitUntilShown(expectedText);
     return browser.getPageSource();
   }
 
   private static void waitUntilShown(String expectedText) {
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(browser.executeScript("return document.body.innerText")).asString().contains(expectedText));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(browser.executeScript("return document.body.innerText"))
+                    .asString()
+                    .contains(expectedText));
   }
 
-  private static WebElement findElement(String id) { return browser.findElement(By.id(id)); }
+  private static WebElement findElement(String id) {
+    return browser.findElement(By.id(id));
+  }
 }

@@ -1,14 +1,14 @@
 package io.chainlog.node;
 
-import io.chainlog.node.checkpoint.CheckpointCompactor;
-import io.chainlog.node.checkpoint.ReaderLagMetrics;
-import io.chainlog.replication.metrics.NodeLatencies;
-import io.chainlog.replication.metrics.LatencyHistogram;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
+import io.chainlog.node.checkpoint.CheckpointCompactor;
+import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.metrics.LatencyHistogram;
+import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.destruction.DestructionRecorder;
@@ -19,12 +19,14 @@ import java.util.concurrent.Executor;
 final class NodeProbe implements ProcessProbe {
   private final NodeDriver driver;
   private final NodeStore store;
-  private final Executor coreThread; private final ReaderLagMetrics readerLag;
+  private final Executor coreThread;
+  private final ReaderLagMetrics readerLag;
 
   NodeProbe(NodeDriver driver, NodeStore store, Executor coreThread, ReaderLagMetrics readerLag) {
     this.driver = driver;
     this.store = store;
-    this.coreThread = coreThread; this.readerLag = readerLag;
+    this.coreThread = coreThread;
+    this.readerLag = readerLag;
   }
 
   @Override
@@ -52,11 +54,23 @@ final class NodeProbe implements ProcessProbe {
     metrics.addGauge(
         "node_sync_delay_seconds", "Age of the sync in progress.", store.getSyncDelayNanos() / 1e9);
     addStorageMetrics(metrics);
-NodeLatencies latencies = core.getLatencies();
-addHistogram(metrics, "node_append_latency_seconds", "Time from an entry's arrival at the head to its acknowledgement.", latencies.append());
-addHistogram(metrics, "node_sync_latency_seconds", "Duration of a write and its sync.", latencies.sync());
-addHistogram(metrics, "node_delivery_latency_seconds", "Time from an entry's timestamp to its push to tailing readers.", latencies.delivery());
-readerLag.addMetrics(metrics, CheckpointCompactor.findHeadedLogs(core));
+    NodeLatencies latencies = core.getLatencies();
+    addHistogram(
+        metrics,
+        "node_append_latency_seconds",
+        "Time from an entry's arrival at the head to its acknowledgement.",
+        latencies.append());
+    addHistogram(
+        metrics,
+        "node_sync_latency_seconds",
+        "Duration of a write and its sync.",
+        latencies.sync());
+    addHistogram(
+        metrics,
+        "node_delivery_latency_seconds",
+        "Time from an entry's timestamp to its push to tailing readers.",
+        latencies.delivery());
+    readerLag.addMetrics(metrics, CheckpointCompactor.findHeadedLogs(core));
     for (ReplicaReport report : core.createReports()) {
       TopicDescriptor topic = core.getTable().findTopicOfLog(report.logId());
       if (topic != null) {
@@ -67,10 +81,17 @@ readerLag.addMetrics(metrics, CheckpointCompactor.findHeadedLogs(core));
     return metrics;
   }
 
-  private static void addHistogram(MetricSet metrics, String name, String help, LatencyHistogram histogram) {
-metrics.addHistogram(name, help, LatencyHistogram.getBoundsSeconds(), histogram.copyCounts(), histogram.getSumSeconds()); }
+  private static void addHistogram(
+      MetricSet metrics, String name, String help, LatencyHistogram histogram) {
+    metrics.addHistogram(
+        name,
+        help,
+        LatencyHistogram.getBoundsSeconds(),
+        histogram.copyCounts(),
+        histogram.getSumSeconds());
+  }
 
-private void addStorageMetrics(MetricSet metrics) {
+  private void addStorageMetrics(MetricSet metrics) {
     metrics.addCounter(
         "node_read_errors", "Failed disk reads, retries included.", store.getReadErrorCount());
     metrics.addGauge(

@@ -1,6 +1,5 @@
 package io.chainlog.node;
 
-import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
 import io.chainlog.http.api.ClientGateway;
@@ -8,6 +7,7 @@ import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.kafka.KafkaGateway;
 import io.chainlog.linux.BatchScheduling;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
+import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.node.control.DiskCatalogFile;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.storage.NodeStore;
@@ -165,9 +165,14 @@ public final class NodeServer implements AutoCloseable {
     var driver = new NodeDriver(runtime, store, catalogFile, clientLoops);
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
-    var checkpointGateway = new ClientGateway(config.clientAddress().advertised().toString(), security); resources.push(checkpointGateway); ListenAddress httpAddress = config.httpAddress();
+    var checkpointGateway =
+        new ClientGateway(config.clientAddress().advertised().toString(), security);
+    resources.push(checkpointGateway);
+    ListenAddress httpAddress = config.httpAddress();
     if (httpAddress != null) {
-      var probe = new NodeProbe(driver, store, coreLoop, new ReaderLagMetrics(checkpointGateway::getClient));
+      var probe =
+          new NodeProbe(
+              driver, store, coreLoop, new ReaderLagMetrics(checkpointGateway::getClient));
       resources.push(
           NodeHttpServer.startServer(
               httpAddress, config.clientAddress().advertised(), security, probe));
@@ -182,7 +187,7 @@ public final class NodeServer implements AutoCloseable {
       resources.push(gateway);
       gateway.startListening(security, config.computeConnectionLimits().kafkaLimit());
     }
-    
+
     resources.push(
         CheckpointCompactor.startCompactor(
             checkpointGateway::getClient,

@@ -1,7 +1,7 @@
 package io.chainlog.transport;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.ObjLongConsumer;
 
 /** A counter for each constant of an enum. Thread-safe. */

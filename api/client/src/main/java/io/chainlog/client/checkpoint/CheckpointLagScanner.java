@@ -1,21 +1,22 @@
 package io.chainlog.client.checkpoint;
 
 import static java.util.Objects.requireNonNull;
+
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /**
  * Sums the lag of the checkpoints in some logs of a checkpoint topic, for a node's metrics. Unlike
- * {@link CheckpointStore#listStatuses}, it bounds its memory and reads no entry of the readers' logs.
- * Its methods block.
+ * {@link CheckpointStore#listStatuses}, it bounds its memory and reads no entry of the readers'
+ * logs. Its methods block.
  */
 public final class CheckpointLagScanner {
   private static final int ENTRIES_PER_READ = 1000;
@@ -56,12 +57,18 @@ public final class CheckpointLagScanner {
   public Map<Reader, Long> computeLags() {
     var logEnds = new HashMap<LogName, Optional<LogEnd>>();
     var lags = new HashMap<Reader, Long>();
-    offsetsByClientId.forEach((clientId, saved) -> {
-      CheckpointId id = CheckpointId.parseClientId(clientId).orElseThrow();
-      requireNonNull(logEnds.computeIfAbsent(id.log(), this::findLogEnd))
-          .filter(end -> id.formatClientId(end.logId()).equals(clientId))
-          .ifPresent(end -> lags.merge(new Reader(id.name(), id.log().topic()), Math.max(0, end.latestOffset() - saved.offset()), Long::sum));
-    });
+    offsetsByClientId.forEach(
+        (clientId, saved) -> {
+          CheckpointId id = CheckpointId.parseClientId(clientId).orElseThrow();
+          requireNonNull(logEnds.computeIfAbsent(id.log(), this::findLogEnd))
+              .filter(end -> id.formatClientId(end.logId()).equals(clientId))
+              .ifPresent(
+                  end ->
+                      lags.merge(
+                          new Reader(id.name(), id.log().topic()),
+                          Math.max(0, end.latestOffset() - saved.offset()),
+                          Long::sum));
+        });
     return lags;
   }
 
@@ -83,18 +90,21 @@ public final class CheckpointLagScanner {
     if (previous == null && offsetsByClientId.size() >= maxCheckpointCount) {
       isComplete = false;
     } else if (previous == null || entry.getRequestId() > previous.requestId()) {
-      CheckpointRecord record = CheckpointRecord.decodeRecord(CheckpointTable.copyEntry(checkpointLog, entry));
-      offsetsByClientId.put(clientId, new SavedOffset(entry.getRequestId(), record.position().offset()));
+      CheckpointRecord record =
+          CheckpointRecord.decodeRecord(CheckpointTable.copyEntry(checkpointLog, entry));
+      offsetsByClientId.put(
+          clientId, new SavedOffset(entry.getRequestId(), record.position().offset()));
     }
   }
 
   private Optional<LogEnd> findLogEnd(LogName log) {
     try {
-      return Optional.of(client.getLogId(log).thenCombine(client.getLatestOffset(log), LogEnd::new).join());
+      return Optional.of(
+          client.getLogId(log).thenCombine(client.getLatestOffset(log), LogEnd::new).join());
     } catch (CompletionException exception) {
       ErrorCode code = ChainlogException.findErrorCode(exception);
-isComplete &= code == ErrorCode.UNKNOWN_TOPIC || code == ErrorCode.UNKNOWN_LOG;
-return Optional.empty();
+      isComplete &= code == ErrorCode.UNKNOWN_TOPIC || code == ErrorCode.UNKNOWN_LOG;
+      return Optional.empty();
     }
   }
 }

@@ -55,25 +55,28 @@ class CheckpointStoreTest {
   }
 
   @Test
-void sumsLagOfLatestValuesUpToCheckpointLimit() throws Exception {
-  store.saveOffset("billing", LOG, 1).get();
-  store.saveOffset("billing", LOG, 900).get();
-  store.saveOffset("billing", new LogName(LOG.topic(), 1), 7).get();
-  store.saveOffset("alerts", LOG, 1000).get();
-  var scanner = new CheckpointLagScanner(client, 3);
-  var limitedScanner = new CheckpointLagScanner(client, 2);
+  void sumsLagOfLatestValuesUpToCheckpointLimit() throws Exception {
+    store.saveOffset("billing", LOG, 1).get();
+    store.saveOffset("billing", LOG, 900).get();
+    store.saveOffset("billing", new LogName(LOG.topic(), 1), 7).get();
+    store.saveOffset("alerts", LOG, 1000).get();
+    var scanner = new CheckpointLagScanner(client, 3);
+    var limitedScanner = new CheckpointLagScanner(client, 2);
 
-  for (int index = 1; index < 3; index++) {
-    scanner.scanLog(new LogName(CheckpointStore.DEFAULT_TOPIC, index));
-    limitedScanner.scanLog(new LogName(CheckpointStore.DEFAULT_TOPIC, index));
+    for (int index = 1; index < 3; index++) {
+      scanner.scanLog(new LogName(CheckpointStore.DEFAULT_TOPIC, index));
+      limitedScanner.scanLog(new LogName(CheckpointStore.DEFAULT_TOPIC, index));
+    }
+
+    assertThat(scanner.computeLags())
+        .hasSize(2)
+        .containsEntry(new CheckpointLagScanner.Reader("billing", LOG.topic()), 103L)
+        .containsEntry(new CheckpointLagScanner.Reader("alerts", LOG.topic()), 0L);
+    assertThat(scanner.isComplete()).isTrue();
+    assertThat(limitedScanner.isComplete()).isFalse();
   }
 
-  assertThat(scanner.computeLags()).hasSize(2).containsEntry(new CheckpointLagScanner.Reader("billing", LOG.topic()), 103L).containsEntry(new CheckpointLagScanner.Reader("alerts", LOG.topic()), 0L);
-  assertThat(scanner.isComplete()).isTrue();
-  assertThat(limitedScanner.isComplete()).isFalse();
-}
-
-@Test
+  @Test
   void listsEachCheckpointOnceAndIgnoresOtherEntries() throws Exception {
     assertThat(store.listCheckpoints().get()).isEmpty();
     var otherLog = new LogName(LOG.topic(), 1);

@@ -89,7 +89,16 @@ public final class StatusBuilder {
             .flatMap(log -> log.members().stream())
             .collect(Collectors.groupingBy(LogStatus.Replica::node, Collectors.counting()));
 
-    List<NodeStatus> nodeStatuses = nodes.stream().map(node -> buildNode(node, replicaCounts.getOrDefault(node.getId(), 0L).intValue(), loads.countHeads(node.getId()))).toList(); warnings.addAll(StatusWarnings.listWarnings(controllers, nodeStatuses, logs));
+    List<NodeStatus> nodeStatuses =
+        nodes.stream()
+            .map(
+                node ->
+                    buildNode(
+                        node,
+                        replicaCounts.getOrDefault(node.getId(), 0L).intValue(),
+                        loads.countHeads(node.getId())))
+            .toList();
+    warnings.addAll(StatusWarnings.listWarnings(controllers, nodeStatuses, logs));
     return new ClusterStatus(
         settings.clusterId(),
         tableVersion,

@@ -1,16 +1,13 @@
 package io.chainlog.controller.admin;
 
-import java.util.List;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import io.chainlog.cluster.admin.NodeStatus;
-import io.chainlog.cluster.admin.LogStatus;
-import io.chainlog.cluster.admin.ControllerStatus;
 
 /** The conditions that reduce fault tolerance although every chain may be whole. */
 public final class StatusWarnings {
@@ -18,17 +15,37 @@ public final class StatusWarnings {
 
   private StatusWarnings() {}
 
-  static List<String> listWarnings(List<ControllerStatus> controllers, List<NodeStatus> nodes, List<LogStatus> logs) {
+  static List<String> listWarnings(
+      List<ControllerStatus> controllers, List<NodeStatus> nodes, List<LogStatus> logs) {
     var warnings = new ArrayList<String>();
     for (ControllerStatus controller : controllers) {
       if (!controller.up()) {
-        warnings.add("controller %s at %s does not answer the leader; start or replace it".formatted(controller.id(), controller.address()));
+        warnings.add(
+            "controller %s at %s does not answer the leader; start or replace it"
+                .formatted(controller.id(), controller.address()));
       }
     }
-    addWarning(warnings, "nodes that are down", listNodeIds(nodes, node -> node.state() == NodeStatus.State.DOWN), "start or replace them");
-    addWarning(warnings, "nodes that are slow or fail repeatedly", listNodeIds(nodes, node -> node.state() == NodeStatus.State.SLOW || node.state() == NodeStatus.State.BACKOFF), "check their disks and links");
-    addWarning(warnings, "nodes with a full disk", listNodeIds(nodes, node -> node.diskFull() && node.state() != NodeStatus.State.LOST), "add disk space or nodes");
-    addWarning(warnings, "chains with two members on one rack or host",
+    addWarning(
+        warnings,
+        "nodes that are down",
+        listNodeIds(nodes, node -> node.state() == NodeStatus.State.DOWN),
+        "start or replace them");
+    addWarning(
+        warnings,
+        "nodes that are slow or fail repeatedly",
+        listNodeIds(
+            nodes,
+            node ->
+                node.state() == NodeStatus.State.SLOW || node.state() == NodeStatus.State.BACKOFF),
+        "check their disks and links");
+    addWarning(
+        warnings,
+        "nodes with a full disk",
+        listNodeIds(nodes, node -> node.diskFull() && node.state() != NodeStatus.State.LOST),
+        "add disk space or nodes");
+    addWarning(
+        warnings,
+        "chains with two members on one rack or host",
         listColocatedLogs(nodes, logs).stream().map(log -> log.topic() + "/" + log.log()).toList(),
         "they move once a node elsewhere has space");
     return warnings;
@@ -36,13 +53,19 @@ public final class StatusWarnings {
 
   /** Returns the logs with two members that have the same rack or host label. */
   public static List<LogStatus> listColocatedLogs(List<NodeStatus> nodes, List<LogStatus> logs) {
-    Map<String, String> racks = nodes.stream().collect(Collectors.toMap(NodeStatus::id, NodeStatus::rack));
-    Map<String, String> hosts = nodes.stream().collect(Collectors.toMap(NodeStatus::id, NodeStatus::host));
+    Map<String, String> racks =
+        nodes.stream().collect(Collectors.toMap(NodeStatus::id, NodeStatus::rack));
+    Map<String, String> hosts =
+        nodes.stream().collect(Collectors.toMap(NodeStatus::id, NodeStatus::host));
     return logs.stream().filter(log -> sharesLabel(log, racks) || sharesLabel(log, hosts)).toList();
   }
 
   private static boolean sharesLabel(LogStatus log, Map<String, String> labelsByNode) {
-    List<String> labels = log.members().stream().map(member -> labelsByNode.getOrDefault(member.node(), "")).filter(label -> !label.isEmpty()).toList();
+    List<String> labels =
+        log.members().stream()
+            .map(member -> labelsByNode.getOrDefault(member.node(), ""))
+            .filter(label -> !label.isEmpty())
+            .toList();
     return labels.stream().distinct().count() < labels.size();
   }
 
@@ -50,11 +73,19 @@ public final class StatusWarnings {
     return nodes.stream().filter(filter).map(NodeStatus::id).toList();
   }
 
-  private static void addWarning(List<String> warnings, String condition, List<String> names, String remedy) {
+  private static void addWarning(
+      List<String> warnings, String condition, List<String> names, String remedy) {
     if (!names.isEmpty()) {
       int listedCount = Math.min(names.size(), MAX_NAME_COUNT);
-      warnings.add("%s: %s%s; %s".formatted(condition, String.join(", ", names.subList(0, listedCount)),
-          listedCount == names.size() ? "" : " and %d more".formatted(names.size() - listedCount), remedy));
+      warnings.add(
+          "%s: %s%s; %s"
+              .formatted(
+                  condition,
+                  String.join(", ", names.subList(0, listedCount)),
+                  listedCount == names.size()
+                      ? ""
+                      : " and %d more".formatted(names.size() - listedCount),
+                  remedy));
     }
   }
 }

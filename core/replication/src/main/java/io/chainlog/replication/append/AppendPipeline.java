@@ -1,6 +1,5 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.replication.metrics.AppendTimer;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
@@ -9,6 +8,7 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.MemberRole;
+import io.chainlog.replication.metrics.AppendTimer;
 
 /**
  * The head's handling of appends, from arrival to acknowledgement. It lasts while the replica stays
@@ -24,7 +24,8 @@ public final class AppendPipeline {
   private final AppendAdmission admission;
   private final AppendBudget.Account heldAccount;
   private final AdmissionQueue waiting = new AdmissionQueue();
-  private final ClientQueues clientQueues; private final AppendTimer timer;
+  private final ClientQueues clientQueues;
+  private final AppendTimer timer;
 
   private MemberRole role;
   private boolean outOfSpace;
@@ -36,7 +37,10 @@ public final class AppendPipeline {
     this.role = role;
     this.sealNanos = node.getNowNanos();
     this.sequencer = new AppendSequencer(replica);
-    this.timer = new AppendTimer(node.getLatencies().append(), node::getNowNanos, sequencer.getEntries().getEndOffset()); this.admission = new AppendAdmission(replica, sequencer);
+    this.timer =
+        new AppendTimer(
+            node.getLatencies().append(), node::getNowNanos, sequencer.getEntries().getEndOffset());
+    this.admission = new AppendAdmission(replica, sequencer);
     this.heldAccount = node.getAppendBudget().held.openAccount();
     this.clientQueues = new ClientQueues(replica, sequencer.getEntries(), this::admitHeldAppend);
   }
@@ -68,7 +72,9 @@ public final class AppendPipeline {
     if (admitting
         && !clientQueues.isClientQueued(append)
         && admission.admitAppend(connection, append, null, null, isDiskFull())
-            == AppendAdmission.Outcome.FINISHED) { timer.recordAdmission(sequencer.getEntries().getEndOffset(), timer.readArrivalNanos()); return;
+            == AppendAdmission.Outcome.FINISHED) {
+      timer.recordAdmission(sequencer.getEntries().getEndOffset(), timer.readArrivalNanos());
+      return;
     }
     long nowNanos = node.getNowNanos();
     if (bulk
@@ -84,7 +90,8 @@ public final class AppendPipeline {
     }
     var held = new HeldAppend(connection, append);
     heldAccount.addBytes(held.getByteCount());
-    if (admitting) { held.arrivalNanos = nowNanos;
+    if (admitting) {
+      held.arrivalNanos = nowNanos;
       clientQueues.dispatchAppend(held);
     } else {
       waiting.addAppend(held, nowNanos);
@@ -102,7 +109,8 @@ public final class AppendPipeline {
    */
   public void flushAppends() {
     long firstOffset = sequencer.getEntries().getFirstOffset();
-    sequencer.acknowledgeCommitted(); timer.recordFlush(sequencer.getEntries().getFirstOffset());
+    sequencer.acknowledgeCommitted();
+    timer.recordFlush(sequencer.getEntries().getFirstOffset());
     if (sequencer.getEntries().getFirstOffset() > firstOffset) {
       waiting.promoteSparseFlows();
     }
@@ -141,7 +149,8 @@ public final class AppendPipeline {
 
   /** Answers every unfinished append, because the replica is no longer head. */
   public void closePipeline() {
-    sequencer.abandonAppends(); timer.recordFlush(sequencer.getEntries().getFirstOffset());
+    sequencer.abandonAppends();
+    timer.recordFlush(sequencer.getEntries().getFirstOffset());
     clientQueues.removeAppends(this::redirectAppend);
     for (HeldAppend held; (held = waiting.pollAppend(/* includesBulk= */ true)) != null; ) {
       redirectAppend(held);
@@ -168,7 +177,8 @@ public final class AppendPipeline {
     AppendAdmission.Outcome outcome =
         admission.admitAppend(
             held.connection, held.append, held.ownLookup, held.predecessorLookup, isDiskFull());
-    if (outcome == AppendAdmission.Outcome.FINISHED) { timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
+    if (outcome == AppendAdmission.Outcome.FINISHED) {
+      timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
       heldAccount.addBytes(-held.getByteCount());
     }
     return outcome;

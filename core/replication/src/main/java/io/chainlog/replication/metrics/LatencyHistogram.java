@@ -1,15 +1,32 @@
 package io.chainlog.replication.metrics;
 
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /** Counts of durations in fixed buckets. One call records any number of equal durations. */
 public final class LatencyHistogram {
   /** Inclusive upper bounds. */
   private static final long[] BOUNDS_NANOS =
-      LongStream.of(250, 500, 1000, 2000, 3000, 5000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000, 10_000_000, Long.MAX_VALUE)
-          .map(TimeUnit.MICROSECONDS::toNanos).toArray();
+      LongStream.of(
+              250,
+              500,
+              1000,
+              2000,
+              3000,
+              5000,
+              10_000,
+              25_000,
+              50_000,
+              100_000,
+              250_000,
+              500_000,
+              1_000_000,
+              2_500_000,
+              10_000_000,
+              Long.MAX_VALUE)
+          .map(TimeUnit.MICROSECONDS::toNanos)
+          .toArray();
 
   private final long[] counts = new long[BOUNDS_NANOS.length];
   private double sumNanos;
@@ -17,7 +34,8 @@ public final class LatencyHistogram {
   /** The last bound is infinite. */
   public static double[] getBoundsSeconds() {
     return Arrays.stream(BOUNDS_NANOS)
-        .mapToDouble(bound -> bound == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : bound / 1e9).toArray();
+        .mapToDouble(bound -> bound == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : bound / 1e9)
+        .toArray();
   }
 
   /** A negative duration, which two machines' clocks can produce, counts as 0. */

@@ -1,7 +1,7 @@
 package io.chainlog.replication.read;
 
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.NodeContext;
@@ -156,17 +156,19 @@ final class SubscriptionTable {
   }
 
   /** The age of the oldest batch stands for all entries of the push. */
-private void recordDelivery() {
-  long entryCount = log.getCommitOffset() - pushedOffset;
-  RecordBatch batch = entryCount > 0 ? log.findCachedBatch(pushedOffset) : null;
-  if (batch != null) {
-    NodeContext node = replica.getNode();
-    long ageMs = node.getClock().readTimestampMs() - batch.getTimestampMs();
-    node.getLatencies().delivery().recordDuration(TimeUnit.MILLISECONDS.toNanos(ageMs), entryCount);
+  private void recordDelivery() {
+    long entryCount = log.getCommitOffset() - pushedOffset;
+    RecordBatch batch = entryCount > 0 ? log.findCachedBatch(pushedOffset) : null;
+    if (batch != null) {
+      NodeContext node = replica.getNode();
+      long ageMs = node.getClock().readTimestampMs() - batch.getTimestampMs();
+      node.getLatencies()
+          .delivery()
+          .recordDuration(TimeUnit.MILLISECONDS.toNanos(ageMs), entryCount);
+    }
   }
-}
 
-private void pushToTailingReaders() {
+  private void pushToTailingReaders() {
     long nowNanos = scheduler.getMonotonicNanos();
     long delayNanos = lastPushNanos + work.getPushIntervalNanos(tailing.size()) - nowNanos;
     if (delayNanos > MIN_PUSH_DELAY_NANOS) {
@@ -179,7 +181,10 @@ private void pushToTailingReaders() {
           });
       return;
     }
-    lastPushNanos = nowNanos; if (!tailing.isEmpty()) { recordDelivery(); }
+    lastPushNanos = nowNanos;
+    if (!tailing.isEmpty()) {
+      recordDelivery();
+    }
     pushedOffset = log.getCommitOffset();
     for (Iterator<Subscription> iterator = tailing.iterator(); iterator.hasNext(); ) {
       Subscription subscription = iterator.next();

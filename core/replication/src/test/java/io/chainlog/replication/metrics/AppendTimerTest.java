@@ -1,6 +1,7 @@
 package io.chainlog.replication.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class AppendTimerTest {
@@ -9,7 +10,14 @@ class AppendTimerTest {
   private long nowNanos;
   private int clockReadCount;
   private final LatencyHistogram histogram = new LatencyHistogram();
-  private final AppendTimer timer = new AppendTimer(histogram, () -> { clockReadCount++; return nowNanos; }, 100);
+  private final AppendTimer timer =
+      new AppendTimer(
+          histogram,
+          () -> {
+            clockReadCount++;
+            return nowNanos;
+          },
+          100);
 
   @Test
   void timesEachEntryFromItsOwnArrivalToItsOwnCommit() {
@@ -24,7 +32,8 @@ class AppendTimerTest {
     timer.recordAdmission(110, timer.readArrivalNanos());
     timer.recordFlush(110);
 
-    assertThat(LatencyHistogram.getBoundsSeconds()).startsWith(0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.01);
+    assertThat(LatencyHistogram.getBoundsSeconds())
+        .startsWith(0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.01);
     assertThat(histogram.copyCounts()).startsWith(4, 0, 2, 3, 0, 0, 1, 0);
     assertThat(histogram.getSumSeconds()).isEqualTo(0.017);
   }

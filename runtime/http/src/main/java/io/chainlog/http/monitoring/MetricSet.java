@@ -1,19 +1,19 @@
 package io.chainlog.http.monitoring;
 
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.chainlog.transport.EventCounts;
-import java.util.Locale;
-import java.util.ArrayList;
-import java.util.List;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -27,7 +27,7 @@ public final class MetricSet {
 
   private final List<HistogramSnapshot> histograms = new ArrayList<>();
 
-public void addGauge(String name, String help, Number value, String... labels) {
+  public void addGauge(String name, String help, Number value, String... labels) {
     gauges
         .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
@@ -54,17 +54,29 @@ public void addGauge(String name, String help, Number value, String... labels) {
   }
 
   /** Adds a counter with one series for each kind, whose lower-case name is the label's value. */
-public void addCounters(String name, String help, String label, EventCounts<?> counts) {
-  counts.visitCounts((kind, count) -> addCounter(name, help, count, label, kind.name().toLowerCase(Locale.ROOT)));
-}
+  public void addCounters(String name, String help, String label, EventCounts<?> counts) {
+    counts.visitCounts(
+        (kind, count) ->
+            addCounter(name, help, count, label, kind.name().toLowerCase(Locale.ROOT)));
+  }
 
-/** {@code counts} are not cumulative, and the last of {@code upperBounds} is infinite. */
-public void addHistogram(String name, String help, double[] upperBounds, long[] counts, double sum) {
-  histograms.add(HistogramSnapshot.builder().name(PREFIX + name).help(help)
-    .dataPoint(HistogramDataPointSnapshot.builder().classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts)).sum(sum).build()).build());
-}
+  /** {@code counts} are not cumulative, and the last of {@code upperBounds} is infinite. */
+  public void addHistogram(
+      String name, String help, double[] upperBounds, long[] counts, double sum) {
+    histograms.add(
+        HistogramSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                    .sum(sum)
+                    .build())
+            .build());
+  }
 
-void addSnapshotsTo(MetricSnapshots.Builder snapshots) { histograms.forEach(snapshots::metricSnapshot);
+  void addSnapshotsTo(MetricSnapshots.Builder snapshots) {
+    histograms.forEach(snapshots::metricSnapshot);
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
   }

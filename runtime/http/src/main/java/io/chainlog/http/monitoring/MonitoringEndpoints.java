@@ -1,12 +1,12 @@
 package io.chainlog.http.monitoring;
 
-import io.chainlog.transport.EventCounts;
-import io.chainlog.transport.security.SecurityContext;
 import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.Route;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.security.Permissions;
+import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,12 +30,19 @@ import java.util.function.Consumer;
 public final class MonitoringEndpoints {
   private static final long PROBE_TIMEOUT_SECONDS = 5;
 
-  private final ProcessProbe probe; private final SecurityContext security; private final EventCounts<ErrorCode> httpErrors = new EventCounts<>(ErrorCode.class);
+  private final ProcessProbe probe;
+  private final SecurityContext security;
+  private final EventCounts<ErrorCode> httpErrors = new EventCounts<>(ErrorCode.class);
 
-  public MonitoringEndpoints(ProcessProbe probe, SecurityContext security) { this.probe = probe; this.security = security; }
+  public MonitoringEndpoints(ProcessProbe probe, SecurityContext security) {
+    this.probe = probe;
+    this.security = security;
+  }
 
-/** Counts an error response of the listener that serves these routes. */
-public void recordHttpError(ErrorCode code) { httpErrors.recordEvent(code); }
+  /** Counts an error response of the listener that serves these routes. */
+  public void recordHttpError(ErrorCode code) {
+    httpErrors.recordEvent(code);
+  }
 
   public List<Route> createRoutes() {
     return List.of(
@@ -68,7 +75,8 @@ public void recordHttpError(ErrorCode code) { httpErrors.recordEvent(code); }
 
   private void checkReadiness(Exchange exchange) {
     exchange.respondWhenDone(
-        limitWait(probe.findWaitReason()).thenApply(this::selectWaitReason), reason ->
+        limitWait(probe.findWaitReason()).thenApply(this::selectWaitReason),
+        reason ->
             exchange.sendJson(
                 reason.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
                 json -> {
@@ -78,9 +86,12 @@ public void recordHttpError(ErrorCode code) { httpErrors.recordEvent(code); }
   }
 
   /** An expired certificate comes first, because it causes the loss of contact with peers. */
-private String selectWaitReason(String processReason) { String securityReason = security.findWaitReason(); return securityReason.isEmpty() ? processReason : securityReason; }
+  private String selectWaitReason(String processReason) {
+    String securityReason = security.findWaitReason();
+    return securityReason.isEmpty() ? processReason : securityReason;
+  }
 
-private void sendMetrics(Exchange exchange) {
+  private void sendMetrics(Exchange exchange) {
     checkMonitoringPermission(exchange);
     exchange.respondWhenDone(
         limitWait(probe.collectMetrics()),
@@ -92,7 +103,9 @@ private void sendMetrics(Exchange exchange) {
                     Unpooled.wrappedBuffer(formatMetrics(metrics)))));
   }
 
-  private byte[] formatMetrics(MetricSet metrics) { CommonMetrics.addMetrics(metrics, security); metrics.addCounters("http_errors", "Refused HTTP requests.", "code", httpErrors);
+  private byte[] formatMetrics(MetricSet metrics) {
+    CommonMetrics.addMetrics(metrics, security);
+    metrics.addCounters("http_errors", "Refused HTTP requests.", "code", httpErrors);
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     metrics.addSnapshotsTo(snapshots);
     JvmRegistry.INSTANCE.scrape().forEach(snapshots::metricSnapshot);

@@ -44,7 +44,8 @@ public final class StatusEndpoints {
     return List.of(
         createFileRoute("/", "status.html", "text/html"),
         createFileRoute("/status.js", "status.js", "text/javascript"),
-        createFileRoute("/patch.js", "patch.js", "text/javascript"), createFileRoute("/status.css", "status.css", "text/css"),
+        createFileRoute("/patch.js", "patch.js", "text/javascript"),
+        createFileRoute("/status.css", "status.css", "text/css"),
         MonitoringEndpoints.createRoute(
             "/v1/status", Route.Access.AUTHENTICATED, this::sendStatus));
   }

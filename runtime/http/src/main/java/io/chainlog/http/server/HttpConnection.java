@@ -1,6 +1,5 @@
 package io.chainlog.http.server;
 
-import java.util.function.Consumer;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.InputBudget;
@@ -26,6 +25,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final InputBudget.Account inputAccount;
 
   /** Bounds the bodies that handlers hold on the heap. */
-  private final ByteBudget handlerBudget; private final Consumer<ErrorCode> errorRecorder;
+  private final ByteBudget handlerBudget;
+
+  private final Consumer<ErrorCode> errorRecorder;
 
   private State state = State.READING;
   private Router.@Nullable Match match;
@@ -72,12 +74,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       Router router,
       ConnectionTable connections,
       InputBudget inputBudget,
-      ByteBudget handlerBudget, Consumer<ErrorCode> errorRecorder) {
+      ByteBudget handlerBudget,
+      Consumer<ErrorCode> errorRecorder) {
     this.channel = channel;
     this.router = router;
     this.connections = connections;
     this.inputAccount = inputBudget.openAccount(this);
-    this.handlerBudget = handlerBudget; this.errorRecorder = errorRecorder;
+    this.handlerBudget = handlerBudget;
+    this.errorRecorder = errorRecorder;
   }
 
   boolean isHeadRequest() {
@@ -154,7 +158,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     closeChannel();
   }
 
-  void sendError(HttpError error) { errorRecorder.accept(error.getCode());
+  void sendError(HttpError error) {
+    errorRecorder.accept(error.getCode());
     ByteBuf content =
         Json.writeLine(
             channel.alloc().buffer(),

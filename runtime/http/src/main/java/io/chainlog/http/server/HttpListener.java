@@ -1,11 +1,10 @@
 package io.chainlog.http.server;
 
-import java.util.function.Consumer;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.platform.EventLoops;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.ListenAddress;
@@ -22,6 +21,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** An HTTP/1.1 server on a thread of its own, with TLS when security is on. */
 public final class HttpListener implements AutoCloseable {
@@ -51,7 +51,8 @@ public final class HttpListener implements AutoCloseable {
 
   private final Consumer<ErrorCode> errorRecorder;
 
-private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) { this.errorRecorder = errorRecorder;
+  private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) {
+    this.errorRecorder = errorRecorder;
     this.router = router;
     var _ =
         group.scheduleWithFixedDelay(
@@ -59,7 +60,11 @@ private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) { this.er
   }
 
   public static HttpListener startListener(
-      ListenAddress address, SecurityContext security, List<Route> routes, Consumer<ErrorCode> errorRecorder) throws IOException {
+      ListenAddress address,
+      SecurityContext security,
+      List<Route> routes,
+      Consumer<ErrorCode> errorRecorder)
+      throws IOException {
     var listener = new HttpListener(new Router(routes, security), errorRecorder);
     try {
       var _ =
@@ -92,6 +97,7 @@ private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) { this.er
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(64 << 10)),
             new FlowControlHandler(),
-            new HttpConnection(channel, router, connections, inputBudget, handlerBudget, errorRecorder));
+            new HttpConnection(
+                channel, router, connections, inputBudget, handlerBudget, errorRecorder));
   }
 }

@@ -1,11 +1,11 @@
 package io.chainlog.node.checkpoint;
 
-import io.chainlog.client.checkpoint.CheckpointLagScanner;
-import io.chainlog.client.checkpoint.CheckpointLagScanner.Reader;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
-import io.chainlog.protocol.TopicNames;
+import io.chainlog.client.checkpoint.CheckpointLagScanner;
+import io.chainlog.client.checkpoint.CheckpointLagScanner.Reader;
 import io.chainlog.http.monitoring.MetricSet;
+import io.chainlog.protocol.TopicNames;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +30,8 @@ public final class ReaderLagMetrics {
   /** Limits scans to a mean of 2,000 entries a second. */
   private static final long INTERVAL_NANOS_PER_ENTRY = 500_000;
 
-  private record Scan(List<Integer> logIndexes, List<Map.Entry<Reader, Long>> lags, boolean isComplete) {}
+  private record Scan(
+      List<Integer> logIndexes, List<Map.Entry<Reader, Long>> lags, boolean isComplete) {}
 
   private final Supplier<ChainlogClient> clientSupplier;
   private CompletableFuture<Void> runningScan = CompletableFuture.completedFuture(null);
@@ -49,14 +50,26 @@ public final class ReaderLagMetrics {
     }
     Scan scan = lastScan;
     if (scan.logIndexes().equals(logIndexes)) {
-      metrics.addFlag("reader_lag_complete", "Whether the last scan covered every checkpoint.", scan.isComplete());
+      metrics.addFlag(
+          "reader_lag_complete",
+          "Whether the last scan covered every checkpoint.",
+          scan.isComplete());
       for (Map.Entry<Reader, Long> lag : scan.lags()) {
-        metrics.addGauge("reader_lag_entries", "Entries after a reader's checkpoints.", lag.getValue(), "reader", lag.getKey().name(), "topic", lag.getKey().topic());
+        metrics.addGauge(
+            "reader_lag_entries",
+            "Entries after a reader's checkpoints.",
+            lag.getValue(),
+            "reader",
+            lag.getKey().name(),
+            "topic",
+            lag.getKey().topic());
       }
     }
     if (runningScan.isDone() && System.nanoTime() - nextScanNanos >= 0) {
-      runningScan = CompletableFuture.runAsync(() -> lastScan = scanLogs(logIndexes),
-          task -> Thread.ofPlatform().name("reader-lag").daemon().start(task));
+      runningScan =
+          CompletableFuture.runAsync(
+              () -> lastScan = scanLogs(logIndexes),
+              task -> Thread.ofPlatform().name("reader-lag").daemon().start(task));
     }
   }
 
@@ -64,14 +77,21 @@ public final class ReaderLagMetrics {
     var scanner = new CheckpointLagScanner(clientSupplier.get(), MAX_CHECKPOINT_COUNT);
     try {
       logIndexes.forEach(index -> scanner.scanLog(new LogName(TopicNames.CHECKPOINTS, index)));
-      List<Map.Entry<Reader, Long>> largestLags = scanner.computeLags().entrySet().stream()
-          .sorted(Map.Entry.<Reader, Long>comparingByValue().reversed()).limit(MAX_SERIES_COUNT).map(Map.Entry::copyOf).toList();
+      List<Map.Entry<Reader, Long>> largestLags =
+          scanner.computeLags().entrySet().stream()
+              .sorted(Map.Entry.<Reader, Long>comparingByValue().reversed())
+              .limit(MAX_SERIES_COUNT)
+              .map(Map.Entry::copyOf)
+              .toList();
       return new Scan(logIndexes, largestLags, scanner.isComplete());
     } catch (RuntimeException exception) {
       LOGGER.warn("Cannot compute the lag of readers: {}", exception.getMessage());
       return new Scan(logIndexes, List.of(), false);
     } finally {
-      nextScanNanos = System.nanoTime() + MIN_INTERVAL_NANOS + scanner.getReadEntryCount() * INTERVAL_NANOS_PER_ENTRY;
+      nextScanNanos =
+          System.nanoTime()
+              + MIN_INTERVAL_NANOS
+              + scanner.getReadEntryCount() * INTERVAL_NANOS_PER_ENTRY;
     }
   }
 }

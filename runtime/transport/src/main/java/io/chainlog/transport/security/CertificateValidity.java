@@ -1,18 +1,20 @@
 package io.chainlog.transport.security;
 
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Comparator;
-import java.security.cert.X509Certificate;
+import java.util.List;
 
 /** The validity period of the first certificate of a chain to expire. */
 record CertificateValidity(Instant notBefore, Instant notAfter) {
   private static final Duration MAX_RENEWAL_PERIOD = Duration.ofDays(30);
 
   static CertificateValidity findFirstToExpire(List<X509Certificate> chain) {
-    X509Certificate first = chain.stream().min(Comparator.comparing(X509Certificate::getNotAfter)).orElseThrow();
-    return new CertificateValidity(first.getNotBefore().toInstant(), first.getNotAfter().toInstant());
+    X509Certificate first =
+        chain.stream().min(Comparator.comparing(X509Certificate::getNotAfter)).orElseThrow();
+    return new CertificateValidity(
+        first.getNotBefore().toInstant(), first.getNotAfter().toInstant());
   }
 
   /** A short-lived certificate is due in the last third of its validity. */

@@ -1,7 +1,5 @@
 package io.chainlog.transport.security;
 
-import java.time.Duration;
-import io.chainlog.transport.security.AuthenticationException.Reason;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -9,8 +7,10 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -30,8 +30,8 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
 
   private static final int MAX_TOKEN_LENGTH = 8192;
 
-/** An issuer that sets {@code nbf} to its present time may be this far ahead of a node. */
-private static final Duration ISSUER_CLOCK_TOLERANCE = Duration.ofMinutes(5);
+  /** An issuer that sets {@code nbf} to its present time may be this far ahead of a node. */
+  private static final Duration ISSUER_CLOCK_TOLERANCE = Duration.ofMinutes(5);
 
   String signToken(byte[] key) {
     var claims =
@@ -83,7 +83,8 @@ private static final Duration ISSUER_CLOCK_TOLERANCE = Duration.ofMinutes(5);
     } catch (ParseException | JOSEException | RuntimeException _) {
       throw new AuthenticationException("credential is malformed");
     }
-    throw new AuthenticationException(Reason.UNKNOWN_KEY, "credential was not issued by this cluster");
+    throw new AuthenticationException(
+        Reason.UNKNOWN_KEY, "credential was not issued by this cluster");
   }
 
   /** Returns the id in {@code text} if it is a token, which is not verified, else {@code text}. */
@@ -98,9 +99,12 @@ private static final Duration ISSUER_CLOCK_TOLERANCE = Duration.ofMinutes(5);
   private static Credential parseClaims(JWTClaimsSet claims)
       throws ParseException, AuthenticationException {
     if (claims.getNotBeforeTime() != null
-        && Instant.now().plus(ISSUER_CLOCK_TOLERANCE).isBefore(claims.getNotBeforeTime().toInstant())) {
+        && Instant.now()
+            .plus(ISSUER_CLOCK_TOLERANCE)
+            .isBefore(claims.getNotBeforeTime().toInstant())) {
       throw new AuthenticationException(
-          Reason.NOT_YET_VALID, "credential id=%s is not valid before %s"
+          Reason.NOT_YET_VALID,
+          "credential id=%s is not valid before %s"
               .formatted(claims.getJWTID(), claims.getNotBeforeTime().toInstant()));
     }
     var actions =

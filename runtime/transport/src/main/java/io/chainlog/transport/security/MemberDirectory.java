@@ -1,20 +1,20 @@
 package io.chainlog.transport.security;
 
 import io.chainlog.platform.SecurityFileReader;
-import java.security.PublicKey;
-import java.util.Collections;
-import java.security.cert.X509Certificate;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The current contents of a member directory. Its parts reload independently, so that an invalid
@@ -22,18 +22,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemberDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberDirectory.class);
-private static final Duration WARNING_INTERVAL = Duration.ofHours(1);
-private static final String MEMBER_ID_PREFIX = "member-";
+  private static final Duration WARNING_INTERVAL = Duration.ofHours(1);
+  private static final String MEMBER_ID_PREFIX = "member-";
 
-private final Path authorityFile;
-private final ReloadableValue<TlsMaterial> tls;
+  private final Path authorityFile;
+  private final ReloadableValue<TlsMaterial> tls;
   private final ReloadableValue<List<byte[]>> credentialKeys;
   private final ReloadableValue<Set<String>> revokedIds;
   private final AtomicInteger keyGeneration = new AtomicInteger();
-  private volatile String memberToken; private Instant nextWarningTime = Instant.MIN;
+  private volatile String memberToken;
+  private Instant nextWarningTime = Instant.MIN;
 
   MemberDirectory(Path directory, @Nullable String advertisedHost) throws IOException {
-    authorityFile = directory.resolve(SecurityFiles.CA_CERTIFICATE); tls =
+    authorityFile = directory.resolve(SecurityFiles.CA_CERTIFICATE);
+    tls =
         new ReloadableValue<>(
             () -> new TlsMaterial(directory, advertisedHost),
             authorityFile,
@@ -76,40 +78,50 @@ private final ReloadableValue<TlsMaterial> tls;
       memberToken = signMemberToken();
     }
     if (keysReloaded) {
-      keyGeneration.incrementAndGet(); }
-Instant now = Instant.now();
-if (getValidity().isRenewalDue(now) && now.isAfter(nextWarningTime)) {
-  nextWarningTime = now.plus(WARNING_INTERVAL);
-  LOGGER.warn("New connections need a valid certificate: {}", getValidity().describeExpiry(now));
-}
-}
-
-CertificateValidity getValidity() { return CertificateValidity.findFirstToExpire(getTls().certificateChain); }
-
-boolean hasReloadFailure() { return tls.hasFailure() || credentialKeys.hasFailure() || revokedIds.hasFailure(); }
-
-/** A member's own credential is renewed with its certificate. */
-static boolean isMemberCredential(Credential credential) {
-  return credential.id().startsWith(MEMBER_ID_PREFIX) && credential.permissions().equals(Permissions.UNRESTRICTED);
-}
-
-/** The files of an unrelated authority would make this process reject every peer and client. */
-private void checkSameAuthority() throws IOException {
-  List<X509Certificate> authorities;
-  try {
-    authorities = SecurityFileReader.readCertificates(authorityFile);
-  } catch (IOException _) {
-    // The TLS loader reports this, and it must not keep a removed credential key valid.
-    return;
+      keyGeneration.incrementAndGet();
+    }
+    Instant now = Instant.now();
+    if (getValidity().isRenewalDue(now) && now.isAfter(nextWarningTime)) {
+      nextWarningTime = now.plus(WARNING_INTERVAL);
+      LOGGER.warn(
+          "New connections need a valid certificate: {}", getValidity().describeExpiry(now));
+    }
   }
-  if (Collections.disjoint(listPublicKeys(authorities), listPublicKeys(getTls().trustedCertificates))) {
-    throw new IOException(authorityFile + " has none of the authorities in use; write the directory with this cluster's authority, or list both the old and the new one first");
-  }
-}
 
-private static List<PublicKey> listPublicKeys(List<X509Certificate> certificates) {
-  return certificates.stream().map(X509Certificate::getPublicKey).toList();
-}
+  CertificateValidity getValidity() {
+    return CertificateValidity.findFirstToExpire(getTls().certificateChain);
+  }
+
+  boolean hasReloadFailure() {
+    return tls.hasFailure() || credentialKeys.hasFailure() || revokedIds.hasFailure();
+  }
+
+  /** A member's own credential is renewed with its certificate. */
+  static boolean isMemberCredential(Credential credential) {
+    return credential.id().startsWith(MEMBER_ID_PREFIX)
+        && credential.permissions().equals(Permissions.UNRESTRICTED);
+  }
+
+  /** The files of an unrelated authority would make this process reject every peer and client. */
+  private void checkSameAuthority() throws IOException {
+    List<X509Certificate> authorities;
+    try {
+      authorities = SecurityFileReader.readCertificates(authorityFile);
+    } catch (IOException _) {
+      // The TLS loader reports this, and it must not keep a removed credential key valid.
+      return;
+    }
+    if (Collections.disjoint(
+        listPublicKeys(authorities), listPublicKeys(getTls().trustedCertificates))) {
+      throw new IOException(
+          authorityFile
+              + " has none of the authorities in use; write the directory with this cluster's authority, or list both the old and the new one first");
+    }
+  }
+
+  private static List<PublicKey> listPublicKeys(List<X509Certificate> certificates) {
+    return certificates.stream().map(X509Certificate::getPublicKey).toList();
+  }
 
   private String signMemberToken() {
     Instant expiresAt = getTls().certificateChain.getFirst().getNotAfter().toInstant();

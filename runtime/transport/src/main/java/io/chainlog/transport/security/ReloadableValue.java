@@ -15,7 +15,9 @@ final class ReloadableValue<T> {
     T loadValue() throws IOException;
   }
 
-interface Precondition { void checkFiles() throws IOException; }
+  interface Precondition {
+    void checkFiles() throws IOException;
+  }
 
   private final List<Path> files;
   private final Loader<T> loader;
@@ -30,9 +32,11 @@ interface Precondition { void checkFiles() throws IOException; }
     value = loader.loadValue();
   }
 
-  boolean hasFailure() { return lastFailure != null; }
+  boolean hasFailure() {
+    return lastFailure != null;
+  }
 
-T getValue() {
+  T getValue() {
     return value;
   }
 
@@ -47,7 +51,9 @@ T getValue() {
       return false;
     }
     fileVersions = versions;
-    try { precondition.checkFiles(); value = loader.loadValue();
+    try {
+      precondition.checkFiles();
+      value = loader.loadValue();
       lastFailure = null;
       LOGGER.info("Reloaded {}", files);
       return true;

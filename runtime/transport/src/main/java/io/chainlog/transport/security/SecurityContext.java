@@ -1,6 +1,5 @@
 package io.chainlog.transport.security;
 
-import java.util.Optional;
 import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.netty.channel.Channel;
@@ -12,6 +11,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +31,9 @@ public final class SecurityContext implements AutoCloseable {
   private final ScheduledExecutorService reloadExecutor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("security-reload").daemon().factory());
-  private final @Nullable MemberDirectory member; private final EventCounts<Reason> failures = new EventCounts<>(Reason.class); private final CredentialExpiryTracker expiryTracker = new CredentialExpiryTracker();
+  private final @Nullable MemberDirectory member;
+  private final EventCounts<Reason> failures = new EventCounts<>(Reason.class);
+  private final CredentialExpiryTracker expiryTracker = new CredentialExpiryTracker();
 
   private SecurityContext(SecurityConfig config, @Nullable String advertisedHost)
       throws IOException {
@@ -109,7 +111,13 @@ public final class SecurityContext implements AutoCloseable {
     if (member == null) {
       return Credential.UNRESTRICTED;
     }
-    Credential credential; try { credential = Credential.verifyToken(token, member.getCredentialKeys()); } catch (AuthenticationException exception) { failures.recordEvent(exception.getReason()); throw exception; }
+    Credential credential;
+    try {
+      credential = Credential.verifyToken(token, member.getCredentialKeys());
+    } catch (AuthenticationException exception) {
+      failures.recordEvent(exception.getReason());
+      throw exception;
+    }
     checkCredential(credential);
     return credential;
   }
@@ -119,31 +127,46 @@ public final class SecurityContext implements AutoCloseable {
     if (member == null) {
       return;
     }
-    Instant now = Instant.now(); if (!now.isBefore(credential.expiresAt())) { throw recordFailure(Reason.EXPIRED, 
+    Instant now = Instant.now();
+    if (!now.isBefore(credential.expiresAt())) {
+      throw recordFailure(
+          Reason.EXPIRED,
           "credential id=" + credential.id() + " expired at " + credential.expiresAt());
     }
     if (member.isRevoked(credential)) {
-      throw recordFailure(Reason.REVOKED, "credential id=" + credential.id() + " is revoked"); }
-if (!MemberDirectory.isMemberCredential(credential)) { expiryTracker.recordUse(credential, now); }
-}
+      throw recordFailure(Reason.REVOKED, "credential id=" + credential.id() + " is revoked");
+    }
+    if (!MemberDirectory.isMemberCredential(credential)) {
+      expiryTracker.recordUse(credential, now);
+    }
+  }
 
-/** Returns why no new connection can succeed, or empty. */
-public String findWaitReason() {
-  Instant now = Instant.now();
-  return member != null && member.getValidity().isExpired(now) ? member.getValidity().describeExpiry(now) : "";
-}
+  /** Returns why no new connection can succeed, or empty. */
+  public String findWaitReason() {
+    Instant now = Instant.now();
+    return member != null && member.getValidity().isExpired(now)
+        ? member.getValidity().describeExpiry(now)
+        : "";
+  }
 
-/** Returns empty if security is off. */
-public Optional<SecurityStatus> findStatus() {
-  return Optional.ofNullable(member).map(directory -> new SecurityStatus(directory.getValidity().notAfter(),
-     CertificateValidity.findFirstToExpire(directory.getTls().trustedCertificates).notAfter(),
-     expiryTracker.findFirstToExpire(Instant.now()), directory.hasReloadFailure(), failures));
-}
+  /** Returns empty if security is off. */
+  public Optional<SecurityStatus> findStatus() {
+    return Optional.ofNullable(member)
+        .map(
+            directory ->
+                new SecurityStatus(
+                    directory.getValidity().notAfter(),
+                    CertificateValidity.findFirstToExpire(directory.getTls().trustedCertificates)
+                        .notAfter(),
+                    expiryTracker.findFirstToExpire(Instant.now()),
+                    directory.hasReloadFailure(),
+                    failures));
+  }
 
-private AuthenticationException recordFailure(Reason reason, String message) {
-  failures.recordEvent(reason);
-  return new AuthenticationException(reason, message);
-}
+  private AuthenticationException recordFailure(Reason reason, String message) {
+    failures.recordEvent(reason);
+    return new AuthenticationException(reason, message);
+  }
 
   @Override
   public void close() {

@@ -1,8 +1,8 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.transport.EventCounts;
 import java.time.Instant;
 import java.util.Optional;
-import io.chainlog.transport.EventCounts;
 
 /**
  * What a process with security reports for monitoring.
@@ -11,5 +11,9 @@ import io.chainlog.transport.EventCounts;
  * @param expiringCredential the first to expire of the clients' credentials in recent use
  * @param hasReloadFailure whether the member directory has files that the process has not accepted
  */
-public record SecurityStatus(Instant memberExpiry, Instant authorityExpiry, Optional<Credential> expiringCredential,
-    boolean hasReloadFailure, EventCounts<AuthenticationException.Reason> authenticationFailures) {}
+public record SecurityStatus(
+    Instant memberExpiry,
+    Instant authorityExpiry,
+    Optional<Credential> expiringCredential,
+    boolean hasReloadFailure,
+    EventCounts<AuthenticationException.Reason> authenticationFailures) {}

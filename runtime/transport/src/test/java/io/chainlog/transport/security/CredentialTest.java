@@ -1,8 +1,5 @@
 package io.chainlog.transport.security;
 
-import io.chainlog.transport.security.AuthenticationException.Reason;
-import java.nio.file.StandardOpenOption;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,17 +8,20 @@ import static org.awaitility.Awaitility.await;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -173,7 +173,8 @@ class CredentialTest {
 
   @Test
   void acceptsTokenOfIssuerWhoseClockIsAhead() throws Exception {
-    assertThat(security.authenticateClient(signFutureToken(Duration.ofMinutes(4))).permissions()).isEqualTo(TRUCK);
+    assertThat(security.authenticateClient(signFutureToken(Duration.ofMinutes(4))).permissions())
+        .isEqualTo(TRUCK);
   }
 
   @Test
@@ -181,9 +182,11 @@ class CredentialTest {
     String token = authority.issueCredential(TRUCK, VALIDITY).token();
     var oldChain = security.createKeyManager().getCertificateChain("");
     Path otherMember = directory.resolve("other-member");
-    ClusterAuthority.createOrOpenAuthority(directory.resolve("other")).writeMemberDirectory(otherMember, List.of("127.0.0.1"), VALIDITY);
+    ClusterAuthority.createOrOpenAuthority(directory.resolve("other"))
+        .writeMemberDirectory(otherMember, List.of("127.0.0.1"), VALIDITY);
     for (String file : List.of("ca.crt", "credential.keys", "member.crt", "member.key")) {
-      Files.move(otherMember.resolve(file), memberDirectory.resolve(file), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(
+          otherMember.resolve(file), memberDirectory.resolve(file), StandardCopyOption.ATOMIC_MOVE);
     }
 
     security.reloadIfChanged();
@@ -192,7 +195,10 @@ class CredentialTest {
     assertThat(security.createKeyManager().getCertificateChain("")).isEqualTo(oldChain);
     assertThat(security.findStatus().orElseThrow().hasReloadFailure()).isTrue();
 
-    Files.write(memberDirectory.resolve("ca.crt"), Files.readAllBytes(authority.getCaCertificateFile()), StandardOpenOption.APPEND);
+    Files.write(
+        memberDirectory.resolve("ca.crt"),
+        Files.readAllBytes(authority.getCaCertificateFile()),
+        StandardOpenOption.APPEND);
     security.reloadIfChanged();
 
     assertThat(security.createKeyManager().getCertificateChain("")).isNotEqualTo(oldChain);
@@ -274,9 +280,14 @@ class CredentialTest {
 
   private String signFutureToken(Duration delay) throws Exception {
     SignedJWT issued = SignedJWT.parse(authority.issueCredential(TRUCK, VALIDITY).token());
-    var claims = new JWTClaimsSet.Builder(issued.getJWTClaimsSet()).notBeforeTime(Date.from(Instant.now().plus(delay)));
+    var claims =
+        new JWTClaimsSet.Builder(issued.getJWTClaimsSet())
+            .notBeforeTime(Date.from(Instant.now().plus(delay)));
     var token = new SignedJWT(issued.getHeader(), claims.build());
-    token.sign(new MACSigner(SecurityFiles.readCredentialKeys(memberDirectory.resolve("credential.keys")).getFirst()));
+    token.sign(
+        new MACSigner(
+            SecurityFiles.readCredentialKeys(memberDirectory.resolve("credential.keys"))
+                .getFirst()));
     return token.serialize();
   }
 

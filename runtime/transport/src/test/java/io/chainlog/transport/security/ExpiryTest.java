@@ -1,9 +1,10 @@
 package io.chainlog.transport.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.time.Instant;
+
 import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
 
 class ExpiryTest {
   private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
@@ -32,9 +33,12 @@ class ExpiryTest {
     tracker.recordUse(renewed, secondPeriod);
 
     assertThat(tracker.findFirstToExpire(secondPeriod)).contains(original);
-    assertThat(tracker.findFirstToExpire(secondPeriod.plus(CredentialExpiryTracker.PERIOD))).contains(renewed);
+    assertThat(tracker.findFirstToExpire(secondPeriod.plus(CredentialExpiryTracker.PERIOD)))
+        .contains(renewed);
     assertThat(tracker.findFirstToExpire(addDays(1))).isEmpty();
   }
 
-  private static Instant addDays(int dayCount) { return START.plus(Duration.ofDays(dayCount)); }
+  private static Instant addDays(int dayCount) {
+    return START.plus(Duration.ofDays(dayCount));
+  }
 }

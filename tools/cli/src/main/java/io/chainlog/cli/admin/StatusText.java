@@ -36,13 +36,18 @@ final class StatusText {
           .filter(replica -> replica.copy().remainingBytes() > 0)
           .forEach(replica -> lines.add(describeCopy(log, replica)));
     }
-    lines.addAll(List.of("", summarizeHealth(status))); return lines;
+    lines.addAll(List.of("", summarizeHealth(status)));
+    return lines;
   }
 
-private static String summarizeHealth(ClusterStatus status) {
-if (!status.whole()) { return "Degraded: not every chain is whole."; }
-return status.warnings().isEmpty() ? "Healthy: every chain is whole, and there is no warning." : "Degraded: every chain is whole, but see the warnings above.";
-}
+  private static String summarizeHealth(ClusterStatus status) {
+    if (!status.whole()) {
+      return "Degraded: not every chain is whole.";
+    }
+    return status.warnings().isEmpty()
+        ? "Healthy: every chain is whole, and there is no warning."
+        : "Degraded: every chain is whole, but see the warnings above.";
+  }
 
   static String describeWait(LogStatus log) {
     return "%s/%d is %s: %s%s"

@@ -1,10 +1,10 @@
 package io.chainlog.cli.security;
 
-import io.chainlog.transport.security.SecurityFiles;
-import java.nio.file.Files;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.transport.security.ClusterAuthority;
+import io.chainlog.transport.security.SecurityFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 /** {@code chainlog certificate}. */
 @Command(description = "Create and renew a cluster's certificates.")
 public final class CertificateCommand {
-  record Created(String authorityDir, String securityDir, String caFile, boolean authorityCreated) {}
+  record Created(
+      String authorityDir, String securityDir, String caFile, boolean authorityCreated) {}
 
   @Command(
       name = "create",
@@ -48,14 +49,24 @@ public final class CertificateCommand {
           Duration validity,
       @Mixin OutputOptions output)
       throws IOException {
-    boolean isNewAuthority = !Files.exists(authorityDirectory.resolve(SecurityFiles.CA_CERTIFICATE)); ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
+    boolean isNewAuthority =
+        !Files.exists(authorityDirectory.resolve(SecurityFiles.CA_CERTIFICATE));
+    ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
     authority.writeMemberDirectory(memberDirectory, hosts, validity);
     Path caFile = authority.getCaCertificateFile();
     output.printResult(
-        new Created(authorityDirectory.toString(), memberDirectory.toString(), caFile.toString(), isNewAuthority),
+        new Created(
+            authorityDirectory.toString(),
+            memberDirectory.toString(),
+            caFile.toString(),
+            isNewAuthority),
         () ->
             List.of(
-                (isNewAuthority ? "Created a NEW authority in %s. No existing cluster accepts its files; to renew, give that cluster's --authority." : "Signed by the existing authority in %s.").formatted(authorityDirectory.toAbsolutePath()), "For nodes and controllers: --security-dir " + memberDirectory,
+                (isNewAuthority
+                        ? "Created a NEW authority in %s. No existing cluster accepts its files; to renew, give that cluster's --authority."
+                        : "Signed by the existing authority in %s.")
+                    .formatted(authorityDirectory.toAbsolutePath()),
+                "For nodes and controllers: --security-dir " + memberDirectory,
                 "For clients:               --ca-file " + caFile));
   }
 }
