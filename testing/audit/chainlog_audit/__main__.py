@@ -16,8 +16,9 @@ from .checker import check_history
 from .faults import RECOVERY_TIMEOUT_S, FaultInjector
 from .history import History, Violation
 from .processes import LocalCluster, stop_processes
+from .security import ClientSecurity, create_local_security
 from .session import Session
-from .workload import record_history
+from .workload import WorkloadOptions, record_history
 
 MAX_PRINTED_VIOLATIONS = 5
 
@@ -29,15 +30,22 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--base-port", type=int, default=12100, help="the first of 27 ports")
     local.add_argument("--controllers", type=int, choices=[3, 5], default=3)
     local.add_argument("--scenario", action="append", default=[], help="only this one; repeatable")
+    local.add_argument("--secure", action="store_true", help="use TLS and a credential")
     record = modes.add_parser("record", help="use a running cluster, with faults from outside")
     record.add_argument("--bootstrap", required=True, help="HOST:PORT[,...]")
     record.add_argument("--recovery-timeout", type=float, default=90, help="in seconds")
+    record.add_argument("--ca-file", type=Path, help="the cluster's ca.crt; turns on TLS")
+    record.add_argument("--credential-file", type=Path, help="with every action, topic and client")
     for mode in (local, record):
         mode.add_argument("--seed", type=int, default=1)
         mode.add_argument("--duration", type=float, default=220, help="of the faults, in seconds")
         mode.add_argument("--chainlog", type=Path, help="bin/chainlog of an installation")
         mode.add_argument("--output-directory", type=Path, help="a new directory, which is kept")
-    return parser.parse_args()
+        mode.add_argument("--retention-age", type=float, default=0, help="of the topic, in seconds")
+    arguments = parser.parse_args()
+    if arguments.mode == "record" and bool(arguments.ca_file) != bool(arguments.credential_file):
+        parser.error("--ca-file and --credential-file require each other")
+    return arguments
 
 
 def build_checkout() -> Path:
@@ -47,8 +55,14 @@ def build_checkout() -> Path:
 
 async def audit_local_cluster(arguments: argparse.Namespace, directory: Path) -> History:
     executable = arguments.chainlog or build_checkout()
-    cluster = LocalCluster(executable, directory, arguments.base_port, arguments.controllers)
-    session = Session([node.address for node in cluster.nodes], "audit")
+    security, server_options = ClientSecurity(), []
+    if arguments.secure:
+        security = create_local_security(executable, directory / "member")
+        server_options = ["--security-dir", str(directory / "member")]
+    cluster = LocalCluster(
+        executable, directory, arguments.base_port, arguments.controllers, server_options
+    )
+    session = Session([node.address for node in cluster.nodes], "audit", security)
     injector = FaultInjector(session, cluster, random.Random(arguments.seed))
     if unknown_names := set(arguments.scenario) - set(injector.scenarios):
         sys.exit(f"unknown --scenario {sorted(unknown_names)}; expected {list(injector.scenarios)}")
@@ -56,8 +70,7 @@ async def audit_local_cluster(arguments: argparse.Namespace, directory: Path) ->
         cluster.start_processes()
         await record_history(
             session,
-            arguments.seed,
-            executable,
+            WorkloadOptions(arguments.seed, executable, directory, arguments.retention_age),
             RECOVERY_TIMEOUT_S,
             lambda: injector.inject_faults(arguments.duration, arguments.scenario),
         )
@@ -66,8 +79,9 @@ async def audit_local_cluster(arguments: argparse.Namespace, directory: Path) ->
     return session.history
 
 
-async def audit_running_cluster(arguments: argparse.Namespace) -> History:
-    session = Session(arguments.bootstrap.split(","), f"audit-{time.time_ns()}")
+async def audit_running_cluster(arguments: argparse.Namespace, directory: Path) -> History:
+    security = ClientSecurity(arguments.ca_file, arguments.credential_file)
+    session = Session(arguments.bootstrap.split(","), f"audit-{time.time_ns()}", security)
 
     async def trim_until_answered() -> None:
         while not session.is_stopping and not await session.trim_log():
@@ -79,8 +93,9 @@ async def audit_running_cluster(arguments: argparse.Namespace) -> History:
             session.start_task(trim_until_answered())
         await asyncio.sleep(arguments.duration / 3)
 
-    timeout_s = arguments.recovery_timeout
-    await record_history(session, arguments.seed, arguments.chainlog, timeout_s, trim_twice)
+    executable, age_s = arguments.chainlog, arguments.retention_age
+    options = WorkloadOptions(arguments.seed, executable, directory, age_s)
+    await record_history(session, options, arguments.recovery_timeout, trim_twice)
     return session.history
 
 
@@ -91,6 +106,9 @@ def print_report(history: History, violations: list[Violation]) -> None:
         if printed_counts[promise] <= MAX_PRINTED_VIOLATIONS:
             print(f"VIOLATION {promise}: {message}")
     print("append attempts:", dict(Counter(append.outcome for append in history.appends)))
+    events = (f"{s.client_id} {event.outcome}" for s in history.sequences for event in s.events)
+    print("library events:", dict(Counter(events)))
+    print("checkpoint calls:", dict(Counter(call.outcome for call in history.checkpoint_calls)))
     print("queries:", dict(Counter(query.kind for query in history.queries)))
     print("entries read:", sum(len(read.entries) for read in history.reads))
     print("of them by HTTP follow:", sum(read.node.endswith(" follow") for read in history.reads))
@@ -110,7 +128,7 @@ def run_audit() -> int:
     if arguments.mode == "local":
         history = asyncio.run(audit_local_cluster(arguments, directory))
     else:
-        history = asyncio.run(audit_running_cluster(arguments))
+        history = asyncio.run(audit_running_cluster(arguments, directory))
     violations = check_history(history)
     print_report(history, violations)
     if violations:

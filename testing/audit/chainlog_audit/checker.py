@@ -4,13 +4,9 @@ import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import ACKNOWLEDGED, UNKNOWN, History, Query, Violation
+from .history import ACKNOWLEDGED, EXPIRED, RETRYABLE_OUTCOMES, UNKNOWN, History, Query, Violation
+from .library_checker import check_checkpoints, check_event_order, check_events_are_stored_once
 from .log_model import LogModel, RequestKey
-
-RETRYABLE_OUTCOMES = {
-    *("NOT_HEAD", "NOT_SERVING", "PREDECESSOR_MISSING", "OVERLOADED", "DISK_FULL", "UNAVAILABLE"),
-    *("TOO_MANY_CONNECTIONS", UNKNOWN),
-}
 
 
 def check_acknowledged_entries(model: LogModel) -> Iterator[str]:
@@ -20,19 +16,20 @@ def check_acknowledged_entries(model: LogModel) -> Iterator[str]:
         elif model.final_end_offset is not None and append.offset >= model.final_end_offset:
             yield f"{append}, but the log ends at {model.final_end_offset}"
     for query in model.queries:
-        if query.kind == "start" and query.value > model.trim_offset:
-            yield f"{query}, but the highest trim offset is {model.trim_offset}"
+        if query.kind == "start" and query.value > model.requested_trim_offset:
+            age_s = model.history.retention_ages_s.get(model.log)
+            if age_s is None:
+                yield f"{query}, but the highest trim offset is {model.trim_offset}"
+            elif not model.was_sent_before(query.value - 1, query.end - age_s):
+                yield f"{query}, but the previous entry is newer than {age_s} s"
 
 
 def check_deduplication(model: LogModel) -> Iterator[str]:
-    highest_trimmed_ids: dict[str, int] = defaultdict(lambda: -1)
     for offset, entry in model.entries.items():
         if model.offsets[entry[:2]] != offset:
             yield f"{entry} is at offsets {offset} and {model.offsets[entry[:2]]}"
-        if offset < model.trim_offset:
-            previous_id = highest_trimmed_ids[entry.client_id]
-            highest_trimmed_ids[entry.client_id] = max(previous_id, entry.request_id)
-    has_unobserved_entries = any(offset not in model.entries for offset in range(model.trim_offset))
+    has_unobserved_entries = model.unobserved_count > 0
+    sent_requests = {entry[:2] for entry in model.send_times}
     for append in model.appends:
         stored_offset = model.offsets.get(append.entry[:2], -1)
         if append.outcome == "REQUEST_ID_REUSED":
@@ -40,10 +37,10 @@ def check_deduplication(model: LogModel) -> Iterator[str]:
                 yield f"{append}, but offset {stored_offset} has the same payload"
             elif stored_offset < 0 and not has_unobserved_entries and model.replicas:
                 yield f"{append}, but the log lacks the request"
-        elif append.outcome == "REQUEST_EXPIRED":
-            is_trimmed = append.entry.request_id <= highest_trimmed_ids[append.entry.client_id]
-            if not is_trimmed and not has_unobserved_entries:
-                yield f"{append}, but no id that high was trimmed"
+        elif append.outcome == EXPIRED:
+            may_be_unobserved = has_unobserved_entries and append.entry[:2] in sent_requests
+            if stored_offset < 0 and not may_be_unobserved:
+                yield f"{append}, but the log never held the request"
             elif stored_offset >= model.trim_offset:
                 yield f"{append}, but offset {stored_offset} holds the request"
         elif append.outcome != ACKNOWLEDGED and append.outcome not in RETRYABLE_OUTCOMES:
@@ -141,13 +138,16 @@ def check_single_head(model: LogModel) -> Iterator[str]:
 
 
 def check_client_order(model: LogModel) -> Iterator[str]:
+    expired_requests = {append.entry[:2] for append in model.appends if append.outcome == EXPIRED}
+    unobserved_requests = expired_requests - model.offsets.keys()
     for order in model.history.orders:
         if order.log == model.log:
             keys = [(order.client_id, request_id) for request_id in order.request_ids]
             for first, second in itertools.pairwise(keys):
-                if second in model.offsets:
+                if second in model.offsets and first not in unobserved_requests:
                     if model.offsets.get(first, 1 << 63) > model.offsets[second]:
                         yield f"{second} is at offset {model.offsets[second]}, before {first}"
+    yield from check_event_order(model)
 
 
 def check_final_replicas(model: LogModel) -> Iterator[str]:
@@ -165,6 +165,7 @@ CHECKS: dict[str, Callable[[LogModel], Iterator[str]]] = {
     "P6": check_single_head,
     "P7": check_client_order,
     "P8": check_final_replicas,
+    "events": check_events_are_stored_once,
 }
 
 
@@ -174,4 +175,6 @@ def check_history(history: History) -> list[Violation]:
         model = LogModel(history, log)
         for promise, check in CHECKS.items():
             violations += (Violation(promise, f"log {log}: {message}") for message in check(model))
+    for message in check_checkpoints(history.checkpoint_calls):
+        violations.append(Violation("checkpoints", message))
     return violations

@@ -4,68 +4,98 @@ import asyncio
 import contextlib
 import json
 import random
-from collections.abc import AsyncIterator
 from pathlib import Path
 
-from .history import ACKNOWLEDGED, Append, SubmissionOrder, create_entry
+from .history import ACKNOWLEDGED, EXPIRED, Append, SubmissionOrder, create_entry
 from .http_client import record_rows
+from .processes import start_client_process
 from .session import Session
 
 
-@contextlib.asynccontextmanager
-async def _start_command(
+def _start_command(
     session: Session, executable: Path, log: int, *arguments: str
-) -> AsyncIterator[asyncio.subprocess.Process]:
-    options = ["--bootstrap", ",".join(session.addresses), "--topic", session.topic]
-    options += ["--log", str(log), "--timeout", "10m", "--json"]
-    pipe = asyncio.subprocess.PIPE
-    process = await asyncio.create_subprocess_exec(
-        executable, *arguments, *options, stdin=pipe, stdout=pipe, limit=1 << 20
-    )
-    try:
-        yield process
-    finally:
-        if process.returncode is None:
-            process.kill()
-        await process.wait()
+) -> contextlib.AbstractAsyncContextManager[asyncio.subprocess.Process]:
+    command = [str(executable), *arguments, "--bootstrap", ",".join(session.addresses)]
+    command += ["--topic", session.topic, "--log", str(log), "--json"]
+    return start_client_process(command, session.security, asyncio.subprocess.PIPE)
 
 
-async def run_cli_writer(
-    session: Session, generator: random.Random, executable: Path, log: int
-) -> None:
-    order = SubmissionOrder(log, f"cli-{log}", [])
-    session.history.orders.append(order)
-    appends: list[tuple[Append, bytes]] = []
+class CliWriter:
+    """Has a timeout that most faults exceed, and then repeats its input with the same ids."""
 
-    async def write_lines(stream: asyncio.StreamWriter) -> None:
-        while not session.is_stopping:
-            for _ in range(generator.randrange(10)):
-                payload = generator.randbytes(12).hex().encode()
-                entry = create_entry(order.client_id, len(appends), payload)
-                order.request_ids.append(entry.request_id)
-                appends.append((session.begin_append(log, entry), payload))
+    def __init__(
+        self, session: Session, generator: random.Random, executable: Path, log: int
+    ) -> None:
+        self._session = session
+        self._generator = generator
+        self._executable = executable
+        self._order = SubmissionOrder(log, f"cli-{log}", [])
+        # Both are by request id.
+        self._payloads: list[bytes] = []
+        self._attempts: dict[int, Append] = {}
+        self._finished_count = 0
+        session.history.orders.append(self._order)
+
+    async def run_client(self) -> None:
+        first_id = 0
+        while not self._session.is_stopping or self._finished_count < len(self._payloads):
+            status, message = await self._run_command(first_id)
+            if status == 0 and self._finished_count < len(self._payloads):
+                self._session.record_failure("silence", "chainlog append omitted results")
+            first_id = max(0, self._finished_count - self._generator.randrange(20))
+            if "request " in message and EXPIRED in message:
+                expired_id = int(message.split("request ")[1].split()[0])
+                self._finish_line(expired_id, EXPIRED, -1)
+                first_id = self._finished_count
+
+    async def _run_command(self, first_id: int) -> tuple[int, str]:
+        """Returns the exit status and the last line of standard error."""
+        arguments = ["append", "--client-id", self._order.client_id]
+        arguments += ["--request-id", str(first_id), "--timeout", "2s"]
+        command = _start_command(self._session, self._executable, self._order.log, *arguments)
+        async with command as process:
+            assert process.stdin and process.stdout and process.stderr
+            errors = asyncio.create_task(process.stderr.read())
+            writer = self._session.start_task(self._write_lines(process.stdin, first_id))
+            async for line in process.stdout:
+                row = json.loads(line)
+                self._finish_line(int(row["request_id_text"]), ACKNOWLEDGED, row["offset"])
+            writer.cancel()
+            return await process.wait(), (await errors).decode().strip().rpartition("\n")[2]
+
+    async def _write_lines(self, stream: asyncio.StreamWriter, request_id: int) -> None:
+        while not stream.is_closing():
+            for payload in self._payloads[request_id:]:
+                self._begin_attempt(request_id)
                 stream.write(payload + b"\n")
+                request_id += 1
+            if self._session.is_stopping:
+                stream.close()
+                return
+            for _ in range(self._generator.randrange(10)):
+                self._order.request_ids.append(len(self._payloads))
+                self._payloads.append(self._generator.randbytes(12).hex().encode())
             await asyncio.sleep(0.02)
-        stream.close()
 
-    arguments = ("append", "--client-id", order.client_id, "--request-id", "0")
-    async with _start_command(session, executable, log, *arguments) as process:
-        assert process.stdin and process.stdout
-        writer = session.start_task(write_lines(process.stdin))
-        async for line in process.stdout:
-            row = json.loads(line)
-            append, payload = appends[row["request_id"]]
-            session.finish_append(append, payload, ACKNOWLEDGED, row["offset"])
-        writer.cancel()
-        if await process.wait() or any(append.outcome != ACKNOWLEDGED for append, _ in appends):
-            message = f"chainlog append ended incomplete, with status {process.returncode}"
-            session.record_failure("recovery", message)
+    def _begin_attempt(self, request_id: int) -> None:
+        entry = create_entry(self._order.client_id, request_id, self._payloads[request_id])
+        self._attempts[request_id] = self._session.begin_append(self._order.log, entry)
+
+    def _finish_line(self, request_id: int, outcome: str, offset: int) -> None:
+        if outcome == EXPIRED:
+            # An earlier attempt of the same process may have stored the entry.
+            self._begin_attempt(request_id)
+        payload = self._payloads[request_id]
+        self._session.finish_append(self._attempts[request_id], payload, outcome, offset)
+        self._finished_count = max(self._finished_count, request_id + 1)
 
 
 async def run_cli_reader(session: Session, executable: Path, log: int) -> None:
     """Returns once the reader has printed every acknowledged offset after the writers stop."""
-    async with _start_command(session, executable, log, "read", "--follow") as process:
-        assert process.stdout
+    arguments = ("read", "--follow", "--timeout", "10m")
+    async with _start_command(session, executable, log, *arguments) as process:
+        assert process.stdout and process.stderr
+        errors = asyncio.create_task(process.stderr.read())
         offset = 0
         while not session.is_stopping or offset < session.end_offsets[log]:
             try:
@@ -73,7 +103,11 @@ async def run_cli_reader(session: Session, executable: Path, log: int) -> None:
             except TimeoutError:
                 continue
             if not line:
-                session.record_failure("recovery", f"chainlog read ended at offset {offset}")
+                message = (await errors).decode()
+                if "OFFSET_TRIMMED" in message:
+                    session.record_trimmed_offset(log, "chainlog read", offset)
+                else:
+                    session.record_failure("recovery", f"read ended at {offset=}: {message}")
                 return
             record_rows(session, log, "chainlog read", offset, [json.loads(line)])
             offset += 1

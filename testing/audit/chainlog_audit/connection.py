@@ -6,6 +6,7 @@ import struct
 from collections.abc import Callable
 
 from .history import UNKNOWN, History, Violation
+from .security import ClientSecurity
 from .wire import (
     STOPPING,
     ProtocolError,
@@ -25,10 +26,11 @@ _PROTOCOL_VERSION = 2
 
 
 class Connection:
-    def __init__(self, address: str, history: History) -> None:
+    def __init__(self, address: str, history: History, security: ClientSecurity) -> None:
         self.address = address
         self.is_closed = False
         self._history = history
+        self._security = security
         self._correlation_ids = itertools.count(1)
         self._handlers: dict[int, ResponseHandler] = {}
         self._unsent_frames: list[bytes] = []
@@ -76,7 +78,9 @@ class Connection:
     async def _receive_responses(self) -> None:
         host, port = self.address.rsplit(":", 1)
         try:
-            reader, writer = await asyncio.open_connection(host, int(port), limit=1 << 20)
+            reader, writer = await asyncio.open_connection(
+                host, int(port), limit=1 << 20, ssl=self._security.tls_context
+            )
             try:
                 await self._exchange_frames(reader, writer)
             finally:
@@ -89,7 +93,7 @@ class Connection:
     async def _exchange_frames(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        hello = struct.pack(">i", _PROTOCOL_VERSION) + encode_string("")
+        hello = struct.pack(">i", _PROTOCOL_VERSION) + encode_string(self._security.credential)
         writer.write(encode_frame(RequestType.HELLO, 0, hello))
         while True:
             length = int.from_bytes(await reader.readexactly(4))

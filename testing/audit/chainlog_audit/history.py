@@ -7,12 +7,17 @@ a slow recorder only widens an interval and cannot cause a false violation.
 import gzip
 import json
 import zlib
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 ACKNOWLEDGED = "ACKNOWLEDGED"
 UNKNOWN = "UNKNOWN"
+EXPIRED = "REQUEST_EXPIRED"
+RETRYABLE_OUTCOMES = {
+    *("NOT_HEAD", "NOT_SERVING", "PREDECESSOR_MISSING", "OVERLOADED", "DISK_FULL", "UNAVAILABLE"),
+    *("TOO_MANY_CONNECTIONS", UNKNOWN),
+}
 
 
 class Entry(NamedTuple):
@@ -72,6 +77,38 @@ class SubmissionOrder(NamedTuple):
     request_ids: list[int]
 
 
+@dataclass(slots=True)
+class Event:
+    """A unique payload whose request id the client library chooses.
+
+    `outcome` is ACKNOWLEDGED, UNKNOWN or REFUSED. A disk queue acknowledges without an offset.
+    """
+
+    payload_digest: int
+    start: float
+    outcome: str = UNKNOWN
+    offset: int = -1
+
+
+class EventSequence(NamedTuple):
+    """Events in submission order. With `requires_predecessors`, the stored ones are a prefix."""
+
+    log: int
+    client_id: str
+    requires_predecessors: bool
+    events: list[Event]
+
+
+class CheckpointCall(NamedTuple):
+    """`offset` is the argument of a save or reset, or the result of a load: -1 if there is none."""
+
+    store: int
+    operation: str
+    name: str
+    offset: int
+    outcome: str
+
+
 class Outage(NamedTuple):
     """An interval within which no append may be both first sent and acknowledged."""
 
@@ -100,6 +137,8 @@ class History:
     reads: list[Read] = field(default_factory=list)
     queries: list[Query] = field(default_factory=list)
     orders: list[SubmissionOrder] = field(default_factory=list)
+    sequences: list[EventSequence] = field(default_factory=list)
+    checkpoint_calls: list[CheckpointCall] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     replicas: list[Replica] = field(default_factory=list)
     # (log, epoch, head address) of each route, and (log, epoch, first offset, end offset) of each batch.
@@ -108,6 +147,8 @@ class History:
     # By log and first offset of a batch.
     batch_times_ms: dict[tuple[int, int], int] = field(default_factory=dict)
     trim_offsets: dict[int, int] = field(default_factory=dict)
+    # By log, if the topic has retention.
+    retention_ages_s: dict[int, float] = field(default_factory=dict)
     faults: list[tuple[float, str]] = field(default_factory=list)
     # The sender of each `Stopping`.
     stop_notices: list[str] = field(default_factory=list)
@@ -119,6 +160,4 @@ class History:
         with gzip.open(path, "wt", compresslevel=1) as output:
             for name, records in vars(self).items():
                 for record in records.items() if isinstance(records, dict) else records:
-                    if isinstance(record, Append | Read | Query):
-                        record = {key: getattr(record, key) for key in record.__slots__}
-                    output.write(json.dumps([name, record]) + "\n")
+                    output.write(json.dumps([name, record], default=asdict) + "\n")

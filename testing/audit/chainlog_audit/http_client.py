@@ -9,7 +9,17 @@ import json
 import random
 import time
 
-from .history import ACKNOWLEDGED, UNKNOWN, Entry, Query, Read, SubmissionOrder, create_entry
+from .history import (
+    ACKNOWLEDGED,
+    EXPIRED,
+    UNKNOWN,
+    Entry,
+    Query,
+    Read,
+    SubmissionOrder,
+    create_entry,
+)
+from .security import ClientSecurity
 from .session import JsonObject, Session
 from .writers import create_payload
 
@@ -31,11 +41,25 @@ def record_rows(session: Session, log: int, node: str, offset: int, rows: list[J
         session.history.reads.append(read)
 
 
-def _send_request(address: str, path: str, body: bytes | None) -> list[JsonObject]:
+def _create_connection(
+    security: ClientSecurity, address: str, timeout_s: float
+) -> http.client.HTTPConnection:
+    if security.tls_context:
+        return http.client.HTTPSConnection(address, timeout=timeout_s, context=security.tls_context)
+    return http.client.HTTPConnection(address, timeout=timeout_s)
+
+
+def _create_headers(security: ClientSecurity) -> dict[str, str]:
+    return {"Authorization": f"Bearer {security.credential}"} if security.credential else {}
+
+
+def _send_request(
+    security: ClientSecurity, address: str, path: str, body: bytes | None
+) -> list[JsonObject]:
     """Returns the JSON lines of the response, or none after a transport failure."""
-    connection = http.client.HTTPConnection(address, timeout=12)
+    connection = _create_connection(security, address, 12)
     try:
-        connection.request("GET" if body is None else "POST", path, body)
+        connection.request("GET" if body is None else "POST", path, body, _create_headers(security))
         return [json.loads(line) for line in connection.getresponse().read().splitlines()]
     except (OSError, http.client.HTTPException):
         return []
@@ -43,12 +67,12 @@ def _send_request(address: str, path: str, body: bytes | None) -> list[JsonObjec
         connection.close()
 
 
-def _read_stream(address: str, path: str) -> list[JsonObject]:
+def _read_stream(security: ClientSecurity, address: str, path: str) -> list[JsonObject]:
     """Returns the first entries of a `follow` stream, up to a failure or a second of silence."""
     rows: list[JsonObject] = []
-    connection = http.client.HTTPConnection(address, timeout=1)
+    connection = _create_connection(security, address, 1)
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-        connection.request("GET", path)
+        connection.request("GET", path, headers=_create_headers(security))
         for line in itertools.islice(connection.getresponse(), MAX_FOLLOWED_ROWS):
             if line.endswith(b"}\n"):
                 rows.append(json.loads(line))
@@ -64,7 +88,7 @@ def _create_body(generator: random.Random) -> bytes:
 async def _append_payloads(
     session: Session, address: str, log: int, client_id: str, payloads: dict[int, bytes]
 ) -> bool:
-    """Sends one request, and returns whether all `payloads` were acknowledged."""
+    """Sends one request, removes expired `payloads`, and returns whether all were acknowledged."""
     if len(payloads) == 1:
         ((request_id, body),) = payloads.items()
         path = f"append?request_id={request_id}&"
@@ -76,19 +100,22 @@ async def _append_payloads(
         ).encode()
     path = f"/v1/topics/{session.topic}/{path}client_id={client_id}&log={log}"
     appends = [session.begin_append(log, create_entry(client_id, *row)) for row in payloads.items()]
-    rows = await asyncio.to_thread(_send_request, address, path, body)
+    rows = await asyncio.to_thread(_send_request, session.security, address, path, body)
     if len(rows) == len(appends):
         for append, payload, row in zip(appends, payloads.values(), rows):
             outcomes = {"acknowledged": ACKNOWLEDGED, "unknown": UNKNOWN}
             outcome = outcomes.get(row["status"]) or row["error"]
             session.finish_append(append, payload, outcome, row.get("offset", -1))
-    return all(append.outcome == ACKNOWLEDGED for append in appends)
+    for append in appends:
+        if append.outcome == EXPIRED:
+            del payloads[append.entry.request_id]
+    return all(append.outcome in (ACKNOWLEDGED, EXPIRED) for append in appends)
 
 
 async def _read_page(session: Session, address: str, log: int) -> None:
     start, offset = time.monotonic(), max(0, session.end_offsets[log] - 5)
     path = f"/v1/topics/{session.topic}/logs/{log}/entries?from={offset}&count=50"
-    for page in await asyncio.to_thread(_send_request, address, path, None):
+    for page in await asyncio.to_thread(_send_request, session.security, address, path, None):
         record_rows(session, log, address, offset, page.get("entries", []))
         if page.get("error") == "OFFSET_OUT_OF_RANGE":
             query = Query(log, address, start, time.monotonic(), "latest_at_most", offset - 1)
@@ -100,20 +127,20 @@ async def _read_page(session: Session, address: str, log: int) -> None:
 
 async def run_http_client(session: Session, generator: random.Random, log: int) -> None:
     client_id, request_ids = f"http-{log}", itertools.count()
+    submitted_ids: list[int] = []
+    session.history.orders.append(SubmissionOrder(log, client_id, submitted_ids))
     while not session.is_stopping:
         count = generator.choice([1, 10])
         payloads = {next(request_ids): _create_body(generator) for _ in range(count)}
         order = list(payloads)
         generator.shuffle(order)
         payloads = {request_id: payloads[request_id] for request_id in order}
-        for attempt_index in itertools.count():
+        submitted_ids += order
+        while True:
             await asyncio.sleep(0.1)
             address = generator.choice(session.http_addresses)
             if await _append_payloads(session, address, log, client_id, payloads):
                 break
-        # A node abandons an append at its timeout, which ends the promise of order.
-        if attempt_index == 0:
-            session.history.orders.append(SubmissionOrder(log, client_id, order))
         await _read_page(session, generator.choice(session.http_addresses), log)
 
 
@@ -124,5 +151,5 @@ async def run_http_follower(session: Session, generator: random.Random, log: int
         address = generator.choice(session.http_addresses)
         offset = generator.randint(0, session.end_offsets[log])
         path = f"/v1/topics/{session.topic}/logs/{log}/follow?from={offset}"
-        rows = await asyncio.to_thread(_read_stream, address, path)
+        rows = await asyncio.to_thread(_read_stream, session.security, address, path)
         record_rows(session, log, f"{address} follow", offset, rows)

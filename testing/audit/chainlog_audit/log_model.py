@@ -5,7 +5,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
-from .history import ACKNOWLEDGED, UNKNOWN, Entry, History
+from .history import ACKNOWLEDGED, UNKNOWN, Entry, Event, EventSequence, History
 
 RequestKey = tuple[str, int]
 
@@ -32,7 +32,11 @@ class LogModel:
         self.reads = [read for read in history.reads if read.log == log]
         self.queries = [query for query in history.queries if query.log == log]
         self.replicas = [replica for replica in history.replicas if replica.log == log]
-        self.trim_offset = history.trim_offsets.get(log, 0)
+        self.sequences = [sequence for sequence in history.sequences if sequence.log == log]
+        self.requested_trim_offset = self.trim_offset = history.trim_offsets.get(log, 0)
+        if log in history.retention_ages_s:
+            start_offsets = [query.value for query in self.queries if query.kind == "start"]
+            self.trim_offset = max([self.trim_offset, *start_offsets])
         # None if the final read failed, which is reported separately.
         self.final_end_offset = max((replica.end_offset for replica in self.replicas), default=None)
 
@@ -45,6 +49,10 @@ class LogModel:
         self.offsets: dict[RequestKey, int] = {
             entry[:2]: offset for offset, entry in self.entries.items()
         }
+        self.unobserved_count = sum(index not in self.entries for index in range(self.trim_offset))
+        self._payload_offsets: dict[tuple[str, int], list[int]] = defaultdict(list)
+        for offset, entry in self.entries.items():
+            self._payload_offsets[entry.client_id, entry.payload_digest].append(offset)
 
         # The start of the first attempt that was not refused.
         self.send_times: dict[Entry, float] = {}
@@ -52,6 +60,10 @@ class LogModel:
             if append.outcome in (ACKNOWLEDGED, UNKNOWN):
                 earliest = self.send_times.get(append.entry, append.start)
                 self.send_times[append.entry] = min(earliest, append.start)
+        for sequence in self.sequences:
+            for event in sequence.events:
+                for offset in self.find_event_offsets(sequence, event):
+                    self.send_times[self.entries[offset]] = event.start
 
         end_points = [(append.end, append.offset + 1) for append in self.acknowledged]
         end_points += [(read.end, read.first_offset + len(read.entries)) for read in self.reads]
@@ -66,6 +78,9 @@ class LogModel:
         times = sorted((key[1], ms) for key, ms in history.batch_times_ms.items() if key[0] == log)
         self._batch_offsets = [offset for offset, _ in times]
         self._highest_times_ms = list(itertools.accumulate((ms for _, ms in times), max))
+
+    def find_event_offsets(self, sequence: EventSequence, event: Event) -> list[int]:
+        return self._payload_offsets.get((sequence.client_id, event.payload_digest), [])
 
     def find_offset_by_time(self, time_ms: int) -> int | None:
         """Returns the offset of the first observed batch at or after `time_ms`."""

@@ -1,12 +1,17 @@
-"""The processes of a local cluster, and damage to their data directories."""
+"""The processes of a local cluster and of clients, and damage to data directories."""
 
 import asyncio
+import contextlib
+import os
 import random
 import shutil
 import signal
 import subprocess
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
+
+from .security import ClientSecurity
 
 LOCAL_CLUSTER_SIZE = 4
 
@@ -103,7 +108,12 @@ class LocalCluster:
     """Each process has three consecutive ports on loopback, the controllers first."""
 
     def __init__(
-        self, executable: Path, directory: Path, base_port: int, controller_count: int
+        self,
+        executable: Path,
+        directory: Path,
+        base_port: int,
+        controller_count: int,
+        common_options: list[str],
     ) -> None:
         ports = [base_port + 3 * index for index in range(controller_count + LOCAL_CLUSTER_SIZE)]
         peers = ",".join(
@@ -115,7 +125,7 @@ class LocalCluster:
                 executable,
                 directory / f"controller-{index}",
                 f"127.0.0.1:{port}",
-                ["--peers", peers],
+                ["--peers", peers, *common_options],
             )
             for index, port in enumerate(ports[:controller_count])
         ]
@@ -124,7 +134,7 @@ class LocalCluster:
             address = f"127.0.0.1:{port}"
             options = ["--controllers", ",".join(peer.address for peer in self.controllers)]
             options += ["--client-address", address, "--peer-address", f"127.0.0.1:{port + 1}"]
-            options += ["--http-address", f"127.0.0.1:{port + 2}"]
+            options += ["--http-address", f"127.0.0.1:{port + 2}", *common_options]
             self.nodes.append(
                 ServerProcess(executable, directory / f"node-{index}", address, options)
             )
@@ -133,6 +143,23 @@ class LocalCluster:
     def start_processes(self) -> None:
         for process in self.processes:
             process.start_process()
+
+
+@contextlib.asynccontextmanager
+async def start_client_process(
+    command: list[str], security: ClientSecurity, stderr: int
+) -> AsyncIterator[asyncio.subprocess.Process]:
+    """Kills the process at the end of the block, unless it has exited."""
+    pipe, environment = asyncio.subprocess.PIPE, os.environ | security.environment
+    process = await asyncio.create_subprocess_exec(
+        *command, stdin=pipe, stdout=pipe, stderr=stderr, env=environment, limit=1 << 20
+    )
+    try:
+        yield process
+    finally:
+        if process.returncode is None:
+            process.kill()
+        await process.wait()
 
 
 async def stop_processes(

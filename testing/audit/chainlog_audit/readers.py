@@ -123,7 +123,8 @@ async def follow_log(session: Session, generator: random.Random, log: int) -> No
     offset = 0
     while not session.is_stopping:
         await asyncio.sleep(0.05)
-        connection = Connection(generator.choice(session.addresses), session.history)
+        address = generator.choice(session.addresses)
+        connection = Connection(address, session.history, session.security)
         responses: asyncio.Queue[Response] = asyncio.Queue()
         log_id, start = session.routes[log].log_id, time.monotonic()
         body = struct.pack(">iqi", log_id, offset, generator.choice([1, 4096, MAX_READ_BYTES]))
@@ -145,7 +146,7 @@ async def follow_log(session: Session, generator: random.Random, log: int) -> No
         timer.cancel()
         connection.close_connection()
         if response.outcome == "OFFSET_TRIMMED":
-            offset = max(offset, session.history.trim_offsets.get(log, 0))
+            offset = max([offset, *(await _fetch_offset_range(session, log, address))[:1]])
 
 
 async def read_replicas(session: Session, log: int) -> None:

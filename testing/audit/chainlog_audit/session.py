@@ -7,17 +7,20 @@ from collections.abc import Coroutine
 from typing import Any
 
 from .connection import Connection
-from .history import ACKNOWLEDGED, Append, Entry, History, Violation
+from .history import ACKNOWLEDGED, Append, Entry, History, Query, Violation
+from .security import ClientSecurity
 from .wire import OK, RequestType, Response, Route, encode_append, encode_string
 
 JsonObject = dict[str, Any]
 LOG_COUNT = 4
-# Only this log is trimmed, so that the others can be compared from offset 0.
+CHECKPOINT_TOPIC = "checkpoints"
+# Without retention only this log is trimmed, so that the others can be compared from offset 0.
 TRIMMED_LOG = LOG_COUNT - 1
 
 
 class Session:
-    def __init__(self, addresses: list[str], topic: str) -> None:
+    def __init__(self, addresses: list[str], topic: str, security: ClientSecurity) -> None:
+        self.security = security
         self.addresses = addresses
         self.http_addresses: list[str] = []
         self.topic = topic
@@ -50,10 +53,14 @@ class Session:
     def record_failure(self, promise: str, message: str) -> None:
         self.history.failures.append(Violation(promise, message))
 
+    def record_trimmed_offset(self, log: int, node: str, offset: int) -> None:
+        self.history.queries.append(Query(log, node, 0, time.monotonic(), "start", offset + 1))
+
     def get_connection(self, address: str, owner: str = "") -> Connection:
         connection = self._connections.get((address, owner))
         if connection is None or connection.is_closed:
-            connection = self._connections[address, owner] = Connection(address, self.history)
+            connection = Connection(address, self.history, self.security)
+            self._connections[address, owner] = connection
         return connection
 
     def get_head(self, log: int) -> str | None:
@@ -123,24 +130,42 @@ class Session:
         answer = await self.send_admin_request(type="GetStatus", after_change_sequence=1 << 62)
         return answer.get("status") if answer else None
 
-    async def create_topic(self, node_count: int) -> None:
-        """Waits for `node_count` nodes, creates the topic and waits for its routes."""
+    async def create_topics(self, node_count: int) -> None:
+        """Waits for `node_count` nodes, creates the topics and waits for the routes."""
         while not (status := await self.fetch_status()) or len(status["nodes"]) < node_count:
             await asyncio.sleep(0.2)
         self.addresses = [node["address"] for node in status["nodes"]]
         self.http_addresses = [n["http_address"] for n in status["nodes"] if n["http_address"]]
         for address in self.addresses:
             self.start_task(self.poll_routes(address))
+        while not await self._create_topic(CHECKPOINT_TOPIC, 2):
+            await asyncio.sleep(0.2)
         while len(self.routes) < LOG_COUNT:
-            await self.send_admin_request(
-                type="CreateTopic",
-                topic=self.topic,
-                log_count=LOG_COUNT,
-                chain_length=3,
-                min_chain_length=2,
-                retention_bytes=0,
-                retention_ms=0,
+            await self._create_topic(self.topic, LOG_COUNT)
+            await asyncio.sleep(0.2)
+
+    async def _create_topic(self, topic: str, log_count: int) -> JsonObject | None:
+        return await self.send_admin_request(
+            type="CreateTopic",
+            topic=topic,
+            log_count=log_count,
+            chain_length=3,
+            min_chain_length=2,
+            retention_bytes=0,
+            retention_ms=0,
+        )
+
+    async def set_retention(self, age_s: float) -> None:
+        """Repeats the request until it is applied. An `age_s` of 0 turns retention off."""
+        if age_s:
+            self.history.retention_ages_s = dict.fromkeys(range(LOG_COUNT), age_s)
+        limits = {"retention_bytes": 0, "retention_ms": int(age_s * 1000)}
+        while True:
+            answer = await self.send_admin_request(
+                type="SetRetention", topic=self.topic, preview=False, **limits
             )
+            if answer and answer.get("applied"):
+                return
             await asyncio.sleep(0.2)
 
     async def trim_log(self) -> bool:
@@ -159,12 +184,14 @@ class Session:
         reasons: object = "no controller leader answers"
         while time.monotonic() < deadline:
             if status := await self.fetch_status():
-                logs = [log for log in status["logs"] if log["topic"] == self.topic]
+                topics = (self.topic, CHECKPOINT_TOPIC)
+                logs = [log for log in status["logs"] if log["topic"] in topics]
                 reasons = [
-                    (log["log"], log["state"], log["wait_reason"], log["resolution"])
+                    (log["topic"], log["log"], log["state"], log["wait_reason"], log["resolution"])
                     for log in logs
                     if log["state"] != "WHOLE"
                     or not self.is_stopping
+                    and log["topic"] == self.topic
                     and self.end_offsets[log["log"]] == initial_offsets[log["log"]]
                 ]
                 if logs and not reasons:

@@ -4,9 +4,11 @@ import asyncio
 import random
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import NamedTuple
 
-from .cli_client import run_cli_reader, run_cli_writer
+from .cli_client import CliWriter, run_cli_reader
 from .http_client import run_http_client, run_http_follower
+from .library_clients import LibraryClients
 from .readers import follow_log, read_replicas, send_queries
 from .session import LOG_COUNT, TRIMMED_LOG, Session
 from .writers import PipelinedWriter, generate_request_ids, repeat_appends, send_conflicting_appends
@@ -14,10 +16,17 @@ from .writers import PipelinedWriter, generate_request_ids, repeat_appends, send
 STARTUP_TIMEOUT_S = 90
 
 
-def _start_clients(
-    session: Session, seed: int, executable: Path | None
-) -> list[asyncio.Task[None]]:
-    seeds = random.Random(seed)
+class WorkloadOptions(NamedTuple):
+    """Without `executable`, neither the command line nor the client library is used."""
+
+    seed: int
+    executable: Path | None
+    output_directory: Path
+    retention_age_s: float
+
+
+def _start_clients(session: Session, options: WorkloadOptions) -> list[asyncio.Task[None]]:
+    seeds = random.Random(options.seed)
 
     def create_generator() -> random.Random:
         return random.Random(seeds.random())
@@ -28,35 +37,37 @@ def _start_clients(
     ]
     for log in range(LOG_COUNT):
         for index in range(2):
-            # After a trim, new ids below the highest trimmed one are refused as expired.
-            request_ids = generate_request_ids(
-                create_generator(), index == 1 and log != TRIMMED_LOG
-            )
+            request_ids = generate_request_ids(create_generator(), is_shuffled=index == 1)
             writer = PipelinedWriter(session, log, f"writer-{log}-{index}")
             clients.append(writer.run_client(create_generator(), request_ids))
         clients.append(follow_log(session, create_generator(), log))
-        if session.http_addresses and log != TRIMMED_LOG:
+        if session.http_addresses:
             clients.append(run_http_client(session, create_generator(), log))
             clients.append(run_http_follower(session, create_generator(), log))
-    if executable:
-        clients.append(run_cli_writer(session, create_generator(), executable, 0))
+    if executable := options.executable:
+        clients.append(CliWriter(session, create_generator(), executable, 0).run_client())
         clients.append(run_cli_reader(session, executable, 0))
+        library = LibraryClients(session, executable, options.output_directory)
+        clients.append(library.run_queue(create_generator()))
+        clients.append(library.run_checkpoints(create_generator()))
+        clients += (library.run_producer(create_generator(), TRIMMED_LOG) for _ in range(2))
     return [session.start_task(client) for client in clients]
 
 
 async def record_history(
     session: Session,
-    seed: int,
-    executable: Path | None,
+    options: WorkloadOptions,
     recovery_timeout_s: float,
     run_faults: Callable[[], Awaitable[None]],
 ) -> None:
     try:
-        await asyncio.wait_for(session.create_topic(len(session.addresses)), STARTUP_TIMEOUT_S)
+        await asyncio.wait_for(session.create_topics(len(session.addresses)), STARTUP_TIMEOUT_S)
     except TimeoutError:
         session.record_failure("recovery", f"no topic {STARTUP_TIMEOUT_S} s after the start")
         return
-    clients = _start_clients(session, seed, executable)
+    if options.retention_age_s:
+        await asyncio.wait_for(session.set_retention(options.retention_age_s), STARTUP_TIMEOUT_S)
+    clients = _start_clients(session, options)
     if await session.wait_until_whole(STARTUP_TIMEOUT_S, "the start"):
         print(f"recording topic {session.topic}", flush=True)
         await run_faults()
@@ -69,6 +80,8 @@ async def record_history(
     await session.wait_for_append_responses()
     try:
         async with asyncio.timeout(recovery_timeout_s):
+            if options.retention_age_s:
+                await session.set_retention(0)
             await asyncio.gather(*(read_replicas(session, log) for log in range(LOG_COUNT)))
     except TimeoutError:
         session.record_failure(

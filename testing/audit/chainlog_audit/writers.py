@@ -7,8 +7,8 @@ from collections import deque
 from collections.abc import Iterator
 
 from .connection import Connection
-from .history import ACKNOWLEDGED, Entry, SubmissionOrder, create_entry
-from .session import LOG_COUNT, TRIMMED_LOG, Session
+from .history import ACKNOWLEDGED, EXPIRED, Entry, SubmissionOrder, create_entry
+from .session import LOG_COUNT, Session
 from .wire import Response
 
 WINDOW_SIZE = 64
@@ -58,12 +58,12 @@ class PipelinedWriter:
 
     def _remove_acknowledged(self) -> None:
         while self._responses and self._responses[0].done():
-            if self._responses.popleft().result().outcome == ACKNOWLEDGED:
-                acknowledged = self._pending.popleft()
-                # On the trimmed log, a duplicate could be refused as expired.
-                if self._order.log != TRIMMED_LOG:
-                    self._last_acknowledged = acknowledged
+            outcome = self._responses.popleft().result().outcome
+            if outcome == ACKNOWLEDGED:
+                self._last_acknowledged = self._pending.popleft()
             else:
+                if outcome == EXPIRED:
+                    self._pending.popleft()
                 self._responses.clear()
 
     def _send_pending(self) -> None:
