@@ -9,7 +9,11 @@ from pathlib import Path
 from .history import ACKNOWLEDGED, EXPIRED, Append, SubmissionOrder, create_entry
 from .http_client import record_rows
 from .processes import start_client_process
-from .session import Session
+from .session import CHECKPOINT_TOPIC, Session
+
+MAX_UNFINISHED_LINES = 500
+# More than the obsolete entries at which a node compacts a checkpoint log.
+FILLER_SAVE_COUNT = 11_000
 
 
 def _start_command(
@@ -65,14 +69,15 @@ class CliWriter:
 
     async def _write_lines(self, stream: asyncio.StreamWriter, request_id: int) -> None:
         while not stream.is_closing():
-            for payload in self._payloads[request_id:]:
-                self._begin_attempt(request_id)
-                stream.write(payload + b"\n")
-                request_id += 1
+            for unsent_id in range(request_id, len(self._payloads)):
+                self._begin_attempt(unsent_id)
+            stream.write(b"".join(payload + b"\n" for payload in self._payloads[request_id:]))
+            request_id = len(self._payloads)
             if self._session.is_stopping:
                 stream.close()
                 return
-            for _ in range(self._generator.randrange(10)):
+            free_count = MAX_UNFINISHED_LINES - (request_id - self._finished_count)
+            for _ in range(min(self._generator.randrange(10), free_count)):
                 self._order.request_ids.append(len(self._payloads))
                 self._payloads.append(self._generator.randbytes(12).hex().encode())
             await asyncio.sleep(0.02)
@@ -88,6 +93,21 @@ class CliWriter:
         payload = self._payloads[request_id]
         self._session.finish_append(self._attempts[request_id], payload, outcome, offset)
         self._finished_count = max(self._finished_count, request_id + 1)
+
+
+async def trigger_compactions(session: Session, executable: Path) -> None:
+    """Appends many saves of one checkpoint every 20 s."""
+    client_id = f"filler:{session.topic}:0:{session.routes[0].log_id}"
+    command = [str(executable), "append", "--bootstrap", ",".join(session.addresses)]
+    command += ["--topic", CHECKPOINT_TOPIC, "--log", "1", "--client-id", client_id]
+    while not session.is_stopping:
+        status = await session.fetch_status()
+        # Only in a topic of two logs does every checkpoint belong to log 1.
+        if status and sum(log["topic"] == CHECKPOINT_TOPIC for log in status["logs"]) == 2:
+            errors = asyncio.subprocess.DEVNULL
+            async with start_client_process(command, session.security, errors) as process:
+                await process.communicate(b"0\n" * FILLER_SAVE_COUNT)
+        await session.sleep_until_stop(20)
 
 
 async def run_cli_reader(session: Session, executable: Path, log: int) -> None:

@@ -46,6 +46,11 @@ class Session:
         task.add_done_callback(finish_task)
         return task
 
+    async def sleep_until_stop(self, timeout_s: float) -> None:
+        deadline = time.monotonic() + timeout_s
+        while not self.is_stopping and time.monotonic() < deadline:
+            await asyncio.sleep(0.1)
+
     def cancel_tasks(self) -> None:
         for task in self._tasks:
             task.cancel()

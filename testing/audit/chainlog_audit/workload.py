@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from .cli_client import CliWriter, run_cli_reader
+from .cli_client import CliWriter, run_cli_reader, trigger_compactions
 from .http_client import run_http_client, run_http_follower
 from .library_clients import LibraryClients
 from .readers import follow_log, read_replicas, send_queries
@@ -23,6 +23,14 @@ class WorkloadOptions(NamedTuple):
     executable: Path | None
     output_directory: Path
     retention_age_s: float
+
+
+async def _maintain_retention(session: Session, age_s: float) -> None:
+    """An outage of the controllers suspends retention. The final read needs a fixed start."""
+    while not session.is_stopping:
+        await session.set_retention(age_s)
+        await session.sleep_until_stop(10)
+    await session.set_retention(0)
 
 
 def _start_clients(session: Session, options: WorkloadOptions) -> list[asyncio.Task[None]]:
@@ -44,9 +52,12 @@ def _start_clients(session: Session, options: WorkloadOptions) -> list[asyncio.T
         if session.http_addresses:
             clients.append(run_http_client(session, create_generator(), log))
             clients.append(run_http_follower(session, create_generator(), log))
+    if options.retention_age_s:
+        clients.append(_maintain_retention(session, options.retention_age_s))
     if executable := options.executable:
         clients.append(CliWriter(session, create_generator(), executable, 0).run_client())
         clients.append(run_cli_reader(session, executable, 0))
+        clients.append(trigger_compactions(session, executable))
         library = LibraryClients(session, executable, options.output_directory)
         clients.append(library.run_queue(create_generator()))
         clients.append(library.run_checkpoints(create_generator()))
@@ -65,8 +76,6 @@ async def record_history(
     except TimeoutError:
         session.record_failure("recovery", f"no topic {STARTUP_TIMEOUT_S} s after the start")
         return
-    if options.retention_age_s:
-        await asyncio.wait_for(session.set_retention(options.retention_age_s), STARTUP_TIMEOUT_S)
     clients = _start_clients(session, options)
     if await session.wait_until_whole(STARTUP_TIMEOUT_S, "the start"):
         print(f"recording topic {session.topic}", flush=True)
@@ -80,8 +89,6 @@ async def record_history(
     await session.wait_for_append_responses()
     try:
         async with asyncio.timeout(recovery_timeout_s):
-            if options.retention_age_s:
-                await session.set_retention(0)
             await asyncio.gather(*(read_replicas(session, log) for log in range(LOG_COUNT)))
     except TimeoutError:
         session.record_failure(

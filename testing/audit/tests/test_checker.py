@@ -113,6 +113,18 @@ class CheckerTest(unittest.TestCase):
         self.history.appends.append(Append(0, OTHER, 5, "a", 6, "REQUEST_EXPIRED"))
         self.assert_violated("P2")
 
+    def test_detects_expiry_of_an_unused_id_below_a_trimmed_one(self) -> None:
+        self.history.trim_offsets[0] = 2
+        self.history.appends.append(Append(0, OTHER, 5, "a", 6, "REQUEST_EXPIRED"))
+        self.assert_violated("P2")
+
+    def test_detects_retention_of_too_short_an_age(self) -> None:
+        self.history.retention_ages_s[0] = 10
+        self.set_query(11, 12, "start", 1)
+        self.assert_violated()
+        self.set_query(11, 12, "start", 2)
+        self.assert_violated("P1")
+
     def test_detects_readers_that_disagree(self) -> None:
         self.history.reads.insert(0, Read(0, "b", 5, 1, 1, [OTHER]))
         self.assert_violated("P3")
