@@ -21,6 +21,7 @@ final class Query<T extends Response> extends Activity {
   private static final long HEDGE_MAX_NANOS = 2_000_000_000;
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
+  private static final int MAX_FAILED_ADDRESS_COUNT = 3;
 
   /** Where the first attempt goes. */
   enum Preference {
@@ -52,6 +53,11 @@ final class Query<T extends Response> extends Activity {
   private final List<NodeSession> connectingSessions = new ArrayList<>(1);
 
   private @Nullable ChainlogException lastFailure;
+  private @Nullable ChainlogException authenticationFailure;
+
+  /** The addresses without a connection since the first {@code authenticationFailure}. */
+  private final List<String> failedAddresses = new ArrayList<>(0);
+
   private long nextAttemptNanos;
   private long routeEpoch;
   private int addressIndex;
@@ -190,12 +196,30 @@ final class Query<T extends Response> extends Activity {
         var attempt = new Attempt(session, nowNanos);
         attempts.add(attempt);
         session.sendRequest(createRequest.apply(attempt.correlationId));
-      } else if (failure != null && session.getFatalFailure() != null) {
-        failQuery(failure);
       } else if (failure != null) {
-        scheduleRetry(failure, nowNanos);
+        handleConnectFailure(session, failure, nowNanos);
       }
     }
+  }
+
+  /** One node's certificate or credential keys may be wrong, so others are asked first. */
+  private void handleConnectFailure(NodeSession session, ChainlogException failure, long nowNanos) {
+    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
+      authenticationFailure = failure;
+    } else if (!failure.getErrorCode().isRetryable()) {
+      failQuery(failure);
+      return;
+    }
+    if (authenticationFailure != null) {
+      if (!failedAddresses.contains(session.getAddress())) {
+        failedAddresses.add(session.getAddress());
+      }
+      if (failedAddresses.size() >= Math.min(MAX_FAILED_ADDRESS_COUNT, target.addresses().get().size())) {
+        failQuery(authenticationFailure);
+        return;
+      }
+    }
+    scheduleRetry(failure, nowNanos);
   }
 
   private void scheduleRetry(ChainlogException failure, long nowNanos) {

@@ -43,6 +43,9 @@ public final class SimulatedNetwork implements Connector {
   /** Traffic of these addresses is lost without any error. */
   public final Set<String> silentAddresses = new HashSet<>();
 
+  /** The client rejects the certificates of these addresses. */
+  public final Set<String> untrustedAddresses = new HashSet<>();
+
   private final Set<String> crashedAddresses = new HashSet<>();
   private final List<Link> links = new ArrayList<>();
   private long uplinkFreeNanos = scheduler.getMonotonicNanos();
@@ -112,6 +115,8 @@ public final class SimulatedNetwork implements Connector {
     links.add(link);
     if (crashedAddresses.contains(address)) {
       link.resetLink();
+    } else if (untrustedAddresses.contains(address)) {
+      link.failLink(new ChainlogException(ErrorCode.UNAUTHENTICATED, "untrusted certificate"));
     }
     link.deliver(oneWayNanos, listener::handleConnect);
     return link;
@@ -154,9 +159,12 @@ public final class SimulatedNetwork implements Connector {
     }
 
     void resetLink() {
+      failLink(new ChainlogException(ErrorCode.UNAVAILABLE, "connection reset"));
+    }
+
+    void failLink(ChainlogException cause) {
       isReset = true;
       cluster.handleClose(peer);
-      var cause = new ChainlogException(ErrorCode.UNAVAILABLE, "connection reset");
       scheduler.schedule(oneWayNanos, () -> listener.handleClose(cause));
     }
 
