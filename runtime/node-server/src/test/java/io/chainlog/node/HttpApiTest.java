@@ -124,6 +124,24 @@ class HttpApiTest {
   }
 
   @Test
+  void givesBatchTheStatusOfTheLineThatEndedTheOthers() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    assertThat(http.sendPost(APPEND + 1, "first")).startsWith("200");
+    String line = "{\"request_id\":%d,\"log\":0,\"payload\":\"%s\"%s}\n";
+    String successor = line.formatted(3, "valid", "");
+    String header = "{\"name\":\"a\",\"value\":\"" + "x".repeat(40_000) + "\"}";
+    String oversizedHeaders = ",\"headers\":[" + header + "," + header + "]";
+
+    assertThat(http.sendPost(BATCH, line.formatted(1, "changed", "") + successor))
+        .startsWith("409")
+        .containsSubsequence("REQUEST_ID_REUSED", "\n", "PREDECESSOR_MISSING", "\"retryable\":true");
+    assertThat(http.sendPost(BATCH, line.formatted(2, "", oversizedHeaders) + successor))
+        .startsWith("413")
+        .containsSubsequence("PAYLOAD_TOO_LARGE", "\n", "PREDECESSOR_MISSING", "\"retryable\":true");
+    assertThat(http.sendGet(LOG + "latest")).contains("\"latest_offset\":1");
+  }
+
+  @Test
   void followsLogThroughSlowReader() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a", "b");
     Iterator<String> lines = followLog();

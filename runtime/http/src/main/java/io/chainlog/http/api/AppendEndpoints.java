@@ -98,7 +98,7 @@ public final class AppendEndpoints {
       if (code != null) {
         refusal =
             new ChainlogException(
-                code,
+                code.isRetryable() ? code : ErrorCode.PREDECESSOR_MISSING,
                 "request_id=%d, earlier in the batch, was refused: %s"
                     .formatted(entry.requestId(), result.join().message()));
       }
@@ -113,12 +113,21 @@ public final class AppendEndpoints {
     for (AppendResult result : results) {
       Json.writeLine(content, json -> writeResult(json, clientId, result));
     }
+    // Lines that an earlier one has ended must not make a permanent refusal look temporary.
     HttpResponseStatus status =
         results.stream()
+            .filter(result -> !result.isAcknowledged())
+            .max(
+                Comparator.comparing(AppendEndpoints::hasOwnFailure)
+                    .thenComparing(AppendEndpoints::toHttpStatus))
             .map(AppendEndpoints::toHttpStatus)
-            .max(Comparator.naturalOrder())
             .orElse(HttpResponseStatus.OK);
     exchange.sendResponse(Exchange.createResponse(status, Exchange.JSON_LINES_TYPE, content));
+  }
+
+  private static boolean hasOwnFailure(AppendResult result) {
+    return result.status() == AppendResult.Status.UNKNOWN
+        || result.errorCode() != ErrorCode.PREDECESSOR_MISSING;
   }
 
   private ChainlogClient authorizeClient(Exchange exchange) {
