@@ -24,21 +24,62 @@ public final class DroppedAppends {
 
   static final int MAX_STREAM_COUNT = 100_000;
 
-  private record Key(Stage stage, int logId, String clientId) {}
+  /** What a connection may use whatever the others do: the streams of an ordinary device. */
+  private static final int GUARANTEED_BYTES = 2048;
 
-  private final Set<Key> keys = new HashSet<>();
+  private static final int KEY_OVERHEAD_BYTES = 112;
 
-  /** Past the limit every stream counts as broken, and has one append in flight at a time. */
-  private boolean overflowed;
+  /** The memory that the dropped streams of many connections share. Confined to the core thread. */
+  public static final class Budget {
+    private long freeBytes;
+
+    public Budget(long limitBytes) {
+      freeBytes = limitBytes;
+    }
+  }
+
+  private record Key(Stage stage, int logId, String clientId) {
+    int estimateBytes() {
+      return KEY_OVERHEAD_BYTES + Character.BYTES * clientId.length();
+    }
+  }
+
+  private Budget budget;
+  private Set<Key> keys = new HashSet<>();
+  private long byteCount;
+
+  /** Past a limit every stream counts as broken, and has one append in flight at a time. */
+  private volatile boolean overflowed;
+
+  public DroppedAppends() {
+    this(new Budget(Long.MAX_VALUE));
+  }
+
+  public DroppedAppends(Budget budget) {
+    this.budget = budget;
+  }
+
+  /** Returns whether the client can pipeline again only on a new connection. Safe on any thread. */
+  public boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  /** Returns a closed connection's share. Its held appends still need the streams. */
+  public void releaseBudget() {
+    addBytes(-byteCount);
+    budget = new Budget(Integer.MAX_VALUE);
+  }
 
   /** Called only by {@link AppendRefusals}. */
   void recordDrop(Stage stage, int logId, String clientId) {
-    if (keys.size() >= MAX_STREAM_COUNT) {
+    if (keys.size() >= MAX_STREAM_COUNT || (byteCount > GUARANTEED_BYTES && budget.freeBytes < 0)) {
       overflowed = true;
-      keys.clear();
+      keys = new HashSet<>();
+      addBytes(-byteCount);
     }
-    if (!overflowed) {
-      keys.add(new Key(stage, logId, clientId));
+    var key = new Key(stage, logId, clientId);
+    if (!overflowed && keys.add(key)) {
+      addBytes(key.estimateBytes());
     }
   }
 
@@ -52,9 +93,14 @@ public final class DroppedAppends {
       return linked && overflowed;
     }
     var key = new Key(stage, append.getLogId(), append.getClientId());
-    if (!linked) {
-      keys.remove(key);
+    if (!linked && keys.remove(key)) {
+      addBytes(-key.estimateBytes());
     }
     return keys.contains(key);
+  }
+
+  private void addBytes(long byteCountChange) {
+    byteCount += byteCountChange;
+    budget.freeBytes -= byteCountChange;
   }
 }

@@ -68,6 +68,28 @@ class AppendRefusalsTest {
     assertThat(checkLinkedAppend(LOG_ID, "truck")).isTrue();
   }
 
+  @Test
+  void boundsTheStreamsOfAllConnectionsAndSparesSmallOnes() {
+    var budget = new DroppedAppends.Budget(100_000);
+    DroppedAppends first = dropStreams(budget, 800);
+
+    assertThat(first.hasOverflowed()).isFalse();
+    assertThat(dropStreams(budget, 800).hasOverflowed()).isTrue();
+    for (int index = 0; index < 20; index++) {
+      assertThat(dropStreams(budget, 4).hasOverflowed()).isFalse();
+    }
+    first.releaseBudget();
+    assertThat(dropStreams(budget, 700).hasOverflowed()).isFalse();
+  }
+
+  private static DroppedAppends dropStreams(DroppedAppends.Budget budget, int streamCount) {
+    var drops = new DroppedAppends(budget);
+    for (int logId = 0; logId < streamCount; logId++) {
+      drops.recordDrop(Stage.ARRIVAL, logId, "truck");
+    }
+    return drops;
+  }
+
   private void refuseAppend(int logId, ErrorCode code) {
     AppendRefusals.refuseAppend(
         connection, createAppend(logId, "truck", 0), Stage.ARRIVAL, code, "cause", null);

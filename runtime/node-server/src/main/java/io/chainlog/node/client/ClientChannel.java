@@ -33,7 +33,7 @@ final class ClientChannel implements ClientConnection {
   private final ClientLoop loop;
   private final ClientSession session;
   private final AppendLoad appendLoad = new AppendLoad();
-  private final DroppedAppends droppedAppends = new DroppedAppends();
+  private final DroppedAppends droppedAppends;
 
   /** The bytes of batches that the core has sent and the client loop has not encoded yet. */
   private final AtomicLong transitBytes = new AtomicLong();
@@ -50,6 +50,7 @@ final class ClientChannel implements ClientConnection {
     this.channel = channel;
     this.loop = loop;
     this.session = session;
+    this.droppedAppends = new DroppedAppends(loop.getDropBudget());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.chainlog.node.client;
 
+import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.replication.DroppedAppends;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.Request;
@@ -26,6 +28,9 @@ final class ClientLoop {
 
   private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Each loop's dropped streams take this fraction, out of the heap's part for connections. */
+  private static final int DROP_BUDGET_HEAP_DIVISOR = 128;
+
   private final NodeLoop coreLoop;
   private final NodeLoop loop;
   private final RequestDispatcher dispatcher;
@@ -50,6 +55,8 @@ final class ClientLoop {
   private boolean hasPollTime;
 
   // Confined to the core loop.
+  private final DroppedAppends.Budget dropBudget =
+      new DroppedAppends.Budget(MemoryBudget.getProcessBudget().maxHeapBytes() / DROP_BUDGET_HEAP_DIVISOR);
   private @Nullable ResponseChunk coreResponses;
 
   ClientLoop(
@@ -95,6 +102,10 @@ final class ClientLoop {
       loop.execute(responseEncoder);
       loop.unparkThread();
     }
+  }
+
+  DroppedAppends.Budget getDropBudget() {
+    return dropBudget;
   }
 
   EventLoop getEventLoop() {

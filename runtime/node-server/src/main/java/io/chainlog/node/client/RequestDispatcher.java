@@ -112,6 +112,7 @@ final class RequestDispatcher {
 
   void dispatchClose(ClientChannel client) {
     core.handleClientClose(client);
+    client.getDroppedAppends().releaseBudget();
   }
 
   /** Such a connection closes at its next check, and its log ids may belong to another topic. */

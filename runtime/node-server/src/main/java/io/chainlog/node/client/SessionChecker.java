@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Closes the connections of one loop whose credential or log ids are no longer valid. */
+/** Closes the connections of one loop whose credential, log ids or stream states are no longer valid. */
 final class SessionChecker {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -64,6 +64,11 @@ final class SessionChecker {
     ClientSession session = client.getSession();
     if (session.topicGeneration() != runtime.topicGeneration().get()) {
       client.refuseConnection(ErrorCode.UNAVAILABLE, session.formatGenerationChange());
+      return;
+    }
+    if (client.getDroppedAppends().hasOverflowed()) {
+      client.refuseConnection(
+          ErrorCode.OVERLOADED, "too many client ids of this connection have refused appends");
       return;
     }
     SecurityContext security = runtime.sockets().getSecurity();
