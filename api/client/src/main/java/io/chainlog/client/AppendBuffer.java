@@ -3,10 +3,13 @@ package io.chainlog.client;
 import io.chainlog.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of one client's unfinished appends, from any thread.
@@ -26,10 +29,52 @@ final class AppendBuffer {
     final ArrayDeque<Thread> waiters = new ArrayDeque<>(0);
   }
 
+  /** One append's space. It receives the append's result and passes it to the application. */
+  final class Reservation implements Consumer<AppendResult> {
+    private final LogName log;
+    private final int byteCount;
+    private final long requestId;
+    private final Consumer<AppendResult> callback;
+
+    // Guarded by the buffer.
+    private @Nullable Reservation previous;
+    private @Nullable Reservation next;
+    private boolean isDetached;
+
+    private Reservation(
+        LogName log, int byteCount, long requestId, Consumer<AppendResult> callback) {
+      this.log = log;
+      this.byteCount = byteCount;
+      this.requestId = requestId;
+      this.callback = callback;
+    }
+
+    @Override
+    public void accept(AppendResult result) {
+      if (releaseBytes(this)) {
+        callback.accept(result);
+      }
+    }
+
+    /** Runs the callback of a reservation from {@link AppendBuffer#detachCallbacks}. */
+    void reportUnknownOutcome(ChainlogException cause) {
+      callback.accept(
+          new AppendResult(
+              AppendResult.Status.UNKNOWN,
+              log.index(),
+              requestId,
+              -1,
+              0,
+              cause.getErrorCode(),
+              cause.getMessage()));
+    }
+  }
+
   private final ClientOptions options;
   private final Map<LogName, Account> accounts = new HashMap<>();
   private long usedBytes;
   private int waiterCount;
+  private @Nullable Reservation newest;
 
   /** Operations that will append later, such as the save of a checkpoint. */
   private int operationCount;
@@ -39,12 +84,16 @@ final class AppendBuffer {
   }
 
   /**
-   * Returns the reserved byte count. An append larger than a log's share takes all of it.
+   * Reserves space. An append larger than a log's share takes all of it.
    *
    * @throws ChainlogException if there is no space
    */
-  synchronized int reserveBytes(LogName log, int payloadBytes, boolean mayBlock) {
-
+  synchronized Reservation reserveBytes(
+      LogName log,
+      int payloadBytes,
+      boolean mayBlock,
+      long requestId,
+      Consumer<AppendResult> callback) {
     int byteCount = Math.min(payloadBytes + OVERHEAD_BYTES, options.getBufferBytes());
     Account account = accounts.computeIfAbsent(log, key -> new Account());
     try {
@@ -60,7 +109,13 @@ final class AppendBuffer {
       }
       account.usedBytes += byteCount;
       usedBytes += byteCount;
-      return byteCount;
+      var reservation = new Reservation(log, byteCount, requestId, callback);
+      reservation.previous = newest;
+      if (newest != null) {
+        newest.next = reservation;
+      }
+      newest = reservation;
+      return reservation;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ChainlogException(
@@ -70,14 +125,38 @@ final class AppendBuffer {
     }
   }
 
-  synchronized void releaseBytes(LogName log, int byteCount) {
-    Account account = Objects.requireNonNull(accounts.get(log));
-    account.usedBytes -= byteCount;
-    usedBytes -= byteCount;
-    removeIfUnused(log, account);
+  /** Returns the unfinished appends in order. The caller alone must run their callbacks. */
+  synchronized List<Reservation> detachCallbacks() {
+    var detached = new ArrayDeque<Reservation>();
+    for (Reservation reservation = newest;
+        reservation != null && !reservation.isDetached;
+        reservation = reservation.previous) {
+      reservation.isDetached = true;
+      detached.addFirst(reservation);
+    }
+    return List.copyOf(detached);
+  }
+
+  /** Returns whether the callback of {@code reservation} is still due. */
+  private synchronized boolean releaseBytes(Reservation reservation) {
+    if (reservation.previous != null) {
+      reservation.previous.next = reservation.next;
+    }
+    if (reservation.next == null) {
+      newest = reservation.previous;
+    } else {
+      reservation.next.previous = reservation.previous;
+    }
+    reservation.previous = null;
+    reservation.next = null;
+    Account account = Objects.requireNonNull(accounts.get(reservation.log));
+    account.usedBytes -= reservation.byteCount;
+    usedBytes -= reservation.byteCount;
+    removeIfUnused(reservation.log, account);
     if (waiterCount > 0) {
       notifyAll();
     }
+    return !reservation.isDetached;
   }
 
   synchronized void addOperations(int count) {

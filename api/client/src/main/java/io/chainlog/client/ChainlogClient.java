@@ -314,24 +314,18 @@ public final class ChainlogClient implements AutoCloseable {
     // Before the wait for space, which a failure of earlier appends ends.
     StreamFailure lastSeenFailure = core.getLastSeenFailure(isOnLoop);
     LogName log = core.findLog(destination);
-    AppendBuffer buffer = handle.buffer();
     byte[] entry;
-    int reservedBytes;
+    Consumer<AppendResult> completion;
     try {
       entry = newEntry.encodeEntry(clientIdBytes);
       boolean mayBlock = !isOnLoop && !handle.runtime().isEventLoopThread();
-      reservedBytes =
-          buffer.reserveBytes(log, entry.length - EntryFormat.getPayloadIndex(entry, 0), mayBlock);
+      int payloadBytes = entry.length - EntryFormat.getPayloadIndex(entry, 0);
+      completion = handle.buffer().reserveBytes(log, payloadBytes, mayBlock, requestId, callback);
     } catch (ChainlogException e) {
       callback.accept(AppendResult.createRefusal(requestId, e));
       return;
     }
 
-    Consumer<AppendResult> completion =
-        result -> {
-          buffer.releaseBytes(log, reservedBytes);
-          callback.accept(result);
-        };
     var submission =
         new AppendSubmission(clientId, destination, entry, completion, future, lastSeenFailure);
     if (!handle.submitCall(() -> core.submitAppend(submission))) {

@@ -1,6 +1,7 @@
 package io.chainlog.client;
 
 import io.chainlog.client.core.ClientCore;
+import io.chainlog.client.netty.EventLoopScheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -11,11 +12,17 @@ import java.util.function.Function;
 record ClientHandle(
     ClientRuntime runtime,
     EventLoop loop,
+    EventLoopWatchdog watchdog,
     ClientCore core,
     AppendBuffer buffer,
     AtomicInteger queuedCallCount) {
-  ClientHandle(ClientRuntime runtime, EventLoop loop, ClientCore core, AppendBuffer buffer) {
-    this(runtime, loop, core, buffer, new AtomicInteger());
+  ClientHandle(
+      ClientRuntime runtime,
+      EventLoop loop,
+      EventLoopWatchdog watchdog,
+      ClientCore core,
+      AppendBuffer buffer) {
+    this(runtime, loop, watchdog, core, buffer, new AtomicInteger());
   }
 
   /**
@@ -58,10 +65,13 @@ record ClientHandle(
     if (!submitCall(() -> start.complete(core))) {
       start.completeExceptionally(ClientCore.createClosedFailure());
     }
+    watchdog.watchQuery(result);
     return result;
   }
 
   void close() {
     submitCall(core::close);
+    // After the present callback, which may still wait for the appends that the close ends.
+    new EventLoopScheduler(loop).schedule(0, () -> watchdog.getBuffers().remove(buffer));
   }
 }

@@ -11,7 +11,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,7 +30,7 @@ public final class ClientRuntime implements AutoCloseable {
   private final List<ClientGroup> groups = new ArrayList<>();
   private final Map<ClientGroup, EventLoop> isolatedGroups = new ConcurrentHashMap<>();
   private final AtomicInteger createdClientCount = new AtomicInteger();
-  private final Set<AppendBuffer> openBuffers = ConcurrentHashMap.newKeySet();
+  private final List<EventLoopWatchdog> watchdogs = new ArrayList<>();
 
   private @Nullable ChainlogClient sharedClient;
 
@@ -46,7 +45,9 @@ public final class ClientRuntime implements AutoCloseable {
           groups.isEmpty()
               ? new ClientGroup(environment, options)
               : groups.get(0).createSibling(environment));
+      watchdogs.add(new EventLoopWatchdog(loop, options));
     }
+    watchdogs.forEach(EventLoopWatchdog::startChecks);
   }
 
   /**
@@ -103,11 +104,12 @@ public final class ClientRuntime implements AutoCloseable {
         new ClientHandle(
             this,
             getEventLoop(loopIndex),
+            watchdogs.get(loopIndex),
             group.createClient(clientId, credential),
             new AppendBuffer(options));
-    Runnable closeAction = ownsRuntime ? this::closeImmediately : () -> closeClient(handle);
+    Runnable closeAction = ownsRuntime ? this::closeImmediately : handle::close;
     var client = new ChainlogClient(handle, clientId, closeAction);
-    openBuffers.add(handle.buffer());
+    handle.watchdog().getBuffers().add(handle.buffer());
     return client;
   }
 
@@ -142,7 +144,7 @@ public final class ClientRuntime implements AutoCloseable {
   @Override
   public void close() {
     if (!isEventLoopThread()) {
-      openBuffers.forEach(AppendBuffer::waitUntilEmpty);
+      watchdogs.forEach(watchdog -> watchdog.getBuffers().forEach(AppendBuffer::waitUntilEmpty));
     }
     closeImmediately();
   }
@@ -168,11 +170,6 @@ public final class ClientRuntime implements AutoCloseable {
 
   private int allocateLoopIndex() {
     return Math.floorMod(createdClientCount.getAndIncrement(), groups.size());
-  }
-
-  private void closeClient(ClientHandle handle) {
-    openBuffers.remove(handle.buffer());
-    handle.close();
   }
 
   /** Whoever sees a credential can use it, so none is sent without TLS. */

@@ -134,10 +134,12 @@ class HttpApiTest {
 
     assertThat(http.sendPost(BATCH, line.formatted(1, "changed", "") + successor))
         .startsWith("409")
-        .containsSubsequence("REQUEST_ID_REUSED", "\n", "PREDECESSOR_MISSING", "\"retryable\":true");
+        .containsSubsequence(
+            "REQUEST_ID_REUSED", "\n", "PREDECESSOR_MISSING", "\"retryable\":true");
     assertThat(http.sendPost(BATCH, line.formatted(2, "", oversizedHeaders) + successor))
         .startsWith("413")
-        .containsSubsequence("PAYLOAD_TOO_LARGE", "\n", "PREDECESSOR_MISSING", "\"retryable\":true");
+        .containsSubsequence(
+            "PAYLOAD_TOO_LARGE", "\n", "PREDECESSOR_MISSING", "\"retryable\":true");
     assertThat(http.sendGet(LOG + "latest")).contains("\"latest_offset\":1");
   }
 

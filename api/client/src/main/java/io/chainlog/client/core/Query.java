@@ -214,7 +214,8 @@ final class Query<T extends Response> extends Activity {
       if (!failedAddresses.contains(session.getAddress())) {
         failedAddresses.add(session.getAddress());
       }
-      if (failedAddresses.size() >= Math.min(MAX_FAILED_ADDRESS_COUNT, target.addresses().get().size())) {
+      if (failedAddresses.size()
+          >= Math.min(MAX_FAILED_ADDRESS_COUNT, target.addresses().get().size())) {
         failQuery(authenticationFailure);
         return;
       }

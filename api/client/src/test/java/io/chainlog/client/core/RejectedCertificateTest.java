@@ -34,8 +34,7 @@ class RejectedCertificateTest {
   void startsFromAnotherBootstrapAddress() throws Exception {
     network.untrustedAddresses.add(MIDDLE);
     for (int seed = 0; seed < 20; seed++) {
-      ClientCore client =
-          network.createGroup(createTlsOptions(), seed).createClient("truck", "");
+      ClientCore client = network.createGroup(createTlsOptions(), seed).createClient("truck", "");
 
       assertThat(network.awaitResult(client.getOffsetRange(LOG)).latestOffset()).isZero();
     }
@@ -51,7 +50,12 @@ class RejectedCertificateTest {
   }
 
   private static ClientOptions.Builder createTlsOptions() throws Exception {
-    var authority = new CertificateBuilder().subject("CN=authority").setIsCertificateAuthority(true).buildSelfSigned();
-    return ClientOptions.builder(ALL_NODES).setTrustedAuthorities(List.of(authority.getCertificate()));
+    var authority =
+        new CertificateBuilder()
+            .subject("CN=authority")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    return ClientOptions.builder(ALL_NODES)
+        .setTrustedAuthorities(List.of(authority.getCertificate()));
   }
 }

@@ -1,12 +1,12 @@
 package io.chainlog.node.client;
 
 import io.chainlog.cluster.memory.MemoryBudget;
-import io.chainlog.replication.DroppedAppends;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
+import io.chainlog.replication.DroppedAppends;
 import io.chainlog.transport.InputBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -56,7 +56,8 @@ final class ClientLoop {
 
   // Confined to the core loop.
   private final DroppedAppends.Budget dropBudget =
-      new DroppedAppends.Budget(MemoryBudget.getProcessBudget().maxHeapBytes() / DROP_BUDGET_HEAP_DIVISOR);
+      new DroppedAppends.Budget(
+          MemoryBudget.getProcessBudget().maxHeapBytes() / DROP_BUDGET_HEAP_DIVISOR);
   private @Nullable ResponseChunk coreResponses;
 
   ClientLoop(

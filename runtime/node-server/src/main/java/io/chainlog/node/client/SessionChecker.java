@@ -10,7 +10,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Closes the connections of one loop whose credential, log ids or stream states are no longer valid. */
+/**
+ * Closes the connections of one loop whose credential, log ids or stream states are no longer
+ * valid.
+ */
 final class SessionChecker {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
