@@ -312,7 +312,7 @@ public final class ChainlogClient implements AutoCloseable {
     boolean isOnLoop = handle.loop().inEventLoop();
     ClientCore core = handle.core();
     // Before the wait for space, which a failure of earlier appends ends.
-    StreamFailure lastSeenFailure = core.getLastSeenFailure(isOnLoop);
+    StreamFailure lastSeenFailure = handle.findLastSeenFailure(isOnLoop);
     LogName log = core.findLog(destination);
     byte[] entry;
     Consumer<AppendResult> completion;

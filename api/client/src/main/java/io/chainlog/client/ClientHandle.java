@@ -1,11 +1,13 @@
 package io.chainlog.client;
 
 import io.chainlog.client.core.ClientCore;
+import io.chainlog.client.core.StreamFailure;
 import io.chainlog.client.netty.EventLoopScheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Passes calls from any thread to a {@link ClientCore} on its event loop. */
@@ -16,6 +18,10 @@ record ClientHandle(
     ClientCore core,
     AppendBuffer buffer,
     AtomicInteger queuedCallCount) {
+  private static final long CALLBACK_POLL_NANOS = 100_000;
+  private static final int MAX_POLL_COUNT = 50_000;
+  private static final int MAX_BLOCKED_POLL_COUNT = 20;
+
   ClientHandle(
       ClientRuntime runtime,
       EventLoop loop,
@@ -57,6 +63,28 @@ record ClientHandle(
     } else {
       submitCall(task);
     }
+  }
+
+  /**
+   * Returns the last failure that the calling thread could have seen. A running callback may
+   * already have told this thread of its failure. Refusing only the appends that precede its return
+   * would let the later ones pass them (P7), so the thread waits for it. A callback that is blocked
+   * is taken to wait for a lock of this thread, which then cannot have seen the failure.
+   */
+  StreamFailure findLastSeenFailure(boolean isOnLoop) {
+    StreamFailure seen = core.getLastSeenFailure(isOnLoop);
+    for (int pollCount = 0;
+        seen.hasNextCallbackStarted()
+            && pollCount < MAX_POLL_COUNT;
+        pollCount++) {
+      // The count belongs to the failure, so that only the first of many appends waits.
+      if (watchdog.isLoopBlocked() && seen.recordBlockedCallback() > MAX_BLOCKED_POLL_COUNT) {
+        return core.getLastSeenFailure(isOnLoop);
+      }
+      LockSupport.parkNanos(CALLBACK_POLL_NANOS);
+      seen = core.getLastSeenFailure(isOnLoop);
+    }
+    return seen;
   }
 
   <T> CompletableFuture<T> callCore(Function<ClientCore, CompletableFuture<T>> operation) {

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ final class EventLoopWatchdog {
   private final Set<AppendBuffer> buffers = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> queries = ConcurrentHashMap.newKeySet();
 
+  private volatile @Nullable Thread startedThread;
   private volatile boolean isProbePending;
 
   // Confined to the checks, which never overlap.
@@ -48,7 +50,17 @@ final class EventLoopWatchdog {
 
   /** Checks the loop until it shuts down. */
   void startChecks() {
-    scheduler.schedule(0, () -> scheduleCheck(Thread.currentThread()));
+    scheduler.schedule(0, () -> {
+  startedThread = Thread.currentThread();
+  scheduleCheck(Thread.currentThread());
+});
+  }
+
+  /** Returns whether the loop's thread waits for a lock or a condition at this instant. */
+  boolean isLoopBlocked() {
+    Thread loopThread = startedThread;
+    // An idle loop waits in a system call, and so counts as runnable like a busy one.
+    return loopThread != null && loopThread.getState() != Thread.State.RUNNABLE;
   }
 
   /** Returns the mutable set of the buffers of the loop's open clients. */
@@ -76,8 +88,7 @@ final class EventLoopWatchdog {
   }
 
   private void checkLoop(Thread loopThread) {
-    // An idle loop waits in a system call, and so counts as runnable like a busy one.
-    if (loopThread.getState() == Thread.State.RUNNABLE) {
+    if (!isLoopBlocked()) {
       return;
     }
     if (!isProbePending) {

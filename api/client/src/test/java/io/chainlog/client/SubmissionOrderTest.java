@@ -11,6 +11,8 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,32 @@ class SubmissionOrderTest {
 
     assertThat(concurrent.join().errorCode()).isEqualTo(ErrorCode.PREDECESSOR_MISSING);
     assertThat(client.append(LOG, 3, new byte[1]).join().offset()).isZero();
+  }
+
+  @Test
+  void acceptsAllAppendsOfAThreadThatARunningCallbackHasNotified() {
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+    var failure = new CompletableFuture<AppendResult>();
+    var second = new AtomicReference<CompletableFuture<AppendResult>>();
+    var isSubmitting = new AtomicBoolean();
+    Thread submitter = Thread.currentThread();
+    client.append(
+        LOG,
+        1,
+        new byte[1],
+        result -> {
+          failure.complete(result);
+          while (second.get() == null
+              && !(isSubmitting.get() && submitter.getState() == Thread.State.TIMED_WAITING)) {
+            Thread.onSpinWait();
+          }
+        });
+
+    failure.join();
+    isSubmitting.set(true);
+    second.set(client.append(LOG, 2, new byte[1]));
+
+    assertThat(second.get().join().offset()).isZero();
   }
 
   @Test

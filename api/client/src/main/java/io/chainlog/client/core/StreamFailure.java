@@ -5,6 +5,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.protocol.ErrorCode;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class StreamFailure {
   private final String clientId;
   private final LogName log;
   private final @Nullable ChainlogException successorFailure;
+  private final AtomicInteger blockedCount = new AtomicInteger();
   private volatile Delivery delivery = Delivery.PENDING;
   private volatile @Nullable Future<?> future;
   private volatile @Nullable StreamFailure next;
@@ -89,6 +91,17 @@ public final class StreamFailure {
       seen = later;
     }
     return seen;
+  }
+
+  /** Returns whether the callback of the failure after this one has started. */
+  public boolean hasNextCallbackStarted() {
+    StreamFailure later = next;
+    return later != null && later.delivery != Delivery.PENDING;
+  }
+
+  /** Counts an observation that the next failure's callback is blocked, and returns the total. */
+  public int recordBlockedCallback() {
+    return blockedCount.incrementAndGet();
   }
 
   /** Returns the failure of an append whose caller had seen this node and no later one, or null. */
