@@ -74,8 +74,7 @@ record ClientHandle(
   StreamFailure findLastSeenFailure(boolean isOnLoop) {
     StreamFailure seen = core.getLastSeenFailure(isOnLoop);
     for (int pollCount = 0;
-        seen.hasNextCallbackStarted()
-            && pollCount < MAX_POLL_COUNT;
+        seen.hasNextCallbackStarted() && pollCount < MAX_POLL_COUNT;
         pollCount++) {
       // The count belongs to the failure, so that only the first of many appends waits.
       if (watchdog.isLoopBlocked() && seen.recordBlockedCallback() > MAX_BLOCKED_POLL_COUNT) {

@@ -50,10 +50,12 @@ final class EventLoopWatchdog {
 
   /** Checks the loop until it shuts down. */
   void startChecks() {
-    scheduler.schedule(0, () -> {
-  startedThread = Thread.currentThread();
-  scheduleCheck(Thread.currentThread());
-});
+    scheduler.schedule(
+        0,
+        () -> {
+          startedThread = Thread.currentThread();
+          scheduleCheck(Thread.currentThread());
+        });
   }
 
   /** Returns whether the loop's thread waits for a lock or a condition at this instant. */

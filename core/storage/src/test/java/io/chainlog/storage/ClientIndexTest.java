@@ -80,6 +80,26 @@ final class ClientIndexTest {
     assertThat(fixture.findHighestRequestId(getLog(fixture), prefix)).hasValue(-1);
   }
 
+  /** A follower commits without lookups, so only its syncs can slow the chain. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delaysSyncsUntilALateCheckpointFreesMemory(boolean usesNewClients) {
+    fixture.appendUpTo(getLog(fixture), 0);
+    fixture.runFor(3000);
+    fixture.checkpointDurationMs = 10_000;
+
+    for (int first = 0; first < 20_000; first += 500) {
+      var entries = new ArrayList<Entry>();
+      for (int index = first; index < first + 500; index++) {
+        entries.add(new Entry(usesNewClients ? "c" + index : "c", 2L * index, 0));
+      }
+      commitEntries(entries);
+      fixture.syncLog(getLog(fixture));
+    }
+
+    assertThat(fixture.getWallClockMillis()).isGreaterThan(fixture.checkpointDurationMs);
+  }
+
   @Test
   void decidesSeveralRisingSeriesBelowTheHighestIdFromMemory() {
     commitId(Long.MAX_VALUE);

@@ -40,6 +40,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
   StorageOptions options;
   NodeStore store;
   long readByteCount;
+  long checkpointDurationMs;
   Runnable roundStartHandler = () -> {};
   Runnable syncHandler = () -> {};
 
@@ -188,6 +189,9 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
         taskQueue.isConcurrent() ? nowNanos : queueIdleNanos.getOrDefault(taskQueue, 0L);
     long startNanos = Math.max(nowNanos, idleNanos) + drawDelayNanos();
     long endNanos = startNanos + drawDelayNanos();
+    if (taskQueue == TaskQueue.CHECKPOINT) {
+      endNanos += checkpointDurationMs * NANOS_PER_MS;
+    }
     queueIdleNanos.put(taskQueue, endNanos);
     schedule(startNanos - nowNanos, task);
     schedule(endNanos - nowNanos, completion);

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each id is in a run or, until the next checkpoint, in memory. Adding one never reads the disk.
  * A cache of two generations decides a rising id; a miss needs a {@link ClientQuery}. Memory is
- * bounded as long as a checkpoint follows {@link #needsCheckpoint}.
+ * bounded because a checkpoint follows {@link #needsCheckpoint}, and syncs wait at {@link
+ * #isMemoryExhausted}.
  */
 public final class ClientIndex {
   /** In place of a request id: there is none. */
@@ -23,6 +24,9 @@ public final class ClientIndex {
   private static final int MAX_PREFETCH_COUNT = 4096;
   private static final int MIN_RANGE_LIMIT = 1024;
   private static final int MIN_EXCESS_BYTES = 64 << 10;
+
+  /** High, because ordinary traffic with gaps in its ids must not wait for a slow checkpoint. */
+  private static final int MAX_RANGE_EXCESS_FACTOR = 8;
 
   /** A range's share of the active ids, of the frozen ids, and of their sorted copy. */
   private static final int BYTES_PER_RANGE = 112;
@@ -44,7 +48,7 @@ public final class ClientIndex {
 
   private ClientCache previousCache = new ClientCache();
   private long cacheGeneration;
-  private long maxGenerationBytes = Long.MAX_VALUE;
+  private long maxGenerationBytes = Integer.MAX_VALUE;
   private RecentIds activeIds = new RecentIds(cache, 0);
 
   /** The oldest ids that are not in {@code runs}: those of a running checkpoint, or the active. */
@@ -168,9 +172,13 @@ public final class ClientIndex {
 
   /** Returns whether the cache or the ids in memory have reached their limit. */
   public boolean needsCheckpoint() {
-    return isCacheFull()
-        || activeIds.getRangeCount()
-            > Math.max(MIN_RANGE_LIMIT, maxGenerationBytes / BYTES_PER_RANGE);
+    return isCacheFull() || activeIds.getRangeCount() > getRangeLimit();
+  }
+
+  /** Returns whether commits must wait for the running checkpoint. */
+  public boolean isMemoryExhausted() {
+    return cache.getByteCount() > 2 * (maxGenerationBytes + MIN_EXCESS_BYTES)
+        || activeIds.getRangeCount() > MAX_RANGE_EXCESS_FACTOR * getRangeLimit();
   }
 
   /** Returns whether the cache has grown well past its limit while it waits for a checkpoint. */
@@ -216,6 +224,10 @@ public final class ClientIndex {
     if (written != null) {
       replaceRuns(List.of(), List.of(written.run));
     }
+  }
+
+  private long getRangeLimit() {
+    return Math.max(MIN_RANGE_LIMIT, maxGenerationBytes / BYTES_PER_RANGE);
   }
 
   private boolean isCacheFull() {

@@ -81,7 +81,10 @@ final class Checkpointer implements CopyWriter.Listener {
           job.writeFiles(runtime.directory());
         };
     stream.runAfterSync(
-        () -> runtime.tasks().runAction(TaskQueue.CHECKPOINT, task, () -> completeJob(job)));
+        () -> {
+          stream.setCheckpointWriting(true);
+          runtime.tasks().runAction(TaskQueue.CHECKPOINT, task, () -> completeJob(job));
+        });
     stream.startRound();
   }
 
@@ -95,6 +98,7 @@ final class Checkpointer implements CopyWriter.Listener {
 
   private void completeJob(CheckpointJob job) {
     running = false;
+    stream.setCheckpointWriting(false);
     checkpoints.recordCompletion();
     lastFile = job.getFile();
     job.installFiles();

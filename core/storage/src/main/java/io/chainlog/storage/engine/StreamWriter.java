@@ -93,6 +93,9 @@ final class StreamWriter {
   /** Nothing is written until a checkpoint has made the outcome of recovery durable. */
   private boolean started;
 
+  /** Whether a checkpoint is running that needs no further round. */
+  private boolean checkpointWriting;
+
   StreamWriter(StoreRuntime runtime, StoreState storeState, LongConsumer syncHandler) {
     this.runtime = runtime;
     this.storeState = storeState;
@@ -120,6 +123,10 @@ final class StreamWriter {
 
   void startWriting() {
     started = true;
+  }
+
+  void setCheckpointWriting(boolean value) {
+    checkpointWriting = value;
   }
 
   boolean isBusy() {
@@ -196,6 +203,10 @@ final class StreamWriter {
   void startRound() {
     Round round = queuedRound;
     if (round == null || isBusy()) {
+      return;
+    }
+    // Without a sync nothing commits, whichever role this node has in a chain.
+    if (checkpointWriting && storeState.clients.isMemoryExhausted()) {
       return;
     }
     queuedRound = null;
