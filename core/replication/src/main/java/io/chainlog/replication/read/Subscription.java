@@ -19,6 +19,9 @@ final class Subscription {
   /** Just under two ticks, so that an idle reader hears from this member every second tick. */
   private static final long HEARTBEAT_NANOS = NodeContext.TICK_NANOS * 3 / 2;
 
+  /** A tailing reader can leave the cache in a failover, and must catch up before any replay. */
+  private static final long MAX_TAILING_LAG_MS = 10_000;
+
   private final ReplicaContext replica;
   private final LogStore log;
   private final ReadBarrier barrier;
@@ -32,6 +35,9 @@ final class Subscription {
   private long lastSendNanos;
   private boolean heartbeatPending;
   private boolean closed;
+
+  /** Set from the first read of old entries until the reader has reached the end of the log. */
+  private boolean replaying;
 
   Subscription(
       ReplicaContext replica,
@@ -148,13 +154,17 @@ final class Subscription {
 
   private @Nullable List<RecordBatch> pollDiskBatches() {
     WorkScheduler work = replica.getNode().getWorkScheduler();
-    if (!work.hasReplayCapacity()) {
+    if (replaying && !work.hasReplayCapacity()) {
       work.awaitReplayCapacity(replayWaiter);
       return null;
     }
     List<RecordBatch> batches = readAhead.pollBatches(nextOffset);
-    if (batches != null) {
-      work.recordReplay(RecordBatch.countBytes(batches));
+    if (batches != null && !batches.isEmpty()) {
+      replaying |=
+          log.getLastTimestampMs() - batches.getLast().getTimestampMs() > MAX_TAILING_LAG_MS;
+      if (replaying) {
+        work.recordReplay(RecordBatch.countBytes(batches));
+      }
     }
     return batches;
   }
@@ -181,6 +191,7 @@ final class Subscription {
       creditBytes -= batch.getByteCount(connection.getProtocolOptions());
     }
     nextOffset = batches.getLast().getEndOffset();
+    replaying &= nextOffset < log.getCommitOffset();
     lastSendNanos = replica.getNode().getNowNanos();
     connection.sendResponse(new Response.Entries(correlationId, batches, -1));
   }

@@ -16,11 +16,18 @@ final class RoundPacer {
    */
   private static final int MIN_NODE_CONNECTION_COUNT = 128;
 
+  /**
+   * Above this count in a window, appends form large batches by waiting for a sync, and rounds only
+   * make the node's packets burstier.
+   */
+  private static final int MAX_NODE_REQUEST_COUNT = 1200;
+
   private final long maxIntervalNanos;
   private final int loopCount;
   private long windowStartNanos;
   private long intervalNanos;
   private int connectionCount;
+  private long requestCount;
 
   RoundPacer(long maxIntervalNanos, int loopCount, long nowNanos) {
     this.maxIntervalNanos = maxIntervalNanos;
@@ -31,6 +38,7 @@ final class RoundPacer {
   /** Takes the result of the same connection's previous call, which identifies its window. */
   long recordRequest(long previousWindowNanos) {
 
+    requestCount++;
     connectionCount += previousWindowNanos == windowStartNanos ? 0 : 1;
     return windowStartNanos;
   }
@@ -42,10 +50,12 @@ final class RoundPacer {
       long windowCount = elapsedNanos / WINDOW_NANOS;
       intervalNanos =
           (long) connectionCount * loopCount >= MIN_NODE_CONNECTION_COUNT * windowCount
+                  && requestCount * loopCount <= MAX_NODE_REQUEST_COUNT * windowCount
               ? maxIntervalNanos
               : 0;
       windowStartNanos = pollNanos;
       connectionCount = 0;
+      requestCount = 0;
     }
     return intervalNanos == 0
         ? pollNanos

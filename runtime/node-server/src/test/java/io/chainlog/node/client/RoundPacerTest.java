@@ -10,7 +10,7 @@ final class RoundPacerTest {
   private final RoundPacer pacer = new RoundPacer(2_000_000, 2, 0);
 
   @ParameterizedTest
-  @CsvSource({"1, 100, 0", "50, 1, 0", "8, 200, 0", "300, 1, 1900"})
+  @CsvSource({"1, 100, 0", "50, 1, 0", "8, 200, 0", "300, 1, 1900", "300, 3, 0"})
   void alignsRoundsOnlyUnderLoad(
       int connectionCount, int requestsPerConnection, long expectedMicros) {
     recordRequests(connectionCount, requestsPerConnection);
