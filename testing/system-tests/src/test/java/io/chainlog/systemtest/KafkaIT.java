@@ -110,7 +110,12 @@ final class KafkaIT {
             "7fffffff0000",
             "ffffffff0003",
             "0000000e00030001000000010000" + "7fffffff",
-            "0000000803e7000000000001")) {
+            "0000000803e7000000000001",
+            // A Fetch that names one partition twice.
+            "00000046000100040000000100"
+                + "00ffffffff000000000000000100100000"
+                + "000000000100017400000002"
+                + "00000000000000000000000000100000".repeat(2))) {
       HostPort address = HostPort.parseAddress(cluster.getKafkaBootstrap().getFirst());
       try (var socket = new Socket(address.host(), address.port())) {
         socket.setSoTimeout((int) TIMEOUT.toMillis());

@@ -1,5 +1,7 @@
 package io.chainlog.client.checkpoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogClient;
@@ -11,6 +13,7 @@ import io.chainlog.protocol.Header;
 import io.chainlog.protocol.KeyHash;
 import io.chainlog.protocol.Request;
 import java.security.SecureRandom;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,10 @@ import java.util.stream.IntStream;
  * log the writes are the registry. Thread-safe.
  */
 public final class CheckpointTopic {
+  private static final Set<ErrorCode> CONFLICT_CODES =
+      EnumSet.of(
+          ErrorCode.REQUEST_ID_REUSED, ErrorCode.REQUEST_EXPIRED, ErrorCode.PREDECESSOR_MISSING);
+
   private final ChainlogClient client;
   private final LogName registryLog;
   private final long producerId = AutomaticRequestIds.chooseProducerId(new SecureRandom());
@@ -43,7 +50,10 @@ public final class CheckpointTopic {
     return findLog(clientId).thenCompose(log -> readRegister(log, clientId, Request.NO_REQUEST_ID));
   }
 
-  /** Writes a register, and returns false if another writer has used {@code requestId}. */
+  /**
+   * Writes a register, and returns false if another writer has used {@code requestId}, or if the
+   * log has lost the previous id. A gap would hide the writes that later fill it.
+   */
   public CompletableFuture<Boolean> writeRegister(
       String clientId, long requestId, byte[] payload, List<Header> headers) {
     ChainlogClient writer = client.withClientId(clientId);
@@ -54,16 +64,24 @@ public final class CheckpointTopic {
                     ? CompletableFuture.completedFuture(log)
                     : writer
                         .append(registryLog, 0, new byte[0])
-                        .thenApply(CheckpointTopic::isWritten)
+                        .thenAccept(CheckpointTopic::checkRegistration)
                         .thenApply(unused -> log))
         .thenCompose(
             log ->
-                writer.append(
+                client.appendGroup(
+                    log,
+                    requestId - 1,
                     NewEntry.of(log, payload)
                         .withRequestId(requestId)
                         .withHeaders(headers)
-                        .withProducerId(producerId)))
-        .thenApply(CheckpointTopic::isWritten);
+                        .withProducerId(producerId)
+                        .encodeEntry(clientId.getBytes(UTF_8))))
+        .thenApply(offset -> true)
+        .exceptionallyCompose(
+            failure ->
+                CONFLICT_CODES.contains(ChainlogException.findErrorCode(failure))
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the value of every register, by client id. */
@@ -140,9 +158,10 @@ public final class CheckpointTopic {
     return code == ErrorCode.REQUEST_EXPIRED || code == ErrorCode.OFFSET_TRIMMED;
   }
 
-  private static boolean isWritten(AppendResult result) {
-    return result.errorCode() != ErrorCode.REQUEST_ID_REUSED
-        && result.errorCode() != ErrorCode.REQUEST_EXPIRED
-        && result.getOffsetOrThrow() >= 0;
+  private static void checkRegistration(AppendResult result) {
+    if (result.errorCode() != ErrorCode.REQUEST_ID_REUSED
+        && result.errorCode() != ErrorCode.REQUEST_EXPIRED) {
+      result.getOffsetOrThrow();
+    }
   }
 }

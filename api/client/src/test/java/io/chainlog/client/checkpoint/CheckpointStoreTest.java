@@ -11,6 +11,7 @@ import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.LoopbackServer;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -126,7 +127,11 @@ class CheckpointStoreTest {
     saves.forEach(CompletableFuture::join);
 
     assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(999);
-    assertThat(server.<Long>inspectCluster(fake -> fake.countRequests(Request.Append.class)))
+    assertThat(
+            server.<Long>inspectCluster(
+                fake ->
+                    fake.countRequests(Request.Append.class)
+                        + fake.countRequests(Request.AppendGroup.class)))
         .as("the registration and two saves")
         .isEqualTo(3);
   }
@@ -278,6 +283,14 @@ class CheckpointStoreTest {
     }
 
     assertThat(store.loadOffset("billing", LOG).get()).hasValue(0);
+  }
+
+  @Test
+  void refusesAWriteThatWouldLeaveAGapInARegister() throws Exception {
+    var topic = new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC);
+
+    assertThat(topic.writeRegister("a:group", 0, new byte[1], List.of()).get()).isTrue();
+    assertThat(topic.writeRegister("a:group", 2, new byte[1], List.of()).get()).isFalse();
   }
 
   private void appendEntries(LogName log, int entryCount) {

@@ -180,6 +180,12 @@ public final class FakeCluster {
       return null;
     } else if (request instanceof Request.Admin admin) {
       return new Response.Admin(id, admin.json());
+    } else if (request instanceof Request.AppendGroup group) {
+      // Only groups of one entry. An earlier refusal does not affect a group.
+      var append =
+          new Request.Append(id, group.logId(), group.previousRequestId(), group.entries());
+      brokenStreams.remove(createStreamKey(peer, append));
+      return admitAppend(peer, append);
     } else if (request instanceof Request.Append append) {
       return admitAppend(peer, append);
     } else if (request instanceof Request.LogRequest query) {

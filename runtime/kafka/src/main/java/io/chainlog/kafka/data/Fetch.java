@@ -2,6 +2,7 @@ package io.chainlog.kafka.data;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
 import io.chainlog.client.Subscription;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.server.Exchange;
@@ -52,15 +53,12 @@ public final class Fetch {
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(Math.min(request.maxWaitMs(), MAX_WAIT_MS));
     ChainlogClient client = cluster.getClient();
-    request
-        .topics()
-        .forEach(
-            topic ->
-                topic
-                    .partitions()
-                    .forEach(
-                        partition ->
-                            partitions.add(new PartitionFetch(client, topic.topic(), partition))));
+    for (FetchRequestData.FetchTopic topic : request.topics()) {
+      for (FetchRequestData.FetchPartition partition : topic.partitions()) {
+        exchange.checkFirstMention(new LogName(topic.topic(), partition.partition()));
+        partitions.add(new PartitionFetch(client, topic.topic(), partition));
+      }
+    }
   }
 
   public CompletableFuture<FetchResponseData> runFetch() {

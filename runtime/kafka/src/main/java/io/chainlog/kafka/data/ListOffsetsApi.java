@@ -60,6 +60,7 @@ public final class ListOffsetsApi {
       Exchange exchange, LogName log, long timestampMs) {
     exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
     exchange.getView().checkLeadership(log);
+    exchange.checkFirstMention(log);
     ChainlogClient client = cluster.getClient();
     if (timestampMs == LATEST || timestampMs == EARLIEST) {
       return client

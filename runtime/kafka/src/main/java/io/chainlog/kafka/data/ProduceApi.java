@@ -132,6 +132,7 @@ public final class ProduceApi {
       throw Errors.INVALID_TOPIC_EXCEPTION.exception("the topic is internal");
     }
     TopicDescriptor topic = exchange.getView().checkLeadership(log);
+    exchange.checkFirstMention(log);
     if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
       throw Errors.NOT_ENOUGH_REPLICAS.exception(
           "the request's earlier batches have entryBytes=" + requestBytes);
@@ -195,7 +196,9 @@ public final class ProduceApi {
     return switch (code) {
       case PREDECESSOR_MISSING -> Errors.NOT_ENOUGH_REPLICAS;
       case PAYLOAD_TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
-      case REQUEST_ID_REUSED, REQUEST_EXPIRED, INVALID_ARGUMENT -> Errors.INVALID_RECORD;
+      // The batch was stored and trimmed. Clients treat this code as success without an offset.
+      case REQUEST_EXPIRED -> Errors.DUPLICATE_SEQUENCE_NUMBER;
+      case REQUEST_ID_REUSED, INVALID_ARGUMENT -> Errors.INVALID_RECORD;
       case UNKNOWN_TOPIC, UNKNOWN_LOG -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       default -> Errors.REQUEST_TIMED_OUT;
     };

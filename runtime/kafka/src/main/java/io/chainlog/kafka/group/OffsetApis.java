@@ -110,6 +110,7 @@ public final class OffsetApis {
     var log = new LogName(topic, partition.partitionIndex());
     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
     findPartitionError(exchange, log).maybeThrow();
+    exchange.checkFirstMention(log);
     if (metadata.length() > MAX_METADATA_LENGTH) {
       throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
     }
@@ -159,6 +160,7 @@ public final class OffsetApis {
           describeAbsentOffset(
               (error == Errors.UNKNOWN_TOPIC_OR_PARTITION ? Errors.NONE : error).code()));
     }
+    exchange.checkFirstMention(log);
     return store
         .loadOffset(log)
         .thenApply(

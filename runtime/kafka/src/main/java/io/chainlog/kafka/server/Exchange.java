@@ -2,10 +2,14 @@ package io.chainlog.kafka.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainlog.client.LogName;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.netty.channel.Channel;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The context of one request, until its response is written. Confined to the gateway's loop. */
@@ -16,6 +20,7 @@ public final class Exchange {
   private final ClusterView view;
   private @Nullable MemoryGate gate;
   private long heldBytes;
+  private final Set<LogName> namedLogs = ConcurrentHashMap.newKeySet();
 
   Exchange(
       Channel channel, RequestHeaderData header, @Nullable Principal principal, ClusterView view) {
@@ -45,6 +50,13 @@ public final class Exchange {
   /** Returns the cluster as it was when the request started. */
   public ClusterView getView() {
     return view;
+  }
+
+  /** Refuses a repeated partition, so that the cluster's size bounds the work of a request. */
+  public void checkFirstMention(LogName log) {
+    if (!namedLogs.add(log)) {
+      throw Errors.INVALID_REQUEST.exception();
+    }
   }
 
   /** Sets the bytes that this request holds of {@code memoryGate}, which is its only gate. */
