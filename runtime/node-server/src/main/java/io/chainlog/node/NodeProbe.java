@@ -6,12 +6,14 @@ import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.checkpoint.ReaderLagMetrics;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.replication.NodeCore;
 import io.chainlog.replication.metrics.LatencyHistogram;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.destruction.DestructionRecorder;
+import io.chainlog.transport.EventCounts;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -20,12 +22,19 @@ final class NodeProbe implements ProcessProbe {
   private final NodeDriver driver;
   private final NodeStore store;
   private final Executor coreThread;
+  private final EventCounts<ErrorCode> refusals;
   private final ReaderLagMetrics readerLag;
 
-  NodeProbe(NodeDriver driver, NodeStore store, Executor coreThread, ReaderLagMetrics readerLag) {
+  NodeProbe(
+      NodeDriver driver,
+      NodeStore store,
+      Executor coreThread,
+      EventCounts<ErrorCode> refusals,
+      ReaderLagMetrics readerLag) {
     this.driver = driver;
     this.store = store;
     this.coreThread = coreThread;
+    this.refusals = refusals;
     this.readerLag = readerLag;
   }
 
@@ -53,6 +62,8 @@ final class NodeProbe implements ProcessProbe {
         "node_unsynced_bytes", "Bytes that wait for a sync.", store.getUnsyncedBytes());
     metrics.addGauge(
         "node_sync_delay_seconds", "Age of the sync in progress.", store.getSyncDelayNanos() / 1e9);
+    metrics.addCounters(
+        "node_refusals", "Refused requests of the native protocol.", "code", refusals);
     addStorageMetrics(metrics);
     NodeLatencies latencies = core.getLatencies();
     addHistogram(

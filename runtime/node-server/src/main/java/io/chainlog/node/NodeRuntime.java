@@ -1,6 +1,8 @@
 package io.chainlog.node;
 
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -25,4 +27,5 @@ public record NodeRuntime(
     NodeLoop coreLoop,
     EventLoop backgroundLoop,
     EventLoop copyLoop,
-    EventLoopGroup handshakeGroup) {}
+    EventLoopGroup handshakeGroup,
+    EventCounts<ErrorCode> refusals) {}

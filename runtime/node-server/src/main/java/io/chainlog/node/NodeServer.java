@@ -10,10 +10,12 @@ import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.node.control.DiskCatalogFile;
 import io.chainlog.platform.EventLoops;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.io.DiskDirectory;
 import io.chainlog.storage.io.ThreadedExecutor;
+import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
@@ -159,7 +161,8 @@ public final class NodeServer implements AutoCloseable {
             coreLoop,
             backgroundGroup.next(),
             backgroundGroup.next(),
-            handshakeGroup);
+            handshakeGroup,
+            new EventCounts<>(ErrorCode.class));
     var catalogFile = new DiskCatalogFile(config.dataDirectory());
     resources.push(catalogFile);
     var driver = new NodeDriver(runtime, store, catalogFile, clientLoops);
@@ -172,7 +175,11 @@ public final class NodeServer implements AutoCloseable {
     if (httpAddress != null) {
       var probe =
           new NodeProbe(
-              driver, store, coreLoop, new ReaderLagMetrics(checkpointGateway::getClient));
+              driver,
+              store,
+              coreLoop,
+              runtime.refusals(),
+              new ReaderLagMetrics(checkpointGateway::getClient));
       resources.push(
           NodeHttpServer.startServer(
               httpAddress, config.clientAddress().advertised(), security, probe));

@@ -3,6 +3,7 @@ package io.chainlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.transport.security.ClusterAuthority;
@@ -46,6 +47,26 @@ class MetricsTest {
                           "chainlog_node_append_latency_seconds_count 3\n",
                           "chainlog_node_delivery_latency_seconds_count 3\n")
                       .containsPattern("chainlog_node_sync_latency_seconds_count [1-9]"));
+    }
+  }
+
+  @Test
+  void countsRefusalsByErrorCode() throws Exception {
+    try (var cluster = new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, "a", "b");
+        var http = new HttpTestClient(cluster, "b");
+        var client = cluster.connectClient("b", "");
+        var clientWithoutHello = cluster.openConnection("b")) {
+      Request append = WireClient.createAppend(TestController.LOG_ID, "truck", 1, 1);
+      WireClient.assertRefused(client.exchangeRequest(append), ErrorCode.NOT_HEAD);
+      WireClient.assertRefused(client.exchangeRequest(append), ErrorCode.NOT_HEAD);
+      WireClient.assertRefused(
+          clientWithoutHello.exchangeRequest(append), ErrorCode.MALFORMED_FRAME);
+
+      assertThat(http.sendGet("/metrics"))
+          .contains(
+              "chainlog_node_refusals_total{code=\"not_head\"} 2.0",
+              "chainlog_node_refusals_total{code=\"malformed_frame\"} 1.0",
+              "chainlog_node_refusals_total{code=\"overloaded\"} 0.0");
     }
   }
 

@@ -130,8 +130,7 @@ final class ClientChannel implements ClientConnection {
       Response response = deferredResponses.remove();
       int batchBytes = countBatchBytes(response);
       if (channel.isActive()) {
-        ResponseCodec.encodeResponse(
-            response, session.options(), reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
+        encodeResponse(response, batchBytes);
       }
       sentBytes += batchBytes;
     }
@@ -144,7 +143,7 @@ final class ClientChannel implements ClientConnection {
 
   /** Sends a response that the core did not produce. */
   void sendLocalResponse(Response response) {
-    ResponseCodec.encodeResponse(response, session.options(), reserveBuffer(MIN_BUFFER_BYTES));
+    encodeResponse(response, 0);
   }
 
   /** Closes at once: the reason reaches the client only if the socket has room for it. */
@@ -162,6 +161,14 @@ final class ClientChannel implements ClientConnection {
       var _ = channel.writeAndFlush(buffer, channel.voidPromise());
       loop.getResponseBudget().recordResponse(this, byteCount);
     }
+  }
+
+  private void encodeResponse(Response response, int batchBytes) {
+    if (response instanceof Response.Refused refusal) {
+      loop.recordRefusal(refusal.code());
+    }
+    ResponseCodec.encodeResponse(
+        response, session.options(), reserveBuffer(batchBytes + MIN_BUFFER_BYTES));
   }
 
   private void addTransitBytes(int byteCount) {

@@ -131,6 +131,7 @@ final class ClientHandshake extends ByteToMessageDecoder {
   }
 
   private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
+    runtime.refusals().recordEvent(code);
     finishHandshake();
     ByteBuf frame = context.alloc().directBuffer();
     ResponseCodec.encodeResponse(

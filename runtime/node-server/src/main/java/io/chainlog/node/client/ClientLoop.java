@@ -3,10 +3,12 @@ package io.chainlog.node.client;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.DroppedAppends;
+import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.InputBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -42,6 +44,7 @@ final class ClientLoop {
 
   private final Runnable responseEncoder = this::encodeResponses;
   private final SessionChecker sessionChecker;
+  private final EventCounts<ErrorCode> refusals;
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final InputBudget inputBudget;
@@ -70,6 +73,7 @@ final class ClientLoop {
       RoundBarrier barrier) {
 
     this.coreLoop = runtime.coreLoop();
+    this.refusals = runtime.refusals();
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.transitBudget = transitBudget;
@@ -156,6 +160,10 @@ final class ClientLoop {
     }
     loop.recordEntries(1, frameBytes);
     return requests.openChunk(frameBytes);
+  }
+
+  void recordRefusal(ErrorCode code) {
+    refusals.recordEvent(code);
   }
 
   RoundPacer getPacer() {

@@ -11,6 +11,7 @@ import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
+import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
@@ -44,7 +45,18 @@ class ClientLoopTest {
   private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
       new ClientLoop(
-          new NodeRuntime(null, null, null, null, null, null, nodeLoop, null, null, null),
+          new NodeRuntime(
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              nodeLoop,
+              null,
+              null,
+              null,
+              new EventCounts<>(ErrorCode.class)),
           nodeLoop,
           null,
           transitBudget,
