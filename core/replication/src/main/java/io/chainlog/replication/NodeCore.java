@@ -42,7 +42,7 @@ public final class NodeCore {
   private final Scheduler scheduler;
   private final NodeEnvironment environment;
   private final ControllerPoller poller;
-  private final NodeContext context;
+  private final NodeComponents components;
   private final FlushQueue flushQueue;
   private final TableBarrier tableBarrier;
   private final RequestRouter router;
@@ -71,7 +71,8 @@ public final class NodeCore {
     this.environment = environment;
     this.poller =
         new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
-    this.context = new NodeContext(descriptor.identity(), store, scheduler, environment, poller);
+    this.components =
+        new NodeComponents(descriptor.identity(), store, scheduler, environment, poller);
     this.flushQueue = new FlushQueue(scheduler);
     this.rejoinTracker =
         new RejoinTracker(
@@ -82,7 +83,7 @@ public final class NodeCore {
                 .map(LogStore::getLogId)
                 .toList());
     this.tableBarrier = new TableBarrier(scheduler, poller);
-    this.router = new RequestRouter(context, tableBarrier, replicas::get);
+    this.router = new RequestRouter(components, tableBarrier, replicas::get);
   }
 
   /** Starts to poll. The stored replicas belong to no chain until the controller says so. */
@@ -101,8 +102,8 @@ public final class NodeCore {
         });
     store
         .getLogs()
-        .forEach(log -> replicas.put(log.getLogId(), new Replica(context, log, flushQueue)));
-    context.getHealth().startMonitor();
+        .forEach(log -> replicas.put(log.getLogId(), new Replica(components, log, flushQueue)));
+    components.getHealth().startMonitor();
     handleTick();
   }
 
@@ -126,19 +127,19 @@ public final class NodeCore {
   }
 
   public void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
-    context.getHealth().recordMessage(sender);
+    components.getHealth().recordMessage(sender);
     Replica replica = replicas.get(message.logId());
     if (message instanceof PeerMessage.Probe probe) {
-      context.getHealth().handleProbe(sender, probe);
+      components.getHealth().handleProbe(sender, probe);
     } else if (message instanceof PeerMessage.ProbeReply reply) {
-      context.getHealth().handleProbeReply(sender, reply);
+      components.getHealth().handleProbeReply(sender, reply);
     } else if (replica != null) {
       replica.handlePeerMessage(sender, message);
       if (message instanceof PeerMessage.RangeReport && replica.executeDeletionOrder()) {
         replicas.remove(message.logId());
       }
     } else if (message instanceof PeerMessage.Fetch fetch) {
-      context.sendMessage(
+      components.sendMessage(
           sender,
           new PeerMessage.FetchReply(
               fetch.logId(), fetch.epoch(), fetch.fetchId(), false, false, List.of()));
@@ -147,7 +148,7 @@ public final class NodeCore {
 
   /** A connection to {@code peer} was closed or refused. */
   public void handlePeerDisconnect(NodeIdentity peer) {
-    context.getHealth().recordDisconnect(peer);
+    components.getHealth().recordDisconnect(peer);
   }
 
   public void handlePollReply(String controllerAddress, PollReply reply) {
@@ -196,23 +197,23 @@ public final class NodeCore {
   }
 
   public DelayMeter getDelays() {
-    return context.getHealth().getDelays();
+    return components.getHealth().getDelays();
   }
 
   public NodeLatencies getLatencies() {
-    return context.getLatencies();
+    return components.getLatencies();
   }
 
   public MemoryLimits getMemoryLimits() {
-    return context.getMemoryLimits();
+    return components.getMemoryLimits();
   }
 
   public ClusterClock getClock() {
-    return context.getClock();
+    return components.getClock();
   }
 
   public ChainTable getTable() {
-    return context.getTable();
+    return components.getTable();
   }
 
   /** Returns the addresses of the current controllers, with the presumed leader first. */
@@ -265,7 +266,7 @@ public final class NodeCore {
         store.getFreeDiskBytes(),
         poller.getExtraDelayMs(),
         getDelays().getDelay(),
-        context.getHealth().listSuspicions(),
+        components.getHealth().listSuspicions(),
         createReports(),
         scheduler.getWallClockMillis(),
         catalogKeeper.getStamp(),
@@ -276,15 +277,15 @@ public final class NodeCore {
     if (syncInFlight) {
       syncInFlight = false;
       long durationNanos = scheduler.getMonotonicNanos() - syncStartNanos;
-      context.getHealth().recordSync(durationNanos);
-      context.getBulkPacer().recordSync(durationNanos);
+      components.getHealth().recordSync(durationNanos);
+      components.getBulkPacer().recordSync(durationNanos);
       getLatencies().sync().recordDuration(durationNanos, 1);
     }
     flushQueue.handleSync();
   }
 
   private void handleTick() {
-    context.getBulkPacer().handleTick();
+    components.getBulkPacer().handleTick();
     long nowNanos = scheduler.getMonotonicNanos();
     replicas.values().forEach(replica -> replica.handleTick(nowNanos));
     boolean idle = isIdle();
@@ -297,14 +298,14 @@ public final class NodeCore {
   private boolean isIdle() {
     return !stopping
         && !tableBarrier.hasWaiters()
-        && !context.getHealth().hasCurrentSuspicion()
+        && !components.getHealth().hasCurrentSuspicion()
         && replicas.values().stream().allMatch(Replica::isIdle);
   }
 
   /** An input that ends the idleness replaces a delay of more than one tick. */
   private void scheduleTick(long idleDelayNanos) {
-    idleTickScheduled = idleDelayNanos > NodeContext.TICK_NANOS;
-    long delayNanos = Math.max(idleDelayNanos, NodeContext.TICK_NANOS);
+    idleTickScheduled = idleDelayNanos > Ticks.TICK_NANOS;
+    long delayNanos = Math.max(idleDelayNanos, Ticks.TICK_NANOS);
     tickTimer.setDelay(delayNanos);
   }
 
@@ -316,7 +317,7 @@ public final class NodeCore {
             || scheduler.getMonotonicNanos() - shutdownStartNanos > SHUTDOWN_TIMEOUT_NANOS)) {
       shutdownCallback = null;
       // The delay lets the last redirects and lease releases leave the sockets.
-      scheduler.schedule(NodeContext.TICK_NANOS, callback);
+      scheduler.schedule(Ticks.TICK_NANOS, callback);
     }
   }
 
@@ -355,7 +356,7 @@ public final class NodeCore {
         deleteReplicasOfDeletedTopics();
       }
       poller.setControllerAddresses(update.controllerAddresses());
-      update.nodes().forEach(node -> context.getHealth().handleRegistration(node.identity()));
+      update.nodes().forEach(node -> components.getHealth().handleRegistration(node.identity()));
       update.chains().forEach(this::applyConfiguration);
     } else if (update.version() > getTable().getVersion()) {
       poller.requestUrgentPoll();
@@ -367,7 +368,7 @@ public final class NodeCore {
       TopicDescriptor tombstone = getTable().findDeletedTopic(log.getLogId());
       if (tombstone != null) {
         Objects.requireNonNull(replicas.remove(log.getLogId())).stopReplica();
-        context.getDestroyer().deleteLogOfTopic(log, tombstone);
+        components.getDestroyer().deleteLogOfTopic(log, tombstone);
       }
     }
   }
@@ -385,7 +386,7 @@ public final class NodeCore {
         chain.mode() == ChainConfiguration.Mode.FENCED
             && chain.holders().contains(identity.nodeId());
     if (replica == null && (listed || mustReport)) {
-      replica = new Replica(context, store.openLog(chain.logId()), flushQueue);
+      replica = new Replica(components, store.openLog(chain.logId()), flushQueue);
       replicas.put(chain.logId(), replica);
     }
     if (replica != null) {

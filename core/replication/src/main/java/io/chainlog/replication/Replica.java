@@ -35,6 +35,18 @@ import org.slf4j.LoggerFactory;
 /**
  * One log on one node. It gives each configuration a role, and routes inputs to the parts that
  * outlast an epoch: appends, reads, copies and lease grants.
+ *
+ * <p>Only {@link #applyConfiguration} starts a role, and a higher epoch always replaces it:
+ *
+ * <ul>
+ *   <li>{@link MemberRole}: listed in a running epoch. It starts only with a new epoch.
+ *   <li>{@link ReferenceRole}: named as the reference of a fenced epoch, at its start or later.
+ *   <li>{@link LearnerRole}: listed as a learner. It may start and end within an epoch.
+ *   <li>None: not listed, as after every start of the process.
+ * </ul>
+ *
+ * <p>Any role ends for good when the replica diverges or is deleted. The {@link AppendPipeline}
+ * lasts through successive epochs with this head, and its end releases the lease.
  */
 final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
@@ -43,8 +55,8 @@ final class Replica {
   /** A message from a peer that has learned of an epoch before this replica. */
   private record EarlyMessage(NodeIdentity sender, PeerMessage message) {}
 
-  private final ReplicaContext context;
-  private final NodeContext node;
+  private final ReplicaParts parts;
+  private final NodeComponents node;
   private final LogStore log;
   private final LeaseGrants leaseGrants = new LeaseGrants();
   private final ChainMonitor monitor;
@@ -62,16 +74,16 @@ final class Replica {
 
   private boolean diverged;
 
-  Replica(NodeContext node, LogStore log, FlushQueue flushQueue) {
+  Replica(NodeComponents node, LogStore log, FlushQueue flushQueue) {
     this.node = node;
     this.log = log;
-    this.context = new ReplicaContext(node, log, () -> flushQueue.requestFlush(this));
+    this.parts = new ReplicaParts(node, log, () -> flushQueue.requestFlush(this));
     this.monitor = new ChainMonitor(node.getHealth(), node.getScheduler(), node::requestUrgentPoll);
-    this.reads = new ReadService(context);
-    this.copier = new RangeCopier(context);
-    this.copySource = new CopySource(context);
+    this.reads = parts.createReadService();
+    this.copier = parts.createRangeCopier();
+    this.copySource = parts.createCopySource();
     this.confirmations = new CopyConfirmations(log, node::getNowNanos, node::sendMessage);
-    this.retention = new RetentionTracker(context);
+    this.retention = parts.createRetentionTracker();
   }
 
   boolean isIdle() {
@@ -88,8 +100,9 @@ final class Replica {
   void handleLateAppend(
       ClientConnection connection, Request.ReportLateAppend report, int watcherCount) {
     recordActivity();
-    if (report.waitedMs() >= ChainMonitor.computeLateClientMs(context.computeAppendsPerSecond())
-        && context.createRoute().addresses().indexOf(report.headAddress()) == 0) {
+    if (report.waitedMs()
+            >= ChainMonitor.computeLateClientMs(parts.getAppender().computeAppendsPerSecond())
+        && parts.getRefuser().createRoute().addresses().indexOf(report.headAddress()) == 0) {
       monitor.recordLateClient(connection, watcherCount);
     }
   }
@@ -124,16 +137,16 @@ final class Replica {
         !diverged && !next.members().isEmpty() && next.learners().contains(node.getIdentity());
     if (memberIndex >= 0 && next.mode() == ChainConfiguration.Mode.RUNNING) {
       if (newEpoch) {
-        changeRole(new MemberRole(context, next, leaseGrants));
+        changeRole(parts.createMemberRole(next, leaseGrants));
       }
     } else if (memberIndex >= 0) {
       if (newEpoch || !(role instanceof ReferenceRole)) {
-        changeRole(new ReferenceRole(context, next));
+        changeRole(parts.createReferenceRole(next));
       }
     } else if (!learner) {
       changeRole(null);
     } else if (newEpoch || !(role instanceof LearnerRole)) {
-      changeRole(new LearnerRole(context, next));
+      changeRole(parts.createLearnerRole(next));
     }
     monitor.setPeers(role == null ? List.of() : listPeers(next));
     if (role != null) {
@@ -155,7 +168,7 @@ final class Replica {
         node.requestUrgentPoll();
       }
     }
-    context.requestFlush();
+    parts.requestFlush();
   }
 
   /** Returns whether a deletion order has removed this replica from the store. */
@@ -176,23 +189,28 @@ final class Replica {
 
   void handleAppend(ClientConnection connection, AppendView append) {
     if (appends == null) {
-      context.refuseAppend(
-          connection,
-          append,
-          Stage.ARRIVAL,
-          ErrorCode.NOT_HEAD,
-          "node " + node.getIdentity().nodeId() + " is not the head of logId=" + log.getLogId());
+      parts
+          .getRefuser()
+          .refuseAppend(
+              connection,
+              append,
+              Stage.ARRIVAL,
+              ErrorCode.NOT_HEAD,
+              "node "
+                  + node.getIdentity().nodeId()
+                  + " is not the head of logId="
+                  + log.getLogId());
       return;
     }
     recordActivity();
     appends.handleAppend(connection, append);
-    context.requestFlush();
+    parts.requestFlush();
   }
 
   void handleReadRequest(ClientConnection connection, Request.LogRequest request) {
     recordActivity();
     reads.handleRequest(connection, request);
-    context.requestFlush();
+    parts.requestFlush();
   }
 
   void handleClientClose(ClientConnection connection) {
@@ -214,11 +232,11 @@ final class Replica {
       case PeerMessage.Fetch fetch -> copySource.handleFetch(sender, fetch);
       case PeerMessage.FetchReply reply -> copier.handleFetchReply(sender, reply);
       case PeerMessage.RequestIdMessage idMessage ->
-          context.getRequestIds().handleMessage(sender, idMessage);
+          parts.getRequestIds().handleMessage(sender, idMessage);
       case PeerMessage.LeaseRelease release -> leaseGrants.releaseLease(sender, release.epoch());
       default -> handleEpochMessage(sender, message);
     }
-    context.requestFlush();
+    parts.requestFlush();
   }
 
   void handleTick(long nowNanos) {
@@ -237,14 +255,14 @@ final class Replica {
     monitor.handleTick(isChainDelayed(), nowNanos);
     reads.handleTick();
     role.handleTick();
-    context.getRequestIds().handleTick();
+    parts.getRequestIds().handleTick();
     copier.handleTick();
     if (appends != null) {
       appends.handleTick();
       retention.handleTick();
     }
     node.getDestroyer().trimLog(log);
-    context.requestFlush();
+    parts.requestFlush();
   }
 
   /** Acknowledges, seals, forwards and delivers whatever the last inputs have made ready. */
@@ -263,7 +281,7 @@ final class Replica {
     role.flushMessages();
     // A head that is its own tail has just committed.
     if (appends != null && (log.getCommitOffset() != commitOffset || role.getStatus() != status)) {
-      context.requestFlush();
+      parts.requestFlush();
     }
     reads.flushReads();
   }
@@ -298,8 +316,8 @@ final class Replica {
         log.hasTornSuffix(),
         log.getStoredBytes(),
         appends == null ? 0 : retention.getRetentionOffset(),
-        context.computeAppendBytesPerSecond(),
-        context.computeAppendsPerSecond(),
+        parts.getAppender().computeAppendBytesPerSecond(),
+        parts.getAppender().computeAppendsPerSecond(),
         copier.createProgress(),
         createActivity());
   }
@@ -327,7 +345,7 @@ final class Replica {
 
   private boolean isChainDelayed() {
     return !(role instanceof MemberRole member && member.isActive())
-        || member.getStallNanos() > NodeContext.TICK_NANOS;
+        || member.getStallNanos() > Ticks.TICK_NANOS;
   }
 
   private boolean hasPendingWork(ChainConfiguration chain) {
@@ -354,7 +372,7 @@ final class Replica {
     if (nextRole instanceof MemberRole member && member.isHead()) {
       if (appends == null) {
         LOGGER.info("logId={} epoch={}: this node is the head", log.getLogId(), getEpoch());
-        appends = new AppendPipeline(context, member);
+        appends = parts.createAppendPipeline(member);
       }
       appends.setRole(member);
     } else if (appends != null && previousRole instanceof MemberRole formerHead) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the client requests that need only the chain table, and passes on the others. */
 final class RequestRouter {
-  private final NodeContext node;
+  private final NodeComponents node;
   private final ChainTable table;
   private final TableBarrier tableBarrier;
   private final RouteWatchers routeWatchers;
@@ -24,7 +24,9 @@ final class RequestRouter {
   private final Map<ClientConnection, Set<Integer>> subscribedLogIds = new HashMap<>();
 
   RequestRouter(
-      NodeContext node, TableBarrier tableBarrier, IntFunction<@Nullable Replica> replicaFinder) {
+      NodeComponents node,
+      TableBarrier tableBarrier,
+      IntFunction<@Nullable Replica> replicaFinder) {
     this.node = node;
     this.table = node.getTable();
     this.tableBarrier = tableBarrier;

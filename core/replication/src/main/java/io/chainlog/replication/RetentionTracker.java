@@ -2,6 +2,7 @@ package io.chainlog.replication;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.LogStore;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -13,16 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class RetentionTracker {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final NodeContext node;
+  private final Scheduler scheduler;
+  private final ChainTable table;
+  private final ClusterClock clock;
   private final LogStore log;
   private @Nullable TopicDescriptor topic;
   private long lastCheckNanos;
   private long retentionOffset;
 
-  RetentionTracker(ReplicaContext replica) {
-    this.node = replica.getNode();
-    this.log = replica.getLog();
-    this.lastCheckNanos = node.getNowNanos();
+  RetentionTracker(LogStore log, Scheduler scheduler, ChainTable table, ClusterClock clock) {
+    this.scheduler = scheduler;
+    this.table = table;
+    this.clock = clock;
+    this.log = log;
+    this.lastCheckNanos = scheduler.getMonotonicNanos();
   }
 
   /** Returns 0 for an offset found under limits that have changed since. */
@@ -31,12 +36,12 @@ final class RetentionTracker {
   }
 
   void handleTick() {
-    if (node.getNowNanos() - lastCheckNanos < INTERVAL_NANOS) {
+    if (scheduler.getMonotonicNanos() - lastCheckNanos < INTERVAL_NANOS) {
       return;
     }
-    lastCheckNanos = node.getNowNanos();
+    lastCheckNanos = scheduler.getMonotonicNanos();
     retentionOffset = getRetentionOffset();
-    TopicDescriptor checkedTopic = node.getTable().findTopicOfLog(log.getLogId());
+    TopicDescriptor checkedTopic = table.findTopicOfLog(log.getLogId());
     topic = checkedTopic;
     LongConsumer offsetRecorder =
         offset -> {
@@ -47,7 +52,7 @@ final class RetentionTracker {
     if (checkedTopic != null && checkedTopic.retentionBytes() > 0) {
       log.findSizeBoundary(checkedTopic.retentionBytes(), offsetRecorder);
     }
-    OptionalLong timeMs = node.getClock().findConfirmedTimeMs();
+    OptionalLong timeMs = clock.findConfirmedTimeMs();
     if (checkedTopic != null && checkedTopic.hasActiveAgeLimit() && timeMs.isPresent()) {
       // A timestamp can be behind the cluster time by the tolerated skew.
       log.findTimestamp(
@@ -57,6 +62,6 @@ final class RetentionTracker {
   }
 
   private boolean isTopicCurrent(@Nullable TopicDescriptor checkedTopic) {
-    return Objects.equals(checkedTopic, node.getTable().findTopicOfLog(log.getLogId()));
+    return Objects.equals(checkedTopic, table.findTopicOfLog(log.getLogId()));
   }
 }

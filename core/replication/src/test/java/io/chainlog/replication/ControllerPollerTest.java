@@ -159,7 +159,7 @@ class ControllerPollerTest {
     var addresses = new ArrayList<String>();
     long endNanos = environment.nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMs);
     while (environment.nowNanos < endNanos) {
-      environment.nowNanos += NodeContext.TICK_NANOS;
+      environment.nowNanos += Ticks.TICK_NANOS;
       poller.handleTick(idle);
       environment.polledAddresses.forEach(pollHandler);
       addresses.addAll(environment.polledAddresses);

@@ -7,7 +7,8 @@ import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.RequestRefuser;
+import io.chainlog.storage.LogStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,13 @@ final class AppendAdmission {
     NEEDS_PREDECESSOR_LOOKUP
   }
 
-  private final ReplicaContext replica;
+  private final LogStore log;
+  private final RequestRefuser refuser;
   private final AppendSequencer sequencer;
 
-  AppendAdmission(ReplicaContext replica, AppendSequencer sequencer) {
-    this.replica = replica;
+  AppendAdmission(LogStore log, RequestRefuser refuser, AppendSequencer sequencer) {
+    this.log = log;
+    this.refuser = refuser;
     this.sequencer = sequencer;
   }
 
@@ -64,7 +67,7 @@ final class AppendAdmission {
         return Outcome.FINISHED;
       }
     }
-    if (append.skipNewEntries(replica.getLog(), AppendLookup.countAbsentEntries(ownLookup))
+    if (append.skipNewEntries(log, AppendLookup.countAbsentEntries(ownLookup))
         < append.getEntryCount()) {
       return answerFromLookup(connection, append, ownLookup);
     }
@@ -89,7 +92,7 @@ final class AppendAdmission {
     long previousId = append.getPreviousRequestId();
     if (previousId != Request.NO_REQUEST_ID
         && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND
-        && !append.isPredecessorCommittedIn(replica.getLog())) {
+        && !append.isPredecessorCommittedIn(log)) {
       // The retry of an expired id was refused, and may have followed a dropped append.
       if (predecessorLookup instanceof AppendLookup.Absent
           || (predecessorLookup instanceof AppendLookup.Expired && !append.isGroup())) {
@@ -140,7 +143,7 @@ final class AppendAdmission {
 
   private Outcome refuseAppend(
       ClientConnection connection, AppendView append, ErrorCode code, String cause) {
-    replica.refuseAppend(connection, append, Stage.ADMISSION, code, formatRefusal(append, cause));
+    refuser.refuseAppend(connection, append, Stage.ADMISSION, code, formatRefusal(append, cause));
     return Outcome.FINISHED;
   }
 

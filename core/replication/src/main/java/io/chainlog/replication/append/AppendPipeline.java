@@ -5,8 +5,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.Ticks;
 import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.replication.metrics.AppendTimer;
 
@@ -18,8 +17,7 @@ import io.chainlog.replication.metrics.AppendTimer;
  * while that client has a lookup in progress. Both keep a connection's order of arrival.
  */
 public final class AppendPipeline {
-  private final ReplicaContext replica;
-  private final NodeContext node;
+  private final AppendServices services;
   private final AppendSequencer sequencer;
   private final AppendAdmission admission;
   private final AppendBudget.Account heldAccount;
@@ -31,18 +29,19 @@ public final class AppendPipeline {
   private boolean outOfSpace;
   private long sealNanos;
 
-  public AppendPipeline(ReplicaContext replica, MemberRole role) {
-    this.replica = replica;
-    this.node = replica.getNode();
+  public AppendPipeline(AppendServices services, MemberRole role) {
+    this.services = services;
     this.role = role;
-    this.sealNanos = node.getNowNanos();
-    this.sequencer = new AppendSequencer(replica);
+    this.sealNanos = services.scheduler().getMonotonicNanos();
+    this.sequencer = new AppendSequencer(services);
     this.timer =
         new AppendTimer(
-            node.getLatencies().append(), node::getNowNanos, sequencer.getEntries().getEndOffset());
-    this.admission = new AppendAdmission(replica, sequencer);
-    this.heldAccount = node.getAppendBudget().held.openAccount();
-    this.clientQueues = new ClientQueues(replica, sequencer.getEntries(), this::admitHeldAppend);
+            services.latencies().append(),
+            services.scheduler()::getMonotonicNanos,
+            sequencer.getEntries().getEndOffset());
+    this.admission = new AppendAdmission(services.log(), services.refuser(), sequencer);
+    this.heldAccount = services.appendBudget().held.openAccount();
+    this.clientQueues = new ClientQueues(services, sequencer.getEntries(), this::admitHeldAppend);
   }
 
   /** Continues in the next epoch, of which this replica is head as well. */
@@ -76,16 +75,18 @@ public final class AppendPipeline {
       timer.recordAdmission(sequencer.getEntries().getEndOffset(), timer.readArrivalNanos());
       return;
     }
-    long nowNanos = node.getNowNanos();
+    long nowNanos = services.scheduler().getMonotonicNanos();
     if (bulk
         ? !heldAccount.hasBulkCapacity() || waiting.exceedsBulkDelay(connection, nowNanos)
         : !heldAccount.hasCapacity()) {
-      replica.refuseAppend(
-          connection,
-          append,
-          Stage.ARRIVAL,
-          ErrorCode.OVERLOADED,
-          "the head's queue of appends is full");
+      services
+          .refuser()
+          .refuseAppend(
+              connection,
+              append,
+              Stage.ARRIVAL,
+              ErrorCode.OVERLOADED,
+              "the head's queue of appends is full");
       return;
     }
     var held = new HeldAppend(connection, append);
@@ -124,19 +125,19 @@ public final class AppendPipeline {
       }
       clientQueues.dispatchAppend(held);
     }
-    sequencer.getBulkWindow().scheduleBurstEnd(node.getScheduler(), replica::requestFlush);
+    sequencer.getBulkWindow().scheduleBurstEnd(services.scheduler(), services.flushRequester());
     if (sequencer.hasOpenBatch() && role.hasAppendedMarker() && isSealDue()) {
       sequencer.sealBatch();
-      sealNanos = node.getNowNanos();
+      sealNanos = services.scheduler().getMonotonicNanos();
     }
   }
 
   /** A stalled disk must not keep batches from the other members, whose progress exposes it. */
   private boolean isSealDue() {
-    return !node.getStore().isWriterBusy()
-        || node.getNowNanos() - sealNanos
+    return !services.store().isWriterBusy()
+        || services.scheduler().getMonotonicNanos() - sealNanos
             >= Math.min(
-                node.getHealth().getTimeouts().getTimeoutNanos() / 2, NodeContext.TICK_NANOS / 2);
+                services.health().getTimeouts().getTimeoutNanos() / 2, Ticks.TICK_NANOS / 2);
   }
 
   public boolean hasWaitingAppends() {
@@ -166,7 +167,7 @@ public final class AppendPipeline {
     return role.isTermActive()
         && sequencer.hasCapacity()
         && role.isActingHead()
-        && node.hasMajorityContact();
+        && services.majorityContact().getAsBoolean();
   }
 
   private boolean isDiskFull() {
@@ -185,7 +186,13 @@ public final class AppendPipeline {
   }
 
   private void redirectAppend(HeldAppend held) {
-    replica.refuseAppend(
-        held.connection, held.append, Stage.ARRIVAL, ErrorCode.NOT_HEAD, "the head has changed");
+    services
+        .refuser()
+        .refuseAppend(
+            held.connection,
+            held.append,
+            Stage.ARRIVAL,
+            ErrorCode.NOT_HEAD,
+            "the head has changed");
   }
 }

@@ -6,7 +6,6 @@ import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.replication.ReplicaContext;
 import io.chainlog.storage.LogStore;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,7 +23,7 @@ final class AppendSequencer {
   private record WaitingRetry(
       ClientConnection connection, String clientId, long offset, Response answer) {}
 
-  private final ReplicaContext replica;
+  private final AppendServices services;
   private final LogStore log;
   private final AppendBudget.Account account;
   private final UncommittedEntries entries;
@@ -35,12 +34,12 @@ final class AppendSequencer {
   private int openByteCount = RecordBatch.HEADER_BYTES;
 
   /** The log's present entries must be committed before the first append is added. */
-  AppendSequencer(ReplicaContext replica) {
-    this.replica = replica;
-    this.log = replica.getLog();
-    this.account = replica.getNode().getAppendBudget().uncommitted.openAccount();
+  AppendSequencer(AppendServices services) {
+    this.services = services;
+    this.log = services.log();
+    this.account = services.appendBudget().uncommitted.openAccount();
     this.entries = new UncommittedEntries(log.getEndOffset());
-    this.bulkWindow = new BulkWindow(replica.getNode().getNowNanos());
+    this.bulkWindow = new BulkWindow(services.scheduler().getMonotonicNanos());
   }
 
   UncommittedEntries getEntries() {
@@ -97,18 +96,19 @@ final class AppendSequencer {
   /** Appends the open batch to the log, whose last marker must be this head's. */
   void sealBatch() {
     long firstOffset = log.getEndOffset();
-    long timestampMs =
-        Math.max(log.getLastTimestampMs(), replica.getNode().getClock().readTimestampMs());
+    long timestampMs = Math.max(log.getLastTimestampMs(), services.clock().readTimestampMs());
     byte[] bytes = Arrays.copyOf(openBuffer, openByteCount);
     entries.moveEntries(firstOffset, bytes);
-    replica.appendBatch(
-        RecordBatch.sealBatch(
-            bytes,
-            (int) (entries.getEndOffset() - firstOffset),
-            log.getEpochHistory().getLastEpoch(),
-            firstOffset,
-            timestampMs));
-    bulkWindow.recordSeal(log.getEndOffset(), replica.getNode().getNowNanos());
+    services
+        .appender()
+        .appendBatch(
+            RecordBatch.sealBatch(
+                bytes,
+                (int) (entries.getEndOffset() - firstOffset),
+                log.getEpochHistory().getLastEpoch(),
+                firstOffset,
+                timestampMs));
+    bulkWindow.recordSeal(log.getEndOffset(), services.scheduler().getMonotonicNanos());
     if (openBuffer.length
         > Math.clamp(4L * openByteCount, RETAINED_BUFFER_BYTES, 2 * RecordBatch.TARGET_BYTES)) {
       openBuffer = new byte[RETAINED_BUFFER_BYTES];
@@ -133,7 +133,9 @@ final class AppendSequencer {
         account.getBytes()
             - (entries.getEndOffset() - entries.getFirstOffset() + retries.size()) * SLOT_BYTES);
     bulkWindow.recordCommit(
-        commitOffset, entries.countBulkBytes(commitOffset), replica.getNode().getNowNanos());
+        commitOffset,
+        entries.countBulkBytes(commitOffset),
+        services.scheduler().getMonotonicNanos());
     long entryBytes = entries.acknowledgeEntries(commitOffset);
     for (WaitingRetry retry = retries.peek();
         retry != null && retry.offset() < commitOffset;
@@ -148,7 +150,7 @@ final class AppendSequencer {
   /** The next head may commit or truncate the uncommitted entries, so their outcome is unknown. */
   void abandonAppends() {
     acknowledgeCommitted();
-    LogRoute route = replica.createRoute();
+    LogRoute route = services.refuser().createRoute();
     UncommittedEntries.Visitor abandoner =
         (connection, correlationId, clientId) ->
             AppendRefusals.abandonAppend(connection, correlationId, clientId, route);

@@ -1,8 +1,7 @@
 package io.chainlog.replication.append;
 
 import io.chainlog.replication.AppendView;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.Ticks;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import java.util.ArrayDeque;
@@ -20,7 +19,7 @@ import java.util.function.Function;
 final class ClientQueues {
   private static final int LOOKAHEAD_COUNT = 256;
 
-  private final ReplicaContext replica;
+  private final AppendServices services;
   private final LogStore log;
   private final UncommittedEntries uncommitted;
   private final Function<HeldAppend, AppendAdmission.Outcome> admitter;
@@ -30,11 +29,11 @@ final class ClientQueues {
   private final LinkedHashSet<String> readyClientIds = new LinkedHashSet<>();
 
   ClientQueues(
-      ReplicaContext replica,
+      AppendServices services,
       UncommittedEntries uncommitted,
       Function<HeldAppend, AppendAdmission.Outcome> admitter) {
-    this.replica = replica;
-    this.log = replica.getLog();
+    this.services = services;
+    this.log = services.log();
     this.uncommitted = uncommitted;
     this.admitter = admitter;
   }
@@ -134,8 +133,8 @@ final class ClientQueues {
 
   private void startLookup(HeldAppend held, long requestId, Consumer<AppendLookup> resultSetter) {
     held.lookupPending = true;
-    replica
-        .getRequestIds()
+    services
+        .requestIds()
         .getLocator()
         .findRequest(
             held.append.copyClientIdBytes(),
@@ -143,10 +142,7 @@ final class ClientQueues {
             result -> {
               resultSetter.accept(AppendLookup.convertResult(result, held.append));
               if (result instanceof LookupResult.Undetermined) {
-                replica
-                    .getNode()
-                    .getScheduler()
-                    .schedule(NodeContext.TICK_NANOS, () -> finishLookup(held));
+                services.scheduler().schedule(Ticks.TICK_NANOS, () -> finishLookup(held));
               } else {
                 finishLookup(held);
               }
@@ -159,7 +155,7 @@ final class ClientQueues {
     ArrayDeque<HeldAppend> queue = queues.get(clientId);
     if (queue != null && queue.element().equals(held)) {
       readyClientIds.add(clientId);
-      replica.requestFlush();
+      services.flushRequester().run();
     }
   }
 }

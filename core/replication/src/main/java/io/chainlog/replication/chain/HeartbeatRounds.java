@@ -4,7 +4,6 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
-import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.health.SendTimes;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ public final class HeartbeatRounds {
     }
   }
 
-  private final NodeContext node;
+  private final ChainServices services;
   private final int logId;
   private final long epoch;
   private final NodeIdentity head;
@@ -42,8 +41,8 @@ public final class HeartbeatRounds {
   private final int[] requestedLeaseMs = new int[TRACKED_ROUND_COUNT];
   private boolean hasTickedSinceRenewal;
 
-  HeartbeatRounds(NodeContext node, ChainConfiguration configuration, LeaseGrants grants) {
-    this.node = node;
+  HeartbeatRounds(ChainServices services, ChainConfiguration configuration, LeaseGrants grants) {
+    this.services = services;
     this.logId = configuration.logId();
     this.epoch = configuration.epoch();
     this.head = configuration.members().getFirst().identity();
@@ -51,15 +50,15 @@ public final class HeartbeatRounds {
     this.peers =
         configuration.members().stream()
             .map(ChainMember::identity)
-            .filter(identity -> !identity.equals(node.getIdentity()))
-            .map(identity -> new Peer(identity, node.getNowNanos()))
+            .filter(identity -> !identity.equals(services.messenger().getIdentity()))
+            .map(identity -> new Peer(identity, services.scheduler().getMonotonicNanos()))
             .toArray(Peer[]::new);
     long roundTripNanos = 0;
     for (Peer peer : peers) {
-      roundTripNanos = Math.max(roundTripNanos, node.getHealth().getBaselineNanos(peer.identity));
+      roundTripNanos = Math.max(roundTripNanos, services.health().getBaselineNanos(peer.identity));
     }
     this.leaseDuration =
-        new LeaseDuration(node.getHealth().getTimeouts().getMinimumLeaseNanos(), roundTripNanos);
+        new LeaseDuration(services.health().getTimeouts().getMinimumLeaseNanos(), roundTripNanos);
   }
 
   /** Starts a round that asks for no lease. */
@@ -76,7 +75,7 @@ public final class HeartbeatRounds {
 
   /** Asks for a lease, unless the last request is recent. Only the head calls it. */
   public void renewLease() {
-    long nowNanos = node.getNowNanos();
+    long nowNanos = services.scheduler().getMonotonicNanos();
     if (leaseDuration.isRenewalDue(nowNanos)
         && (hasTickedSinceRenewal
             || getLastSequence() - getConfirmedSequence() < MAX_PENDING_RENEWAL_COUNT)) {
@@ -105,7 +104,7 @@ public final class HeartbeatRounds {
         return true;
       }
     }
-    return node.getStore().isDiskFull();
+    return services.store().isDiskFull();
   }
 
   void handleTick() {
@@ -114,12 +113,12 @@ public final class HeartbeatRounds {
 
   void sendToMembers(PeerMessage message) {
     for (Peer peer : peers) {
-      node.sendMessage(peer.identity, message);
+      services.messenger().sendMessage(peer.identity, message);
     }
   }
 
   boolean hasLease() {
-    long nowNanos = node.getNowNanos();
+    long nowNanos = services.scheduler().getMonotonicNanos();
     for (Peer peer : peers) {
       if (peer.leaseExpiryNanos - nowNanos <= 0) {
         return false;
@@ -133,12 +132,14 @@ public final class HeartbeatRounds {
       return;
     }
     if (sender.equals(head)) {
-      grants.grantLease(head, epoch, heartbeat.leaseMs(), node.getNowNanos());
+      grants.grantLease(head, epoch, heartbeat.leaseMs(), services.scheduler().getMonotonicNanos());
     }
-    node.sendMessage(
-        sender,
-        new PeerMessage.HeartbeatReply(
-            logId, epoch, heartbeat.sequence(), commitOffset, node.getStore().isDiskFull()));
+    services
+        .messenger()
+        .sendMessage(
+            sender,
+            new PeerMessage.HeartbeatReply(
+                logId, epoch, heartbeat.sequence(), commitOffset, services.store().isDiskFull()));
   }
 
   void handleReply(NodeIdentity sender, PeerMessage.HeartbeatReply reply) {
@@ -157,12 +158,12 @@ public final class HeartbeatRounds {
       peer.leaseExpiryNanos = expiryNanos;
     }
     if (getConfirmedSequence() == sequence) {
-      leaseDuration.recordRound(sendNanos, node.getNowNanos());
+      leaseDuration.recordRound(sendNanos, services.scheduler().getMonotonicNanos());
     }
   }
 
   private void sendRound(int leaseMs, boolean busy) {
-    long sequence = sendTimes.recordSend(node.getNowNanos());
+    long sequence = sendTimes.recordSend(services.scheduler().getMonotonicNanos());
     requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)] = leaseMs;
     sendToMembers(new PeerMessage.Heartbeat(logId, epoch, sequence, leaseMs, busy));
   }

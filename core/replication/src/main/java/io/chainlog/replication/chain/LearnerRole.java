@@ -5,7 +5,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
-import io.chainlog.replication.ReplicaContext;
 import java.util.List;
 
 /**
@@ -16,7 +15,7 @@ public final class LearnerRole implements EpochRole {
   private static final int TAIL_RETRY_TICKS = 200;
   private static final int REQUEST_ID_WAIT_TICKS = 4;
 
-  private final ReplicaContext replica;
+  private final ChainServices services;
   private final long epoch;
   private final NodeIdentity head;
   private final NodeIdentity tail;
@@ -24,8 +23,8 @@ public final class LearnerRole implements EpochRole {
   private int tickCount;
   private long commitOffsetAtLastTick;
 
-  public LearnerRole(ReplicaContext replica, ChainConfiguration configuration) {
-    this.replica = replica;
+  public LearnerRole(ChainServices services, ChainConfiguration configuration) {
+    this.services = services;
     epoch = configuration.epoch();
     head = configuration.members().getFirst().identity();
     tail = configuration.members().getLast().identity();
@@ -35,7 +34,7 @@ public final class LearnerRole implements EpochRole {
   @Override
   public void handleMessage(NodeIdentity sender, PeerMessage message) {
     if (message instanceof PeerMessage.Progress && !sender.equals(receiver.getSource())) {
-      replica.getNode().sendMessage(sender, new PeerMessage.Unfollow(message.logId(), epoch));
+      services.messenger().sendMessage(sender, new PeerMessage.Unfollow(message.logId(), epoch));
     }
     receiver.handleMessage(sender, message);
   }
@@ -43,8 +42,8 @@ public final class LearnerRole implements EpochRole {
   @Override
   public void handleTick() {
     receiver.handleTick(receiver.isCaughtUp());
-    boolean isChainCommitting = replica.getLog().getCommitOffset() > commitOffsetAtLastTick;
-    commitOffsetAtLastTick = replica.getLog().getCommitOffset();
+    boolean isChainCommitting = services.log().getCommitOffset() > commitOffsetAtLastTick;
+    commitOffsetAtLastTick = services.log().getCommitOffset();
     tickCount++;
     if (!receiver.getSource().equals(head) && (receiver.isUnanswered() || isTailFailed())) {
       receiver = startStream(head);
@@ -63,7 +62,7 @@ public final class LearnerRole implements EpochRole {
   public void flushMessages() {
     // Without the ids a member cannot become head, and after a loss no node may be left to supply
     // them.
-    if (replica.getLog().hasHighestRequestIds() || tickCount >= REQUEST_ID_WAIT_TICKS) {
+    if (services.log().hasHighestRequestIds() || tickCount >= REQUEST_ID_WAIT_TICKS) {
       receiver.updateCaughtUp();
     }
   }
@@ -85,13 +84,13 @@ public final class LearnerRole implements EpochRole {
 
   private StreamReceiver startStream(NodeIdentity source) {
     tickCount = 0;
-    var stream = new StreamReceiver(replica, epoch, source, /* learner= */ true);
+    var stream = new StreamReceiver(services, epoch, source, /* learner= */ true);
     stream.requestStream();
     return stream;
   }
 
   private boolean isTailFailed() {
-    Suspicion suspicion = replica.getNode().getHealth().findSuspicion(tail);
+    Suspicion suspicion = services.health().findSuspicion(tail);
     return suspicion != null && suspicion.severity() == Suspicion.Severity.FAILED;
   }
 }

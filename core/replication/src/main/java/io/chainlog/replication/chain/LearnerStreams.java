@@ -2,20 +2,23 @@ package io.chainlog.replication.chain;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.PeerMessenger;
+import io.chainlog.storage.LogStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** The streams from one member of an epoch to the learners that have chosen it as their source. */
 final class LearnerStreams {
-  private final ReplicaContext replica;
+  private final LogStore log;
+  private final PeerMessenger messenger;
   private final long epoch;
   private final Map<NodeIdentity, StreamSender> senders = new LinkedHashMap<>();
   private List<NodeIdentity> learners = List.of();
 
-  LearnerStreams(ReplicaContext replica, long epoch) {
-    this.replica = replica;
+  LearnerStreams(LogStore log, PeerMessenger messenger, long epoch) {
+    this.log = log;
+    this.messenger = messenger;
     this.epoch = epoch;
   }
 
@@ -27,7 +30,7 @@ final class LearnerStreams {
   void handleFollow(NodeIdentity learner, PeerMessage.Follow request) {
     if (learners.contains(learner)) {
       senders
-          .computeIfAbsent(learner, _ -> new StreamSender(replica, epoch, learner))
+          .computeIfAbsent(learner, _ -> new StreamSender(log, messenger, epoch, learner))
           .handleFollow(request);
     }
   }

@@ -8,8 +8,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.Ticks;
 import io.chainlog.storage.LogStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class MemberRole implements EpochRole {
-  private final ReplicaContext replica;
-  private final NodeContext node;
+  private final ChainServices services;
   private final LogStore log;
   private final long epoch;
   private final LeaseGrants grants;
@@ -55,27 +53,29 @@ public final class MemberRole implements EpochRole {
   private boolean active;
   private long announcedCommitOffset = PeerMessage.NO_OFFSET;
 
-  public MemberRole(ReplicaContext replica, ChainConfiguration configuration, LeaseGrants grants) {
-    this.replica = replica;
-    this.node = replica.getNode();
-    this.log = replica.getLog();
+  public MemberRole(ChainServices services, ChainConfiguration configuration, LeaseGrants grants) {
+    this.services = services;
+    this.log = services.log();
     this.epoch = configuration.epoch();
     this.grants = grants;
     List<ChainMember> members = configuration.members();
-    int index = configuration.findMemberIndex(node.getIdentity());
-    heartbeats = new HeartbeatRounds(node, configuration, grants);
-    learnerStreams = new LearnerStreams(replica, epoch);
+    int index = configuration.findMemberIndex(services.messenger().getIdentity());
+    heartbeats = new HeartbeatRounds(services, configuration, grants);
+    learnerStreams = new LearnerStreams(services.log(), services.messenger(), epoch);
     receiver =
         index == 0
             ? null
             : new StreamReceiver(
-                replica, epoch, members.get(index - 1).identity(), /* learner= */ false);
+                services, epoch, members.get(index - 1).identity(), /* learner= */ false);
     successor = index == members.size() - 1 ? null : members.get(index + 1).identity();
-    successorStream = successor == null ? null : new StreamSender(replica, epoch, successor);
-    term = replica.getHeadTerm();
+    successorStream =
+        successor == null
+            ? null
+            : new StreamSender(services.log(), services.messenger(), epoch, successor);
+    term = services.headTerm();
     continuesTerm = index == 0 && term.isContinuedBy(epoch);
     earliestMarkerNanos =
-        node.getNowNanos()
+        services.scheduler().getMonotonicNanos()
             + (configuration.requiresLeaseWait() && !continuesTerm
                 ? LeaseGrants.computeGrantNanos(LeaseGrants.MAX_LEASE_MS)
                 : 0);
@@ -114,7 +114,7 @@ public final class MemberRole implements EpochRole {
 
   /** Returns how long this member has waited for a commit or for a heartbeat round. */
   public long getStallNanos() {
-    return Math.max(commitStall.getTickCount(), roundStall.getTickCount()) * NodeContext.TICK_NANOS;
+    return Math.max(commitStall.getTickCount(), roundStall.getTickCount()) * Ticks.TICK_NANOS;
   }
 
   /** Returns whether the epoch is active and no heartbeat round is in flight. */
@@ -217,7 +217,7 @@ public final class MemberRole implements EpochRole {
 
   /** Appends the marker, or waits until no earlier head can hold a lease. */
   private void startEpoch() {
-    long nowNanos = node.getNowNanos();
+    long nowNanos = services.scheduler().getMonotonicNanos();
     long waitNanos =
         Math.max(earliestMarkerNanos - nowNanos, grants.computeRemainingNanos(nowNanos));
     if (waitNanos > 0) {
@@ -227,7 +227,7 @@ public final class MemberRole implements EpochRole {
     if (continuesTerm) {
       log.continueTerm(epoch);
     } else {
-      replica.appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
+      services.appender().appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
     }
     markerAppended = true;
     term.recordMarker(epoch);
@@ -236,12 +236,13 @@ public final class MemberRole implements EpochRole {
   private void scheduleMarker(long waitNanos) {
     if (!markerTimerPending) {
       markerTimerPending = true;
-      node.getScheduler()
+      services
+          .scheduler()
           .schedule(
               waitNanos,
               () -> {
                 markerTimerPending = false;
-                replica.requestFlush();
+                services.flushRequester().run();
               });
     }
   }
@@ -255,12 +256,12 @@ public final class MemberRole implements EpochRole {
           "logId=%d epoch=%d: commitOffset=%d arrived before the marker"
               .formatted(log.getLogId(), epoch, commitOffset));
     }
-    replica.raiseCommitOffset(commitOffset);
+    services.appender().raiseCommitOffset(commitOffset);
     if (!active) {
       active = true;
       term.recordActivation(epoch);
       log.clearDamagedSuffix();
-      node.requestUrgentPoll();
+      services.pollRequester().run();
     }
   }
 }

@@ -4,7 +4,8 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.PeerMessenger;
+import io.chainlog.storage.LogStore;
 import java.util.List;
 
 /**
@@ -14,8 +15,8 @@ import java.util.List;
 public final class ReferenceRole implements EpochRole {
   private final LearnerStreams learnerStreams;
 
-  public ReferenceRole(ReplicaContext replica, ChainConfiguration configuration) {
-    learnerStreams = new LearnerStreams(replica, configuration.epoch());
+  public ReferenceRole(LogStore log, PeerMessenger messenger, ChainConfiguration configuration) {
+    learnerStreams = new LearnerStreams(log, messenger, configuration.epoch());
   }
 
   @Override

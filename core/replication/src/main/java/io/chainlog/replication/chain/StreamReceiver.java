@@ -4,8 +4,7 @@ import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.Ticks;
 import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.storage.LogStore;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,7 @@ final class StreamReceiver {
   /** Restores a stream that the source has dropped while nothing was expected from it. */
   private static final int KEEPALIVE_TICKS = 20;
 
-  private final ReplicaContext replica;
-  private final NodeContext node;
+  private final ChainServices services;
   private final LogStore log;
   private final long epoch;
   private final NodeIdentity source;
@@ -47,10 +45,9 @@ final class StreamReceiver {
   private long lastRequestNanos;
   private int silentTickCount;
 
-  StreamReceiver(ReplicaContext replica, long epoch, NodeIdentity source, boolean learner) {
-    this.replica = replica;
-    this.node = replica.getNode();
-    this.log = replica.getLog();
+  StreamReceiver(ChainServices services, long epoch, NodeIdentity source, boolean learner) {
+    this.services = services;
+    this.log = services.log();
     this.epoch = epoch;
     this.source = source;
     this.learner = learner;
@@ -84,8 +81,10 @@ final class StreamReceiver {
   }
 
   void requestStream() {
-    lastRequestNanos = node.getNowNanos();
-    node.sendMessage(source, new PeerMessage.Follow(log.getLogId(), epoch, findRequestedTerm()));
+    lastRequestNanos = services.scheduler().getMonotonicNanos();
+    services
+        .messenger()
+        .sendMessage(source, new PeerMessage.Follow(log.getLogId(), epoch, findRequestedTerm()));
   }
 
   /** {@code isActive} tells whether the replica knows the epoch's marker to be where it must be. */
@@ -103,7 +102,7 @@ final class StreamReceiver {
   void updateCaughtUp() {
     if (!caughtUp && target != null && !log.getDurablePosition().isBefore(target)) {
       caughtUp = true;
-      node.requestUrgentPoll();
+      services.pollRequester().run();
     }
   }
 
@@ -145,7 +144,8 @@ final class StreamReceiver {
     // This log may have dropped the marker of an epoch without entries.
     long lastEpoch = log.getEpochHistory().truncateAfter(commonEnd.epoch()).getLastEpoch();
     DataDestroyer.Alignment alignment =
-        node.getDestroyer()
+        services
+            .destroyer()
             .truncateConflictingSuffix(
                 log, epoch, source, new LogPosition(lastEpoch, commonEnd.offset()));
     aligned = alignment == DataDestroyer.Alignment.ALIGNED;
@@ -172,8 +172,8 @@ final class StreamReceiver {
     if (replicate.continuesTerm()) {
       log.continueTerm(replicate.batch().getEpoch());
     } else {
-      replica.appendBatch(replicate.batch());
-      node.getFollowerBudget().recordBatch(replicate.batch().getByteCount());
+      services.appender().appendBatch(replicate.batch());
+      services.followerBudget().recordBatch(replicate.batch().getByteCount());
     }
   }
 
@@ -198,25 +198,27 @@ final class StreamReceiver {
     sourceDurableOffset = Math.max(sourceDurableOffset, progress.durableOffset());
     var position = new LogPosition(progress.sentPosition().epoch(), progress.commitOffset());
     target = target == null || target.isBefore(position) ? position : target;
-    replica.raiseCommitOffset(Math.min(progress.commitOffset(), log.getEndOffset()));
+    services.appender().raiseCommitOffset(Math.min(progress.commitOffset(), log.getEndOffset()));
     if (log.getEndPosition().isBefore(progress.sentPosition())) {
       repeatRequest();
     }
   }
 
   private void repeatRequest() {
-    if (node.getNowNanos() - lastRequestNanos >= NodeContext.TICK_NANOS / 2 && !isBacklogged()) {
+    if (services.scheduler().getMonotonicNanos() - lastRequestNanos >= Ticks.TICK_NANOS / 2
+        && !isBacklogged()) {
       requestStream();
     }
   }
 
   private boolean isBacklogged() {
     if (learner) {
-      return node.getStore().getUnsyncedBytes() > node.getMemoryLimits().getLearnerUnsyncedBytes();
+      return services.store().getUnsyncedBytes()
+          > services.memoryLimits().getLearnerUnsyncedBytes();
     }
     // Entries after this epoch's marker commit without any further record. So every log progresses,
     // and chains that pass through the same nodes in opposite orders cannot deadlock.
-    return node.getFollowerBudget().isExhausted()
+    return services.followerBudget().isExhausted()
         && log.getEndPosition().epoch() == epoch
         && log.getEndOffset() > log.getCommitOffset();
   }

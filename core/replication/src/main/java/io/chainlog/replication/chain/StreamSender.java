@@ -7,8 +7,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.PeerMessenger;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ final class StreamSender {
   /** Keeps a long history from blocking the thread, here and at the follower. */
   private static final int MAX_RECORDS_PER_FLUSH = 1024;
 
-  private final NodeContext node;
+  private final PeerMessenger messenger;
   private final LogStore log;
   private final long epoch;
   private final NodeIdentity follower;
@@ -39,9 +38,9 @@ final class StreamSender {
   private boolean progressDue;
   private int remainingRecordCount;
 
-  StreamSender(ReplicaContext replica, long epoch, NodeIdentity follower) {
-    this.node = replica.getNode();
-    this.log = replica.getLog();
+  StreamSender(LogStore log, PeerMessenger messenger, long epoch, NodeIdentity follower) {
+    this.messenger = messenger;
+    this.log = log;
     this.epoch = epoch;
     this.follower = follower;
   }
@@ -70,14 +69,14 @@ final class StreamSender {
     remainingRecordCount = MAX_RECORDS_PER_FLUSH;
     while (sentPosition.isBefore(endPosition)
         && remainingRecordCount > 0
-        && node.isPeerWritable(follower)) {
+        && messenger.isPeerWritable(follower)) {
       sentPosition = sendNextRecord(sentPosition);
     }
     if (progressDue || durableOffset != sentDurableOffset) {
       progressDue = false;
       sentDurableOffset = durableOffset;
       sentCommitOffset = log.getCommitOffset();
-      node.sendMessage(
+      messenger.sendMessage(
           follower,
           new PeerMessage.Progress(
               log.getLogId(), epoch, sentPosition, durableOffset, sentCommitOffset));
@@ -91,7 +90,7 @@ final class StreamSender {
 
   private void answerRequest(EpochHistory.Term followerTerm) {
     EpochHistory.Term term = log.getEpochHistory().findTerm(followerTerm.start(), OPEN_END);
-    node.sendMessage(
+    messenger.sendMessage(
         follower, new PeerMessage.FollowReply(log.getLogId(), epoch, followerTerm.start(), term));
     if (term.start().equals(followerTerm.start())) {
       sentPosition = term.findCommonEnd(followerTerm);
@@ -121,7 +120,7 @@ final class StreamSender {
 
   private LogPosition sendBatch(LogPosition position, RecordBatch batch, boolean continuesTerm) {
     remainingRecordCount--;
-    node.sendMessage(
+    messenger.sendMessage(
         follower,
         new PeerMessage.Replicate(log.getLogId(), epoch, position.epoch(), batch, continuesTerm));
     return new LogPosition(batch.getEpoch(), batch.getEndOffset());
@@ -146,7 +145,7 @@ final class StreamSender {
         end = new LogPosition(end.epoch(), joinOffset);
       }
     }
-    node.sendMessage(
+    messenger.sendMessage(
         follower, new PeerMessage.Skip(log.getLogId(), epoch, position, markers, end.offset()));
     return end;
   }

@@ -3,7 +3,7 @@ package io.chainlog.replication.copy;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
-import io.chainlog.replication.NodeContext;
+import io.chainlog.replication.Ticks;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -182,9 +182,7 @@ public final class BulkPacer {
       }
       long pauseNanos = congestion.computePauseNanos();
       long waitNanos =
-          pauseNanos > 0
-              ? pauseNanos
-              : Math.min(limiter.requestStart(nowNanos), NodeContext.TICK_NANOS);
+          pauseNanos > 0 ? pauseNanos : Math.min(limiter.requestStart(nowNanos), Ticks.TICK_NANOS);
       if (waitNanos > 0) {
         scheduleTransfers(waitNanos);
         return;

@@ -4,9 +4,10 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.PeerMessenger;
 import io.chainlog.replication.chain.EpochRole;
+import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,19 +20,30 @@ import org.jspecify.annotations.Nullable;
 public final class CopySource {
   private static final int RETRY_DELAY_MS = 4;
 
-  private final NodeContext node;
+  private final PeerMessenger messenger;
+  private final Scheduler scheduler;
+  private final WorkScheduler workScheduler;
+  private final BulkPacer bulkPacer;
   private final LogStore log;
 
-  public CopySource(ReplicaContext replica) {
-    this.node = replica.getNode();
-    this.log = replica.getLog();
+  public CopySource(
+      LogStore log,
+      PeerMessenger messenger,
+      Scheduler scheduler,
+      WorkScheduler workScheduler,
+      BulkPacer bulkPacer) {
+    this.messenger = messenger;
+    this.scheduler = scheduler;
+    this.workScheduler = workScheduler;
+    this.bulkPacer = bulkPacer;
+    this.log = log;
   }
 
   public void handleRangeQuery(
       NodeIdentity requester, PeerMessage.RangeQuery query, long epoch, @Nullable EpochRole role) {
     boolean confirmsCopy =
         role != null && role.getStatus() == ReplicaReport.Status.ACTIVE && log.isComplete();
-    node.sendMessage(
+    messenger.sendMessage(
         requester,
         new PeerMessage.RangeReport(
             log.getLogId(),
@@ -54,12 +66,10 @@ public final class CopySource {
   }
 
   private void serveFetch(NodeIdentity requester, PeerMessage.Fetch fetch, int delayMs) {
-    if (delayMs + RETRY_DELAY_MS <= fetch.maxDelayMs()
-        && node.getWorkScheduler().isChainCongested()) {
-      node.getScheduler()
-          .schedule(
-              TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS),
-              () -> serveFetch(requester, fetch, delayMs + RETRY_DELAY_MS));
+    if (delayMs + RETRY_DELAY_MS <= fetch.maxDelayMs() && workScheduler.isChainCongested()) {
+      scheduler.schedule(
+          TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS),
+          () -> serveFetch(requester, fetch, delayMs + RETRY_DELAY_MS));
       return;
     }
     long toOffset = Math.min(fetch.toOffset(), log.getEndOffset());
@@ -67,7 +77,7 @@ public final class CopySource {
       sendBatches(requester, fetch, delayMs > 0, List.of());
       return;
     }
-    node.getBulkPacer().recordServedCopy();
+    bulkPacer.recordServedCopy();
     log.readBatches(
         fetch.fromOffset(),
         toOffset,
@@ -80,14 +90,14 @@ public final class CopySource {
       PeerMessage.Fetch fetch,
       boolean wasDelayed,
       List<RecordBatch> batches) {
-    node.sendMessage(
+    messenger.sendMessage(
         requester,
         new PeerMessage.FetchReply(
             log.getLogId(),
             fetch.epoch(),
             fetch.fetchId(),
-            node.getBulkPacer().isCongested(),
-            wasDelayed || node.getWorkScheduler().isChainCongested(),
+            bulkPacer.isCongested(),
+            wasDelayed || workScheduler.isChainCongested(),
             batches));
   }
 }

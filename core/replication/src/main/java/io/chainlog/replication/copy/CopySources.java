@@ -6,8 +6,9 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
-import io.chainlog.replication.NodeContext;
+import io.chainlog.replication.PeerMessenger;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,16 +62,20 @@ public final class CopySources {
     }
   }
 
-  private final NodeContext node;
+  private final PeerMessenger messenger;
+  private final Scheduler scheduler;
+  private final ChainTable table;
   private final LogStore log;
   private final Map<NodeIdentity, Source> sources = new LinkedHashMap<>();
   private final Map<NodeIdentity, Long> failureTimesNanos = new HashMap<>();
   private long lastQueryNanos;
 
-  CopySources(NodeContext node, LogStore log) {
-    this.node = node;
+  CopySources(LogStore log, PeerMessenger messenger, Scheduler scheduler, ChainTable table) {
+    this.messenger = messenger;
+    this.scheduler = scheduler;
+    this.table = table;
     this.log = log;
-    this.lastQueryNanos = node.getNowNanos() - QUERY_INTERVAL_NANOS;
+    this.lastQueryNanos = scheduler.getMonotonicNanos() - QUERY_INTERVAL_NANOS;
   }
 
   /** Returns the registered processes of the other members, and then of the other holders. */
@@ -89,7 +94,7 @@ public final class CopySources {
 
   /** Queries all holders periodically, and more often while the copy {@code isBlocked}. */
   void refreshSources(ChainConfiguration chain, boolean isBlocked) {
-    long nowNanos = node.getNowNanos();
+    long nowNanos = scheduler.getMonotonicNanos();
     sources.values().removeIf(source -> nowNanos - source.receivedNanos() > REPORT_EXPIRY_NANOS);
     failureTimesNanos.values().removeIf(timeNanos -> nowNanos - timeNanos > FAILURE_BACKOFF_NANOS);
     if (nowNanos - lastQueryNanos >= (isBlocked ? RETRY_INTERVAL_NANOS : QUERY_INTERVAL_NANOS)) {
@@ -100,8 +105,8 @@ public final class CopySources {
               chain.epoch(),
               nowNanos,
               HistoryComparison.getPositionAt(log, log.getCommitOffset()));
-      listHolders(node.getTable(), chain, node.getIdentity())
-          .forEach(holder -> node.sendMessage(holder, query));
+      listHolders(table, chain, messenger.getIdentity())
+          .forEach(holder -> messenger.sendMessage(holder, query));
     }
   }
 
@@ -117,7 +122,7 @@ public final class CopySources {
     List<OffsetRange> ranges =
         OffsetRanges.subtractRanges(
             OffsetRanges.createRanges(report.startOffset(), commonOffset), report.missingRanges());
-    var source = new Source(sender, report, commonOffset, ranges, node.getNowNanos());
+    var source = new Source(sender, report, commonOffset, ranges, scheduler.getMonotonicNanos());
     sources.put(sender, source);
     return source;
   }
@@ -129,7 +134,7 @@ public final class CopySources {
   /** Excludes a holder whose fetch failed, until its next report. */
   void removeSource(NodeIdentity holder) {
     sources.remove(holder);
-    failureTimesNanos.put(holder, node.getNowNanos());
+    failureTimesNanos.put(holder, scheduler.getMonotonicNanos());
   }
 
   /** Returns the parts of {@code missingRanges} that have the fewest holders, but at least one. */

@@ -8,9 +8,8 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.replication.NodeContext;
 import io.chainlog.replication.RateMeter;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.Ticks;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,7 +32,7 @@ public final class RangeCopier {
   /** Two streams copy the batch at their boundary twice, so only long streams are split. */
   private static final long MIN_SPLIT_BYTES = 32L * BulkPacer.CHUNK_BYTES;
 
-  private final NodeContext node;
+  private final CopyServices services;
   private final LogStore log;
   private final BulkPacer pacer;
   private final CopySources sources;
@@ -57,14 +56,16 @@ public final class RangeCopier {
   private long fetchTimeoutNanos = FETCH_TIMEOUT_NANOS;
   private long limitedUntilNanos;
 
-  public RangeCopier(ReplicaContext replica) {
-    this.node = replica.getNode();
-    this.log = replica.getLog();
-    this.pacer = node.getBulkPacer();
-    this.sources = new CopySources(node, log);
-    this.gapWriter = new GapWriter(log, node.getClock());
-    this.copiedBytes = new RateMeter(node.getNowNanos());
-    this.limitedUntilNanos = node.getNowNanos();
+  public RangeCopier(CopyServices services) {
+    this.services = services;
+    this.log = services.log();
+    this.pacer = services.bulkPacer();
+    this.sources =
+        new CopySources(
+            services.log(), services.messenger(), services.scheduler(), services.table());
+    this.gapWriter = new GapWriter(log, services.clock());
+    this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
+    this.limitedUntilNanos = services.scheduler().getMonotonicNanos();
   }
 
   public void setConfiguration(@Nullable ChainConfiguration configuration) {
@@ -77,7 +78,8 @@ public final class RangeCopier {
   }
 
   public void handleTick() {
-    if (configuration != null && configuration.findMemberIndex(node.getIdentity()) == 0) {
+    if (configuration != null
+        && configuration.findMemberIndex(services.messenger().getIdentity()) == 0) {
       gapWriter.executeLoss(configuration);
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();
@@ -96,7 +98,7 @@ public final class RangeCopier {
             && listRestrictedRanges(configuration).isEmpty();
     ticksWithoutSource = hasNoSource ? ticksWithoutSource + 1 : 0;
     sources.refreshSources(configuration, selectedRanges.isEmpty());
-    if (!node.getStore().isDiskFull()) {
+    if (!services.store().isDiskFull()) {
       assignStreams();
     }
   }
@@ -109,7 +111,7 @@ public final class RangeCopier {
     CopySources.Source source = sources.recordReport(sender, report);
     if (report.startOffset() > missingRanges.getFirst().fromOffset()
         && report.startOffset() <= source.commonOffset()) {
-      node.getDestroyer().importSourceTrim(log, sender, report.startOffset());
+      services.destroyer().importSourceTrim(log, sender, report.startOffset());
     }
   }
 
@@ -125,7 +127,9 @@ public final class RangeCopier {
     }
     stream.fetchId = CopyStream.NO_FETCH;
     fetchTimeoutNanos =
-        Math.max(FETCH_TIMEOUT_NANOS, 4 * (node.getNowNanos() - stream.fetchStartNanos));
+        Math.max(
+            FETCH_TIMEOUT_NANOS,
+            4 * (services.scheduler().getMonotonicNanos() - stream.fetchStartNanos));
     pacer.recordFetchReply(stream.fetchStartNanos, stream.fetchBytes, reply);
     List<RecordBatch> batches =
         FetchVerifier.selectOwnBatches(
@@ -139,7 +143,8 @@ public final class RangeCopier {
   }
 
   public CopyProgress createProgress() {
-    long bytesPerSecond = copiedBytes.computeRatePerSecond(node.getNowNanos());
+    long bytesPerSecond =
+        copiedBytes.computeRatePerSecond(services.scheduler().getMonotonicNanos());
     long missingEntryCount = OffsetRanges.countEntries(log.getMissingRanges());
     long remainingBytes = missingEntryCount * estimateEntryBytes();
     return new CopyProgress(
@@ -148,7 +153,8 @@ public final class RangeCopier {
         bytesPerSecond,
         missingEntryCount == 0 ? CopyProgress.Blocker.NONE : findBlocker(),
         deadline != null
-            && deadline.isMissed(node.getNowNanos(), copiedBytes.getTotal(), remainingBytes));
+            && deadline.isMissed(
+                services.scheduler().getMonotonicNanos(), copiedBytes.getTotal(), remainingBytes));
   }
 
   private void updateDeadline(List<OffsetRange> missingRanges) {
@@ -161,12 +167,14 @@ public final class RangeCopier {
       if (deadline == null) {
         deadline =
             new CopyDeadline(
-                node.getCopyDeadlineNanos(), node.getNowNanos(), copiedBytes.getTotal());
+                services.copyDeadlineNanos(),
+                services.scheduler().getMonotonicNanos(),
+                copiedBytes.getTotal());
       }
       rate =
           (long)
               deadline.computeMinBytesPerSecond(
-                  node.getNowNanos(),
+                  services.scheduler().getMonotonicNanos(),
                   copiedBytes.getTotal(),
                   OffsetRanges.countEntries(missingRanges) * estimateEntryBytes());
     }
@@ -179,11 +187,11 @@ public final class RangeCopier {
       return CopyProgress.Blocker.NO_ROLE;
     } else if (streams.isEmpty() && !listRestrictedRanges(configuration).isEmpty()) {
       return CopyProgress.Blocker.RESTRICTED;
-    } else if (ticksWithoutSource * NodeContext.TICK_NANOS >= SOURCE_TIMEOUT_NANOS) {
+    } else if (ticksWithoutSource * Ticks.TICK_NANOS >= SOURCE_TIMEOUT_NANOS) {
       return CopyProgress.Blocker.NO_SOURCE;
-    } else if (node.getStore().isDiskFull()) {
+    } else if (services.store().isDiskFull()) {
       return CopyProgress.Blocker.DISK_FULL;
-    } else if (limitedUntilNanos - node.getNowNanos() > 0) {
+    } else if (limitedUntilNanos - services.scheduler().getMonotonicNanos() > 0) {
       return CopyProgress.Blocker.COPY_LIMIT;
     } else if (streams.isEmpty() && !selectedRanges.isEmpty()) {
       return CopyProgress.Blocker.QUEUED;
@@ -193,7 +201,7 @@ public final class RangeCopier {
 
   private List<OffsetRange> listRestrictedRanges(ChainConfiguration chain) {
     return OffsetRanges.createRanges(
-        0, chain.repairs().getCopyStartOffset(node.getIdentity().nodeId()));
+        0, chain.repairs().getCopyStartOffset(services.messenger().getIdentity().nodeId()));
   }
 
   private void expireFetch(CopyStream stream) {
@@ -201,8 +209,9 @@ public final class RangeCopier {
     if (source == null || !stream.isWaitingFor(source)) {
       return;
     }
-    boolean timedOut = node.getNowNanos() - stream.fetchStartNanos > fetchTimeoutNanos;
-    if (timedOut || node.getHealth().isDisconnected(source)) {
+    boolean timedOut =
+        services.scheduler().getMonotonicNanos() - stream.fetchStartNanos > fetchTimeoutNanos;
+    if (timedOut || services.health().isDisconnected(source)) {
       stream.fetchId = CopyStream.NO_FETCH;
       sources.removeSource(source);
       // The timeout grows after all sources missed it, so that a slow link still makes progress.
@@ -242,7 +251,7 @@ public final class RangeCopier {
   }
 
   private boolean openStream(long fromOffset, long toOffset) {
-    if (!pacer.acquireStream(streams.isEmpty(), node.getMemoryLimits().getCopyLaneCount())) {
+    if (!pacer.acquireStream(streams.isEmpty(), services.memoryLimits().getCopyLaneCount())) {
       return false;
     }
     var stream = new CopyStream(fromOffset, toOffset);
@@ -258,11 +267,11 @@ public final class RangeCopier {
   }
 
   private void scheduleFetch(CopyStream stream) {
-    long waitNanos = limitedUntilNanos - node.getNowNanos();
-    if (!streams.contains(stream) || stream.countEntries() <= 0 || node.getStore().isDiskFull()) {
+    long waitNanos = limitedUntilNanos - services.scheduler().getMonotonicNanos();
+    if (!streams.contains(stream) || stream.countEntries() <= 0 || services.store().isDiskFull()) {
       closeStream(stream);
     } else if (waitNanos > 0) {
-      node.getScheduler().schedule(waitNanos, () -> scheduleFetch(stream));
+      services.scheduler().schedule(waitNanos, () -> scheduleFetch(stream));
     } else {
       pacer.submitFetch(() -> sendFetch(stream));
     }
@@ -280,18 +289,20 @@ public final class RangeCopier {
     }
     stream.source = source;
     stream.fetchId = ++lastFetchId;
-    stream.fetchStartNanos = node.getNowNanos();
+    stream.fetchStartNanos = services.scheduler().getMonotonicNanos();
     stream.fetchBytes = pacer.getFetchBytes();
-    node.sendMessage(
-        source,
-        new PeerMessage.Fetch(
-            log.getLogId(),
-            configuration.epoch(),
-            stream.fetchId,
-            stream.fromOffset,
-            stream.toOffset,
-            stream.fetchBytes,
-            pacer.computeMaxFetchDelayMs()));
+    services
+        .messenger()
+        .sendMessage(
+            source,
+            new PeerMessage.Fetch(
+                log.getLogId(),
+                configuration.epoch(),
+                stream.fetchId,
+                stream.fromOffset,
+                stream.toOffset,
+                stream.fetchBytes,
+                pacer.computeMaxFetchDelayMs()));
     pacer.recordFetch(stream.fetchStartNanos);
     return stream.fetchBytes;
   }
@@ -309,13 +320,15 @@ public final class RangeCopier {
     long byteCount = RecordBatch.countBytes(batches);
     copiedBytes.addAmount(byteCount);
     copiedEntryCount += batches.getLast().getEndOffset() - batches.getFirst().getFirstOffset();
-    long limit = node.getTable().getCopyLimitBytesPerSecond();
+    long limit = services.table().getCopyLimitBytesPerSecond();
     if (limit > 0) {
       // Unused time counts for up to one tick, so that the time of a fetch does not lower the rate.
       long remainingDelayNanos =
-          Math.max(limitedUntilNanos - node.getNowNanos(), -NodeContext.TICK_NANOS);
+          Math.max(limitedUntilNanos - services.scheduler().getMonotonicNanos(), -Ticks.TICK_NANOS);
       limitedUntilNanos =
-          node.getNowNanos() + remainingDelayNanos + (long) (byteCount * 1e9 / limit);
+          services.scheduler().getMonotonicNanos()
+              + remainingDelayNanos
+              + (long) (byteCount * 1e9 / limit);
     }
     log.fillBatches(
         batches,

@@ -2,7 +2,6 @@ package io.chainlog.replication.read;
 
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayDeque;
@@ -36,7 +35,7 @@ final class ReadAhead {
     void startRead(Consumer<List<RecordBatch>> callback) {
       started = true;
       this.callback = callback;
-      replica.getNode().getReadAheadBudget().requestReservation(this, reservationBytes);
+      readAheadBudget.requestReservation(this, reservationBytes);
     }
 
     @Override
@@ -49,11 +48,13 @@ final class ReadAhead {
       if (batches != null) {
         reservationBytes = Math.max(BulkPacer.CHUNK_BYTES, (int) RecordBatch.countBytes(batches));
       }
-      replica.getNode().getReadAheadBudget().releaseReservation(this, reservedBytes);
+      readAheadBudget.releaseReservation(this, reservedBytes);
     }
   }
 
-  private final ReplicaContext replica;
+  private final BulkPacer bulkPacer;
+  private final ByteBudget readAheadBudget;
+  private final Runnable flushRequester;
   private final LogStore log;
   private final int readBytes;
   private final ArrayDeque<DiskRead> reads = new ArrayDeque<>();
@@ -68,9 +69,16 @@ final class ReadAhead {
   /** Exceeds {@code readBytes} if single batches do. */
   private int reservationBytes = BulkPacer.CHUNK_BYTES;
 
-  ReadAhead(ReplicaContext replica, int readBytes) {
-    this.replica = replica;
-    this.log = replica.getLog();
+  ReadAhead(
+      LogStore log,
+      BulkPacer bulkPacer,
+      ByteBudget readAheadBudget,
+      Runnable flushRequester,
+      int readBytes) {
+    this.bulkPacer = bulkPacer;
+    this.readAheadBudget = readAheadBudget;
+    this.flushRequester = flushRequester;
+    this.log = log;
     this.readBytes = readBytes;
     this.allowance = new CatchUpAllowance(log.getCommitOffset());
   }
@@ -135,7 +143,7 @@ final class ReadAhead {
     }
     if (!waitsForPacer && findUnstartedRead() != null) {
       waitsForPacer = true;
-      replica.getNode().getBulkPacer().submitRead(this::startPacedRead);
+      bulkPacer.submitRead(this::startPacedRead);
     }
   }
 
@@ -147,8 +155,7 @@ final class ReadAhead {
     }
     long expectedBytes =
         Math.clamp((read.toOffset - read.fromOffset) * readBytes / entriesPerRead, 1, readBytes);
-    read.startRead(
-        batches -> replica.getNode().getBulkPacer().recordTransfer(expectedBytes, batches));
+    read.startRead(batches -> bulkPacer.recordTransfer(expectedBytes, batches));
     startNextRead();
     return expectedBytes;
   }
@@ -174,7 +181,7 @@ final class ReadAhead {
             allowance.recordLag(log.getLastTimestampMs() - batches.getLast().getTimestampMs());
           }
           read.batches = batches;
-          replica.requestFlush();
+          flushRequester.run();
         };
     // Twice the estimate, because a read that stops early voids the reads after it.
     int maxBytes = 2 * readBytes;

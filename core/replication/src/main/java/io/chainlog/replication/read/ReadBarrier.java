@@ -1,7 +1,7 @@
 package io.chainlog.replication.read;
 
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.replication.NodeContext;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.chain.HeartbeatRounds;
 import io.chainlog.replication.chain.MemberRole;
 import java.util.ArrayDeque;
@@ -38,14 +38,14 @@ final class ReadBarrier {
     }
   }
 
-  private final NodeContext node;
+  private final Scheduler scheduler;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   /** Null while the replica answers no reads. */
   private @Nullable MemberRole role;
 
-  ReadBarrier(NodeContext node) {
-    this.node = node;
+  ReadBarrier(Scheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
   /** Moves the waiters to the first round of a new epoch, or fails them if there is no role. */
@@ -71,7 +71,7 @@ final class ReadBarrier {
     }
     waiters.add(
         new Waiter(
-            node.getNowNanos(),
+            scheduler.getMonotonicNanos(),
             role.getHeartbeats().getLastSequence() + 1,
             successAction,
             failureAction));
@@ -79,7 +79,7 @@ final class ReadBarrier {
 
   void handleTick() {
     while (!waiters.isEmpty()
-        && node.getNowNanos() - waiters.element().arrivalNanos > TIMEOUT_NANOS) {
+        && scheduler.getMonotonicNanos() - waiters.element().arrivalNanos > TIMEOUT_NANOS) {
       waiters.remove().failureAction.accept(ErrorCode.UNAVAILABLE);
     }
   }

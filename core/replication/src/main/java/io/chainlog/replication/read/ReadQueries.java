@@ -5,8 +5,6 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
@@ -31,15 +29,15 @@ final class ReadQueries {
 
   private static final int MAX_DISK_QUERY_COUNT = 4096;
 
-  private final ReplicaContext replica;
+  private final ReadServices services;
   private final LogStore log;
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
   private int diskQueryCount;
 
-  ReadQueries(ReplicaContext replica, ReadBarrier barrier, ReadRefusals refusals) {
-    this.replica = replica;
-    this.log = replica.getLog();
+  ReadQueries(ReadServices services, ReadBarrier barrier, ReadRefusals refusals) {
+    this.services = services;
+    this.log = services.log();
     this.barrier = barrier;
     this.refusals = refusals;
   }
@@ -47,12 +45,14 @@ final class ReadQueries {
   void handleQuery(ClientConnection connection, Request.LogRequest request) {
     if (request instanceof Request.Read read) {
       if (read.maxEntries() <= 0 || read.maxBytes() <= 0) {
-        replica.refuseRequest(
-            connection,
-            read.correlationId(),
-            ErrorCode.INVALID_ARGUMENT,
-            "maxEntries=%d and maxBytes=%d must be positive"
-                .formatted(read.maxEntries(), read.maxBytes()));
+        services
+            .refuser()
+            .refuseRequest(
+                connection,
+                read.correlationId(),
+                ErrorCode.INVALID_ARGUMENT,
+                "maxEntries=%d and maxBytes=%d must be positive"
+                    .formatted(read.maxEntries(), read.maxBytes()));
         return;
       }
       // Committed entries are immutable, so a read that ends below the commit offset needs no
@@ -107,12 +107,12 @@ final class ReadQueries {
       log.readBatches(fromOffset, toOffset, maxBytes, respond);
       return;
     }
-    NodeContext node = replica.getNode();
-    BulkPacer pacer = node.getBulkPacer();
-    long deadlineNanos = node.getNowNanos() + PACING_TIMEOUT_NANOS;
+    BulkPacer pacer = services.bulkPacer();
+    long deadlineNanos = services.scheduler().getMonotonicNanos() + PACING_TIMEOUT_NANOS;
     LongSupplier pacedRead =
         () -> {
-          if (node.getNowNanos() - deadlineNanos > 0 || !connection.isWritable()) {
+          if (services.scheduler().getMonotonicNanos() - deadlineNanos > 0
+              || !connection.isWritable()) {
             diskQueryCount--;
             refusals.refuseTemporarily(connection, read.correlationId(), ErrorCode.OVERLOADED);
             return 0;
@@ -124,7 +124,8 @@ final class ReadQueries {
               respond.andThen(batches -> pacer.recordTransfer(expectedBytes, batches)));
           return expectedBytes;
         };
-    node.getWorkScheduler()
+    services
+        .workScheduler()
         .submitReplay(expectedBytes, deadlineNanos, () -> pacer.submitRead(pacedRead::getAsLong));
   }
 
@@ -170,8 +171,8 @@ final class ReadQueries {
     if (!beginDiskQuery(connection, correlationId)) {
       return;
     }
-    replica
-        .getRequestIds()
+    services
+        .requestIds()
         .getLocator()
         .findRequest(
             query.clientId().getBytes(StandardCharsets.UTF_8),
@@ -185,12 +186,14 @@ final class ReadQueries {
                 case LookupResult.Absent _ ->
                     connection.sendResponse(new Response.QueryResult(correlationId, -1));
                 case LookupResult.Expired _ ->
-                    replica.refuseRequest(
-                        connection,
-                        correlationId,
-                        ErrorCode.REQUEST_EXPIRED,
-                        "the entry of requestId=%d is no longer in the log"
-                            .formatted(query.requestId()));
+                    services
+                        .refuser()
+                        .refuseRequest(
+                            connection,
+                            correlationId,
+                            ErrorCode.REQUEST_EXPIRED,
+                            "the entry of requestId=%d is no longer in the log"
+                                .formatted(query.requestId()));
                 case LookupResult.Undetermined _ ->
                     refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
               }
@@ -208,12 +211,14 @@ final class ReadQueries {
           if (offset < 0) {
             refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
           } else if (isTimeTrimmed(query.timestampMs(), offset)) {
-            replica.refuseRequest(
-                connection,
-                query.correlationId(),
-                ErrorCode.OFFSET_TRIMMED,
-                "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
-                    .formatted(query.timestampMs(), log.getStartOffset()));
+            services
+                .refuser()
+                .refuseRequest(
+                    connection,
+                    query.correlationId(),
+                    ErrorCode.OFFSET_TRIMMED,
+                    "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
+                        .formatted(query.timestampMs(), log.getStartOffset()));
           } else {
             connection.sendResponse(new Response.QueryResult(query.correlationId(), offset));
           }

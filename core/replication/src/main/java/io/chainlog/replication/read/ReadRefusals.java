@@ -4,18 +4,18 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.RequestRefuser;
 import io.chainlog.storage.LogStore;
 import java.util.List;
 
 /** The refusals that reads and subscriptions share. */
 final class ReadRefusals {
-  private final ReplicaContext replica;
+  private final RequestRefuser refuser;
   private final LogStore log;
 
-  ReadRefusals(ReplicaContext replica) {
-    this.replica = replica;
-    this.log = replica.getLog();
+  ReadRefusals(LogStore log, RequestRefuser refuser) {
+    this.refuser = refuser;
+    this.log = log;
   }
 
   /** Refuses a request that this member cannot answer now, though another one may. */
@@ -26,12 +26,11 @@ final class ReadRefusals {
           case UNAVAILABLE -> "cannot confirm the end of the log with all members";
           default -> "is not a serving member, or is repairing the requested data";
         };
-    replica.refuseRequest(
+    refuser.refuseRequest(
         connection,
         correlationId,
         code,
-        "node %s %s (logId=%d)"
-            .formatted(replica.getNode().getIdentity().nodeId(), cause, log.getLogId()));
+        "node %s %s (logId=%d)".formatted(refuser.getNodeId(), cause, log.getLogId()));
   }
 
   /** Refuses an offset that is trimmed, missing here, or (after a read barrier) past the end. */
@@ -44,7 +43,7 @@ final class ReadRefusals {
         offset >= 0 && offset < log.getStartOffset()
             ? ErrorCode.OFFSET_TRIMMED
             : ErrorCode.OFFSET_OUT_OF_RANGE;
-    replica.refuseRequest(
+    refuser.refuseRequest(
         connection,
         correlationId,
         code,
@@ -66,7 +65,7 @@ final class ReadRefusals {
       refuseOffset(connection, correlationId, offset);
     } else if (count == 0) {
       RecordBatch gap = batches.getFirst();
-      replica.refuseRequest(
+      refuser.refuseRequest(
           connection, correlationId, ErrorCode.OFFSET_LOST, LostRangeMessage.formatMessage(gap));
     }
     return batches.subList(0, count);

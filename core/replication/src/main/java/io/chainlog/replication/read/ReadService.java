@@ -3,7 +3,6 @@ package io.chainlog.replication.read;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.replication.ReplicaContext;
 import io.chainlog.replication.chain.MemberRole;
 import org.jspecify.annotations.Nullable;
 
@@ -11,18 +10,18 @@ import org.jspecify.annotations.Nullable;
 public final class ReadService {
   private static final int MAX_SUBSCRIPTION_COUNT = 20_000;
 
-  private final ReplicaContext replica;
+  private final ReadServices services;
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
   private final ReadQueries queries;
   private final SubscriptionTable subscriptions;
 
-  public ReadService(ReplicaContext replica) {
-    this.replica = replica;
-    this.subscriptions = new SubscriptionTable(replica);
-    this.barrier = new ReadBarrier(replica.getNode());
-    this.refusals = new ReadRefusals(replica);
-    this.queries = new ReadQueries(replica, barrier, refusals);
+  public ReadService(ReadServices services) {
+    this.services = services;
+    this.subscriptions = new SubscriptionTable(services);
+    this.barrier = new ReadBarrier(services.scheduler());
+    this.refusals = new ReadRefusals(services.log(), services.refuser());
+    this.queries = new ReadQueries(services, barrier, refusals);
   }
 
   /** Sets the role of a serving member, or null to send all readers elsewhere. */
@@ -71,7 +70,7 @@ public final class ReadService {
       refusals.refuseTemporarily(connection, request.correlationId(), ErrorCode.OVERLOADED);
       return;
     }
-    var subscription = new Subscription(replica, barrier, refusals, connection, request);
+    var subscription = new Subscription(services, barrier, refusals, connection, request);
     subscriptions.addSubscription(subscription);
     // The first heartbeat refuses an offset past the end.
     subscription.requestHeartbeat();

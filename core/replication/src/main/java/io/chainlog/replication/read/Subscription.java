@@ -5,8 +5,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.Ticks;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
@@ -17,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Pushes consecutive committed batches to one reader while it has credit. */
 final class Subscription {
   /** Just under two ticks, so that an idle reader hears from this member every second tick. */
-  private static final long HEARTBEAT_NANOS = NodeContext.TICK_NANOS * 3 / 2;
+  private static final long HEARTBEAT_NANOS = Ticks.TICK_NANOS * 3 / 2;
 
   /** A tailing reader can leave the cache in a failover, and must catch up before any replay. */
   private static final long MAX_TAILING_LAG_MS = 10_000;
 
-  private final ReplicaContext replica;
+  private final ReadServices services;
   private final LogStore log;
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
@@ -40,22 +39,27 @@ final class Subscription {
   private boolean replaying;
 
   Subscription(
-      ReplicaContext replica,
+      ReadServices services,
       ReadBarrier barrier,
       ReadRefusals refusals,
       ClientConnection connection,
       Request.Subscribe request) {
-    this.replica = replica;
-    this.log = replica.getLog();
+    this.services = services;
+    this.log = services.log();
     this.barrier = barrier;
     this.refusals = refusals;
     this.connection = connection;
     this.correlationId = request.correlationId();
     this.readAhead =
-        new ReadAhead(replica, Math.clamp(request.creditBytes(), 1, BulkPacer.CHUNK_BYTES));
+        new ReadAhead(
+            services.log(),
+            services.bulkPacer(),
+            services.readAheadBudget(),
+            services.flushRequester(),
+            Math.clamp(request.creditBytes(), 1, BulkPacer.CHUNK_BYTES));
     this.nextOffset = request.fromOffset();
     this.creditBytes = request.creditBytes();
-    this.lastSendNanos = replica.getNode().getNowNanos();
+    this.lastSendNanos = services.scheduler().getMonotonicNanos();
   }
 
   ClientConnection getConnection() {
@@ -75,7 +79,7 @@ final class Subscription {
     return closed
         || creditBytes <= 0
         || (!connection.isWritable()
-            && replica.getNode().getNowNanos() - lastSendNanos >= HEARTBEAT_NANOS);
+            && services.scheduler().getMonotonicNanos() - lastSendNanos >= HEARTBEAT_NANOS);
   }
 
   boolean isClosed() {
@@ -107,7 +111,7 @@ final class Subscription {
   }
 
   void handleTick() {
-    if (replica.getNode().getNowNanos() - lastSendNanos >= HEARTBEAT_NANOS) {
+    if (services.scheduler().getMonotonicNanos() - lastSendNanos >= HEARTBEAT_NANOS) {
       // A reader that has stopped must not keep batches in memory.
       if (!canSend()) {
         readAhead.discardReads();
@@ -153,7 +157,7 @@ final class Subscription {
   }
 
   private @Nullable List<RecordBatch> pollDiskBatches() {
-    WorkScheduler work = replica.getNode().getWorkScheduler();
+    WorkScheduler work = services.workScheduler();
     if (replaying && !work.hasReplayCapacity()) {
       work.awaitReplayCapacity(replayWaiter);
       return null;
@@ -192,7 +196,7 @@ final class Subscription {
     }
     nextOffset = batches.getLast().getEndOffset();
     replaying &= nextOffset < log.getCommitOffset();
-    lastSendNanos = replica.getNode().getNowNanos();
+    lastSendNanos = services.scheduler().getMonotonicNanos();
     connection.sendResponse(new Response.Entries(correlationId, batches, -1));
   }
 
@@ -205,7 +209,7 @@ final class Subscription {
       refuseNextOffset();
       return;
     }
-    lastSendNanos = replica.getNode().getNowNanos();
+    lastSendNanos = services.scheduler().getMonotonicNanos();
     connection.sendResponse(new Response.Entries(correlationId, List.of(), log.getCommitOffset()));
   }
 

@@ -4,8 +4,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClientConnection;
-import io.chainlog.replication.NodeContext;
-import io.chainlog.replication.ReplicaContext;
+import io.chainlog.replication.Ticks;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ final class SubscriptionTable {
   /** A timer costs more than a shorter delay saves. */
   private static final long MIN_PUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private final ReplicaContext replica;
+  private final ReadServices services;
   private final LogStore log;
   private final Scheduler scheduler;
   private final WorkScheduler work;
@@ -48,11 +47,11 @@ final class SubscriptionTable {
   private long lastPushNanos;
   private boolean pushScheduled;
 
-  SubscriptionTable(ReplicaContext replica) {
-    this.replica = replica;
-    this.log = replica.getLog();
-    this.scheduler = replica.getNode().getScheduler();
-    this.work = replica.getNode().getWorkScheduler();
+  SubscriptionTable(ReadServices services) {
+    this.services = services;
+    this.log = services.log();
+    this.scheduler = services.scheduler();
+    this.work = services.workScheduler();
     this.lastPushNanos = scheduler.getMonotonicNanos();
   }
 
@@ -114,9 +113,9 @@ final class SubscriptionTable {
   }
 
   void handleTick() {
-    long intervalNanos = Math.max(NodeContext.TICK_NANOS, work.getVisitIntervalNanos());
+    long intervalNanos = Math.max(Ticks.TICK_NANOS, work.getVisitIntervalNanos());
     stalledOffset = Long.MAX_VALUE;
-    for (long count = Math.ceilDiv(getCount() * NodeContext.TICK_NANOS, intervalNanos);
+    for (long count = Math.ceilDiv(getCount() * Ticks.TICK_NANOS, intervalNanos);
         count > 0;
         count--) {
       Subscription subscription = visitOrder.getFirst();
@@ -160,9 +159,9 @@ final class SubscriptionTable {
     long entryCount = log.getCommitOffset() - pushedOffset;
     RecordBatch batch = entryCount > 0 ? log.findCachedBatch(pushedOffset) : null;
     if (batch != null) {
-      NodeContext node = replica.getNode();
-      long ageMs = node.getClock().readTimestampMs() - batch.getTimestampMs();
-      node.getLatencies()
+      long ageMs = services.clock().readTimestampMs() - batch.getTimestampMs();
+      services
+          .latencies()
           .delivery()
           .recordDuration(TimeUnit.MILLISECONDS.toNanos(ageMs), entryCount);
     }
@@ -177,7 +176,7 @@ final class SubscriptionTable {
           delayNanos,
           () -> {
             pushScheduled = false;
-            replica.requestFlush();
+            services.flushRequester().run();
           });
       return;
     }

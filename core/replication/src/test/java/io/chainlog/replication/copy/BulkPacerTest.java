@@ -3,7 +3,7 @@ package io.chainlog.replication.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.Scheduler;
-import io.chainlog.replication.NodeContext;
+import io.chainlog.replication.Ticks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -190,7 +190,7 @@ class BulkPacerTest {
       tasks.forEach(Runnable::run);
       syncs.runStep();
       roundTrips.runStep();
-      if (scheduler.getMonotonicNanos() % NodeContext.TICK_NANOS == 0) {
+      if (scheduler.getMonotonicNanos() % Ticks.TICK_NANOS == 0) {
         pacer.handleTick();
       }
     }

@@ -14,12 +14,12 @@ import io.chainlog.replication.schedule.FollowerBudget;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
-import java.util.concurrent.TimeUnit;
 
-/** What all replicas of a node share. */
-public final class NodeContext {
-  /** The period of retries and timeouts. */
-  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+/**
+ * Creates and connects a node's shared parts. A {@link Replica} passes each of its own parts those
+ * that it uses.
+ */
+final class NodeComponents implements PeerMessenger {
 
   private final NodeIdentity identity;
   private final NodeStore store;
@@ -38,7 +38,7 @@ public final class NodeContext {
   private final ClusterClock clock;
   private final NodeLatencies latencies = new NodeLatencies();
 
-  NodeContext(
+  NodeComponents(
       NodeIdentity identity,
       NodeStore store,
       Scheduler scheduler,
@@ -65,79 +65,80 @@ public final class NodeContext {
     this.bulkPacer = new BulkPacer(scheduler);
   }
 
+  @Override
   public NodeIdentity getIdentity() {
     return identity;
   }
 
-  public NodeStore getStore() {
+  NodeStore getStore() {
     return store;
   }
 
-  public DataDestroyer getDestroyer() {
+  DataDestroyer getDestroyer() {
     return destroyer;
   }
 
-  public Scheduler getScheduler() {
+  Scheduler getScheduler() {
     return scheduler;
   }
 
-  public ClusterClock getClock() {
+  ClusterClock getClock() {
     return clock;
   }
 
-  public NodeLatencies getLatencies() {
+  NodeLatencies getLatencies() {
     return latencies;
   }
 
-  public long getNowNanos() {
+  long getNowNanos() {
     return scheduler.getMonotonicNanos();
   }
 
-  public ChainTable getTable() {
+  ChainTable getTable() {
     return table;
   }
 
-  public MemoryLimits getMemoryLimits() {
+  MemoryLimits getMemoryLimits() {
     return memoryLimits;
   }
 
-  public WorkScheduler getWorkScheduler() {
+  WorkScheduler getWorkScheduler() {
     return workScheduler;
   }
 
-  public FollowerBudget getFollowerBudget() {
+  FollowerBudget getFollowerBudget() {
     return followerBudget;
   }
 
-  public AppendBudget getAppendBudget() {
+  AppendBudget getAppendBudget() {
     return appendBudget;
   }
 
-  public ByteBudget getReadAheadBudget() {
+  ByteBudget getReadAheadBudget() {
     return readAheadBudget;
   }
 
-  public PeerHealthMonitor getHealth() {
+  PeerHealthMonitor getHealth() {
     return health;
   }
 
-  public long getCopyDeadlineNanos() {
+  long getCopyDeadlineNanos() {
     return environment.getCopyDeadlineNanos();
   }
 
-  public BulkPacer getBulkPacer() {
+  BulkPacer getBulkPacer() {
     return bulkPacer;
   }
 
-  public boolean hasMajorityContact() {
+  boolean hasMajorityContact() {
     return poller.hasMajorityContact();
   }
 
-  public void requestUrgentPoll() {
+  void requestUrgentPoll() {
     poller.requestUrgentPoll();
   }
 
-  /** Drops the message if the table names another process for the node. */
+  @Override
   public void sendMessage(NodeIdentity target, PeerMessage message) {
     NodeDescriptor node = table.findNode(target.nodeId());
     if (node != null && node.identity().equals(target)) {
@@ -145,6 +146,7 @@ public final class NodeContext {
     }
   }
 
+  @Override
   public boolean isPeerWritable(NodeIdentity target) {
     return environment.isPeerWritable(target.nodeId());
   }
@@ -152,7 +154,7 @@ public final class NodeContext {
   private final class MonitorEnvironment implements PeerHealthMonitor.Environment {
     @Override
     public void sendMessage(NodeIdentity target, PeerMessage message) {
-      NodeContext.this.sendMessage(target, message);
+      NodeComponents.this.sendMessage(target, message);
     }
 
     @Override

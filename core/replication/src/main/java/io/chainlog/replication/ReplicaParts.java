@@ -1,0 +1,144 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.replication.append.AppendPipeline;
+import io.chainlog.replication.append.AppendServices;
+import io.chainlog.replication.chain.ChainServices;
+import io.chainlog.replication.chain.HeadTerm;
+import io.chainlog.replication.chain.LearnerRole;
+import io.chainlog.replication.chain.LeaseGrants;
+import io.chainlog.replication.chain.MemberRole;
+import io.chainlog.replication.chain.ReferenceRole;
+import io.chainlog.replication.copy.CopyServices;
+import io.chainlog.replication.copy.CopySource;
+import io.chainlog.replication.copy.RangeCopier;
+import io.chainlog.replication.dedup.RequestIdExchange;
+import io.chainlog.replication.read.ReadService;
+import io.chainlog.replication.read.ReadServices;
+import io.chainlog.storage.LogStore;
+
+/** Creates the parts of one {@link Replica}, each with the collaborators that it uses. */
+final class ReplicaParts {
+  private final NodeComponents node;
+  private final LogStore log;
+  private final Runnable flushRequester;
+  private final LogAppender appender;
+  private final RequestRefuser refuser;
+  private final RequestIdExchange requestIds;
+  private final ChainServices chainServices;
+
+  ReplicaParts(NodeComponents node, LogStore log, Runnable flushRequester) {
+    this.node = node;
+    this.log = log;
+    this.flushRequester = flushRequester;
+    this.appender = new LogAppender(log, node.getScheduler());
+    this.refuser = new RequestRefuser(node.getIdentity().nodeId(), node.getTable(), log.getLogId());
+    this.requestIds =
+        new RequestIdExchange(
+            log,
+            new TableHolderDirectory(node.getTable(), node, log.getLogId()),
+            node.getScheduler(),
+            node::requestUrgentPoll);
+    this.chainServices =
+        new ChainServices(
+            log,
+            appender,
+            node,
+            node.getScheduler(),
+            node.getStore(),
+            node.getHealth(),
+            node.getDestroyer(),
+            node.getFollowerBudget(),
+            node.getMemoryLimits(),
+            new HeadTerm(),
+            flushRequester,
+            node::requestUrgentPoll);
+  }
+
+  LogAppender getAppender() {
+    return appender;
+  }
+
+  RequestRefuser getRefuser() {
+    return refuser;
+  }
+
+  RequestIdExchange getRequestIds() {
+    return requestIds;
+  }
+
+  /** Has the replica flushed after the present group of inputs. */
+  void requestFlush() {
+    flushRequester.run();
+  }
+
+  ReadService createReadService() {
+    return new ReadService(
+        new ReadServices(
+            log,
+            refuser,
+            node.getScheduler(),
+            node.getClock(),
+            node.getWorkScheduler(),
+            node.getBulkPacer(),
+            node.getLatencies(),
+            requestIds,
+            node.getReadAheadBudget(),
+            flushRequester));
+  }
+
+  RangeCopier createRangeCopier() {
+    return new RangeCopier(
+        new CopyServices(
+            log,
+            node,
+            node.getScheduler(),
+            node.getStore(),
+            node.getTable(),
+            node.getClock(),
+            node.getHealth(),
+            node.getDestroyer(),
+            node.getMemoryLimits(),
+            node.getBulkPacer(),
+            node.getCopyDeadlineNanos()));
+  }
+
+  CopySource createCopySource() {
+    return new CopySource(
+        log, node, node.getScheduler(), node.getWorkScheduler(), node.getBulkPacer());
+  }
+
+  RetentionTracker createRetentionTracker() {
+    return new RetentionTracker(log, node.getScheduler(), node.getTable(), node.getClock());
+  }
+
+  MemberRole createMemberRole(ChainConfiguration chain, LeaseGrants grants) {
+    return new MemberRole(chainServices, chain, grants);
+  }
+
+  ReferenceRole createReferenceRole(ChainConfiguration chain) {
+    return new ReferenceRole(log, node, chain);
+  }
+
+  LearnerRole createLearnerRole(ChainConfiguration chain) {
+    return new LearnerRole(chainServices, chain);
+  }
+
+  AppendPipeline createAppendPipeline(MemberRole role) {
+    return new AppendPipeline(
+        new AppendServices(
+            log,
+            appender,
+            refuser,
+            node.getScheduler(),
+            node.getStore(),
+            node.getClock(),
+            node.getHealth(),
+            node.getAppendBudget(),
+            node.getLatencies(),
+            requestIds,
+            node::hasMajorityContact,
+            flushRequester),
+        role);
+  }
+}

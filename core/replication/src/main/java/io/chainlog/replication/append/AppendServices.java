@@ -1,0 +1,27 @@
+package io.chainlog.replication.append;
+
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.LogAppender;
+import io.chainlog.replication.RequestRefuser;
+import io.chainlog.replication.dedup.RequestIdExchange;
+import io.chainlog.replication.health.PeerHealthMonitor;
+import io.chainlog.replication.metrics.NodeLatencies;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.NodeStore;
+import java.util.function.BooleanSupplier;
+
+/** The collaborators of one replica's appends. */
+public record AppendServices(
+    LogStore log,
+    LogAppender appender,
+    RequestRefuser refuser,
+    Scheduler scheduler,
+    NodeStore store,
+    ClusterClock clock,
+    PeerHealthMonitor health,
+    AppendBudget appendBudget,
+    NodeLatencies latencies,
+    RequestIdExchange requestIds,
+    BooleanSupplier majorityContact,
+    Runnable flushRequester) {}

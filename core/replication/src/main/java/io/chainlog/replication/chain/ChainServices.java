@@ -1,0 +1,26 @@
+package io.chainlog.replication.chain;
+
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.LogAppender;
+import io.chainlog.replication.MemoryLimits;
+import io.chainlog.replication.PeerMessenger;
+import io.chainlog.replication.destruction.DataDestroyer;
+import io.chainlog.replication.health.PeerHealthMonitor;
+import io.chainlog.replication.schedule.FollowerBudget;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.NodeStore;
+
+/** The collaborators of one replica's roles and streams. */
+public record ChainServices(
+    LogStore log,
+    LogAppender appender,
+    PeerMessenger messenger,
+    Scheduler scheduler,
+    NodeStore store,
+    PeerHealthMonitor health,
+    DataDestroyer destroyer,
+    FollowerBudget followerBudget,
+    MemoryLimits memoryLimits,
+    HeadTerm headTerm,
+    Runnable flushRequester,
+    Runnable pollRequester) {}

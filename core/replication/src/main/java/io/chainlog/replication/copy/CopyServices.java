@@ -1,0 +1,25 @@
+package io.chainlog.replication.copy;
+
+import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.MemoryLimits;
+import io.chainlog.replication.PeerMessenger;
+import io.chainlog.replication.destruction.DataDestroyer;
+import io.chainlog.replication.health.PeerHealthMonitor;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.NodeStore;
+
+/** The collaborators of one replica's copy. */
+public record CopyServices(
+    LogStore log,
+    PeerMessenger messenger,
+    Scheduler scheduler,
+    NodeStore store,
+    ChainTable table,
+    ClusterClock clock,
+    PeerHealthMonitor health,
+    DataDestroyer destroyer,
+    MemoryLimits memoryLimits,
+    BulkPacer bulkPacer,
+    long copyDeadlineNanos) {}
