@@ -16,11 +16,14 @@ final class MonitoredPeer {
   /** A removed member stays monitored for this long, because it usually returns as a learner. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private final PeerHistory history;
   private PeerSession session;
   private @Nullable Suspicion suspicion;
   private int sharedLogCount;
   private long releaseNanos;
+  private long timeUntilLateNanos;
 
   /** On the running clock, so that a local pause does not end it. */
   private long busyEndNanos;
@@ -45,6 +48,14 @@ final class MonitoredPeer {
 
   Severity getSeverity() {
     return suspicion == null ? Severity.NONE : suspicion.severity();
+  }
+
+  /**
+   * Returns when the last update must be repeated, so that a timeout does not wait for the next
+   * probe.
+   */
+  long getTimeUntilLateNanos() {
+    return timeUntilLateNanos;
   }
 
   /** Starts a new session if the node has restarted as {@code identity}. */
@@ -97,9 +108,14 @@ final class MonitoredPeer {
     } else if (!busy && severity != Severity.FAILED) {
       severity = Severity.NONE;
     }
+    timeUntilLateNanos =
+        busy && severity == Severity.NONE
+            ? timeouts.getTimeoutNanos() - delayNanos + TIMER_SLACK_NANOS
+            : Long.MAX_VALUE;
     history.recordState(
         severity, busy ? session.getLastDelayNanos() : 0, slowThresholdNanos, nowNanos);
 
+    history.reviewStall(session.isDisconnected() ? Long.MAX_VALUE : delayNanos, timeouts, nowNanos);
     return replaceSuspicion(
         new Suspicion(
             session.getPeer(),

@@ -215,7 +215,8 @@ public final class PeerHealthMonitor {
       }
       if (peer.isProbed(nowNanos)) {
         sendProbeIfDue(peer.getSession(), intervalNanos, runningNanos);
-        tickDelayNanos = Math.min(tickDelayNanos, intervalNanos);
+        tickDelayNanos =
+            Math.min(tickDelayNanos, Math.min(intervalNanos, peer.getTimeUntilLateNanos()));
       }
     }
     peers.values().removeIf(peer -> !peer.isProbed(nowNanos) && peer.findSuspicion() == null);

@@ -34,6 +34,12 @@ final class PeerHistory {
   private double score;
 
   private double meanDelayNanos;
+
+  /**
+   * The longest delay of the last stall, or {@link Long#MAX_VALUE} if no timeout could excuse it.
+   */
+  private long stallDelayNanos;
+
   private boolean slow;
   private boolean lasting;
   private long slowSinceNanos;
@@ -59,10 +65,24 @@ final class PeerHistory {
     updateSlowness(nowNanos);
   }
 
+  /**
+   * Ends the probation for a stall that has turned out to be normal, because the timeout has risen.
+   */
+  void reviewStall(long delayNanos, FailureTimeouts timeouts, long nowNanos) {
+    if (severity.isAtLeast(Severity.STALLED)) {
+      stallDelayNanos = Math.max(stallDelayNanos, delayNanos);
+    } else if (!stalledProbation.isActive(nowNanos)) {
+      stallDelayNanos = 0;
+    } else if (timeouts.classifyDelay(stallDelayNanos) == Severity.NONE) {
+      stalledProbation.cancelProbation();
+    }
+  }
+
   /** The node was removed from a chain that had not committed for {@code stallNanos}. */
   void recordChainStall(long stallNanos, long nowNanos) {
     stalledProbation.recordFault(nowNanos);
     stalledProbation.extendFault(nowNanos + stallNanos);
+    stallDelayNanos = Long.MAX_VALUE;
   }
 
   void recordUnfitHead(long nowNanos) {

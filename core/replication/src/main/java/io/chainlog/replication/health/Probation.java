@@ -48,6 +48,10 @@ final class Probation {
     }
   }
 
+  void cancelProbation() {
+    windowNanos = 0;
+  }
+
   boolean isActive(long nowNanos) {
     return windowNanos > 0 && nowNanos - lastFaultNanos < windowNanos;
   }
