@@ -9,6 +9,7 @@ import io.chainlog.protocol.Request;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,7 +82,11 @@ final class Producer {
     List<LogState> logs = routes.findTopic(destination.topic());
     if (logs != null && !topicQueues.containsKey(destination.topic())) {
       routeAppend(append, logs, nowNanos);
-    } else {
+    } else if (!refuseIfAfterUnseenFailure(
+        append,
+        destination instanceof LogName log
+            ? log
+            : new LogName(destination.topic(), StreamFailure.ALL_LOGS))) {
       TopicQueue queue = topicQueues.computeIfAbsent(destination.topic(), TopicQueue::new);
       queue.appends.add(append);
       context.activities.runActivity(queue, nowNanos);
@@ -123,10 +128,7 @@ final class Producer {
       return;
     }
     LogState log = logs.get(logIndex);
-    ChainlogException unseenFailure =
-        submission.lastSeenFailure().findUnseenFailure(clientId, log.getName());
-    if (unseenFailure != null) {
-      refuseAppend(append, unseenFailure);
+    if (refuseIfAfterUnseenFailure(append, log.getName())) {
       return;
     }
     AppendStream stream = streamsByLogId.get(log.getLogId());
@@ -136,6 +138,16 @@ final class Producer {
       streamsByLogId.put(log.getLogId(), stream);
     }
     stream.submitAppend(submission, append.submitNanos(), nowNanos);
+  }
+
+  /** Such an append must wait nowhere, because its timeout would end later, valid appends. */
+  private boolean refuseIfAfterUnseenFailure(UnroutedAppend append, LogName log) {
+    ChainlogException failure =
+        append.submission().lastSeenFailure().findUnseenFailure(clientId, log);
+    if (failure != null) {
+      refuseAppend(append, failure);
+    }
+    return failure != null;
   }
 
   private void refuseAppend(UnroutedAppend append, ChainlogException cause) {
@@ -186,16 +198,29 @@ final class Producer {
     /** Without the log count, any later append may belong to the log of the first. */
     private void refuseAppends(ChainlogException cause) {
       AppendSubmission first = appends.remove().submission();
+      reportFailure(first, new LogName(topic, StreamFailure.ALL_LOGS), cause);
+      var failedDestinations = new HashSet<>(List.of(first.destination()));
+      while (!appends.isEmpty()) {
+        UnroutedAppend append = appends.remove();
+        // The failure of one log does not show the application that another has failed too.
+        if (first.destination() instanceof LogName
+            && append.submission().destination() instanceof LogName log
+            && failedDestinations.add(log)) {
+          reportFailure(append.submission(), log, cause);
+        } else {
+          refuseAppend(append, cause);
+        }
+      }
+    }
+
+    private void reportFailure(AppendSubmission first, LogName log, ChainlogException cause) {
       failures.reportFailure(
           clientId,
-          new LogName(topic, StreamFailure.ALL_LOGS),
+          log,
           cause,
           first.future(),
           () -> context.runCallback(first.callback(), createRefusal(first, cause)));
       handleAppendEnd();
-      while (!appends.isEmpty()) {
-        refuseAppend(appends.remove(), cause);
-      }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
