@@ -1,6 +1,7 @@
 package io.chainlog.transport;
 
 import io.chainlog.platform.EventLoops;
+import io.chainlog.platform.RetransmissionTimeouts;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -33,6 +34,9 @@ public final class Sockets {
    */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 1500;
 
+  /** One lost packet between members stalls a chain for this long. The kernel needs two ticks. */
+  private static final int MEMBER_RETRANSMISSION_MS = 12;
+
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
@@ -57,7 +61,12 @@ public final class Sockets {
   public Channel listenForMembers(
       ListenAddress address, EventLoopGroup group, Consumer<Channel> initializer)
       throws IOException {
-    return bindListener(address, group, group, security::addMemberServerTls, initializer);
+    return bindListener(
+        address,
+        group,
+        group,
+        shortenRetransmissions(MEMBER_RETRANSMISSION_MS).andThen(security::addMemberServerTls),
+        initializer);
   }
 
   /** Listens for clients, which authenticate with a credential after the TLS handshake. */
@@ -68,7 +77,12 @@ public final class Sockets {
       Consumer<Channel> initializer)
       throws IOException {
     return bindListener(
-        address, acceptGroup, workerGroup, security::addPublicServerTls, initializer);
+        address,
+        acceptGroup,
+        workerGroup,
+        shortenRetransmissions(RetransmissionTimeouts.CLIENT_LINK_MINIMUM_MS)
+            .andThen(security::addPublicServerTls),
+        initializer);
   }
 
   /** Connects to a node or controller. It never blocks {@code loop}, even to resolve a name. */
@@ -83,7 +97,11 @@ public final class Sockets {
         .channelFactory(EventLoops::createSocketChannel)
         .resolver(NonBlockingResolverGroup.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-        .handler(createInitializer(security::addMemberClientTls, initializer))
+        .handler(
+            createInitializer(
+                shortenRetransmissions(MEMBER_RETRANSMISSION_MS)
+                    .andThen(security::addMemberClientTls),
+                initializer))
         .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
   }
 
@@ -113,7 +131,7 @@ public final class Sockets {
       ListenAddress address,
       EventLoopGroup acceptGroup,
       EventLoopGroup workerGroup,
-      Consumer<Channel> tlsInitializer,
+      Consumer<Channel> linkInitializer,
       Consumer<Channel> initializer)
       throws IOException {
     address.checkExposure(security.getConfig());
@@ -123,7 +141,7 @@ public final class Sockets {
             .channelFactory(EventLoops::createServerSocketChannel)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(tlsInitializer, initializer))
+            .childHandler(createInitializer(linkInitializer, initializer))
             .bind(address.bind().resolveHost(), address.bind().port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -133,8 +151,12 @@ public final class Sockets {
     return bound.channel();
   }
 
+  private static Consumer<Channel> shortenRetransmissions(int timeoutMs) {
+    return channel -> RetransmissionTimeouts.setMinimum(channel, timeoutMs);
+  }
+
   private static ChannelHandler createInitializer(
-      Consumer<Channel> tlsInitializer, Consumer<Channel> initializer) {
+      Consumer<Channel> linkInitializer, Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -146,7 +168,7 @@ public final class Sockets {
           channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
           channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
         }
-        tlsInitializer.accept(channel);
+        linkInitializer.accept(channel);
         initializer.accept(channel);
       }
     };

@@ -4,14 +4,13 @@ import io.chainlog.client.core.Connection;
 import io.chainlog.client.core.ConnectionListener;
 import io.chainlog.client.core.Connector;
 import io.chainlog.platform.EventLoops;
+import io.chainlog.platform.RetransmissionTimeouts;
 import io.chainlog.protocol.Addresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
@@ -25,13 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one event loop, and writes each at most once per loop iteration. */
 public final class NettyConnector implements Connector {
-  /** Linux 6.15 and later. It caps the exponential backoff of retransmissions during an outage. */
-  private static final ChannelOption<Integer> TCP_RTO_MAX_MS =
-      new IntegerUnixChannelOption("chainlog.client.TCP_RTO_MAX_MS", 6, 44);
 
   private static final int MAX_RETRANSMISSION_TIMEOUT_MS = 1000;
 
-  /** On a link with a longer round trip, that cap could cause spurious retransmissions. */
+  /** On a link with a longer round trip, a shorter timeout could cause spurious retransmissions. */
   private static final long FAST_CONNECT_NANOS = 100_000_000;
 
   private final @Nullable SslContext sslContext;
@@ -129,18 +125,12 @@ public final class NettyConnector implements Connector {
         channel -> {
           addressIndexes.replace(target, index);
           if (System.nanoTime() - startNanos < FAST_CONNECT_NANOS) {
-            limitRetransmissionTimeout(channel);
+            RetransmissionTimeouts.setMinimum(
+                channel, RetransmissionTimeouts.CLIENT_LINK_MINIMUM_MS);
+            RetransmissionTimeouts.setMaximum(channel, MAX_RETRANSMISSION_TIMEOUT_MS);
           }
           startTls(channel, target);
         });
-  }
-
-  private static void limitRetransmissionTimeout(Channel channel) {
-    try {
-      channel.config().setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MS);
-    } catch (ChannelException unsupported) {
-      // On an older kernel, the silence timeout ends the backoff.
-    }
   }
 
   /** Runs only for a connected socket, so that a refused attempt costs no TLS engine. */
