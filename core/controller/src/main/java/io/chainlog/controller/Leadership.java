@@ -97,7 +97,7 @@ final class Leadership {
     this.requestCounts = requestCounts;
     guard = new StaleStateGuard(state);
     published = new PublishedState(state.getTable(), scheduler::getMonotonicNanos);
-    clock = new ClockEstimator(scheduler::getWallClockMillis);
+    clock = new ClockEstimator(scheduler::getWallClockMillis, state::getRecordedTimeMs);
     submitter = new CommandSubmitter(environment, state, published, clock);
     adminQueue = new AdminQueue(submitter, this::planCall);
   }

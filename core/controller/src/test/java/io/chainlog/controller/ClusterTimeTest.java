@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.controller.retention.ClockEstimator;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,5 +63,31 @@ class ClusterTimeTest {
         .contains("topic set-retention events");
     cluster.sendAdmin(limit);
     cluster.waitUntil(5000, () -> cluster.getMember(0).chains.get(0).trimOffset() == 1000);
+  }
+
+  @Test
+  void followsRecordedTimeIfLeaderSharesWrongClockOfOneOfTwoHosts() {
+    var cluster = new ModelCluster(2);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    cluster.nodes.getFirst().clockSkewMs = 30 * DAY_MS;
+    var clock = new ClockEstimator(() -> trueTimeMs + 30 * DAY_MS, () -> trueTimeMs - 500);
+
+    cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
+
+    assertThat(clock.getTimeMs(0)).isEqualTo(trueTimeMs);
+  }
+
+  @Test
+  void suspendsAgeLimitOfSnapshotWithoutRecordedTime() {
+    var cluster = ModelCluster.startCluster(3, 1, 0);
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 10 * DAY_MS, false));
+    String snapshot =
+        new String(cluster.core.createSnapshot(), StandardCharsets.UTF_8)
+            .replaceFirst("(recorded_time_ms\":)\\d+", "$1 0");
+
+    cluster.replaceLeader(snapshot.getBytes(StandardCharsets.UTF_8));
+    cluster.runFor(2000);
+
+    assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
   }
 }

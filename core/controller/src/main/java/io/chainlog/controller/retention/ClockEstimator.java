@@ -5,6 +5,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.DurationFormat;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Derives the {@link ClusterTime} from the wall clocks in polls. Each host has one vote, because
- * its processes share a clock. The leader votes only while fewer than three hosts do.
+ * its processes share a clock. On a single host, each node and the leader vote.
  */
 public final class ClockEstimator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockEstimator.class);
@@ -57,12 +58,15 @@ public final class ClockEstimator {
 
   private final Map<String, Sample> samples = new TreeMap<>();
   private final LongSupplier wallClock;
+  private final LongSupplier recordedTime;
   private Estimate estimate = Estimate.UNKNOWN;
   private long updateTimeMs;
   private long firstSampleTimeMs;
   private Set<String> skewedProcesses = Set.of();
 
-  public ClockEstimator(LongSupplier wallClock) {
+  /** {@code recordedTime} returns the last cluster time in the replicated state. */
+  public ClockEstimator(LongSupplier wallClock, LongSupplier recordedTime) {
+    this.recordedTime = recordedTime;
     this.wallClock = wallClock;
   }
 
@@ -160,7 +164,7 @@ public final class ClockEstimator {
                     .computeIfAbsent(sample.host, _ -> new ArrayList<>())
                     .add(sample.offsetMs));
     var votes = new ArrayList<Long>();
-    if (offsetsByHost.size() >= ClusterTime.QUORUM) {
+    if (offsetsByHost.size() > 1) {
       offsetsByHost.values().forEach(offsets -> votes.add(findMedian(offsets)));
     } else {
       offsetsByHost.values().forEach(votes::addAll);
@@ -168,6 +172,16 @@ public final class ClockEstimator {
     }
     long medianMs = findMedian(votes);
     boolean isTied = votes.get(votes.size() / 2) - medianMs > MAX_DISAGREEMENT_MS;
+    if (isTied && offsetsByHost.size() == 2) {
+      // The leader may share the wrong host's clock, so it can only second the recorded time.
+      long recordedOffsetMs = recordedTime.getAsLong() - nowMs;
+      medianMs =
+          Collections.min(
+              votes, Comparator.comparingLong(vote -> Math.abs(vote - recordedOffsetMs)));
+      isTied =
+          Math.abs(medianMs - recordedOffsetMs) > SAMPLE_EXPIRY_MS
+              && Math.abs(medianMs + nowMs - wallClock.getAsLong()) > MAX_DISAGREEMENT_MS;
+    }
     estimate =
         isTied
             ? Estimate.UNKNOWN

@@ -23,7 +23,7 @@ public final class RetentionRules {
    */
   public static List<Change> planSuspensions(ClusterState state, long timeMs) {
     long gapMs = timeMs - state.getRecordedTimeMs();
-    if (state.getRecordedTimeMs() == 0 || gapMs < MIN_GAP_MS) {
+    if (gapMs < MIN_GAP_MS) {
       return List.of();
     }
     return state.getTopics().stream()

@@ -109,7 +109,9 @@ public final class ClusterState {
   /** Applies a committed command, and returns the changes that took effect. */
   public List<Change> applyCommand(Command command) {
     commandCount++;
-    if (command.recordsTime()) {
+    // A new cluster has a recorded time before its first topic. A snapshot of 1.0.0 has none, and
+    // so counts as old.
+    if (command.recordsTime() || logs.isEmpty()) {
       recordedTimeMs = command.timeMs();
     }
     for (var commit : command.commitOffsets()) {

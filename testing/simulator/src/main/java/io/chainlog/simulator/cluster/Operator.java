@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates the topic and watches the status. It runs a repair command only if the status names it:
  * {@code node declare-lost} for a destroyed machine, and {@code log accept-data-loss} if every
- * member of one epoch has lost its disk. The invariants allow only the loss of ranges of which a
- * fault destroyed every copy.
+ * member of one epoch has lost its disk or the end of its log. The invariants allow only the loss
+ * of ranges of which a fault destroyed every copy.
  */
 public final class Operator {
   public static final String TOPIC = "events";
@@ -182,7 +182,8 @@ public final class Operator {
             .getLog(log.logId())
             .findConfiguration(Long.parseLong(matcher.group(1)));
     if (lost == null
-        || lost.members().stream().noneMatch(member -> cluster.runsOnSameDisk(member.identity()))) {
+        || lost.members().stream()
+            .noneMatch(member -> cluster.hasIntactSuffix(member.identity(), log.logId()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
       sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), 0, Long.MAX_VALUE, false));
     }

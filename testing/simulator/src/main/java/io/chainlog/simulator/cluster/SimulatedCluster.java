@@ -169,6 +169,19 @@ public final class SimulatedCluster {
     epochListeners.add(listener);
   }
 
+  /**
+   * Returns whether a live process has the directory of {@code identity}, and no fault has cut its
+   * log short.
+   */
+  boolean hasIntactSuffix(NodeIdentity identity, int logId) {
+    if (!runsOnSameDisk(identity)) {
+      return false;
+    }
+    SimulatedNode node = getNode(identity.nodeId());
+    var replica = node.getProcess().findReplica(logId);
+    return replica == null || !replica.hasDamagedSuffix() || !node.isCorrupted();
+  }
+
   /** Returns whether a live process has the data directory that {@code identity} had. */
   boolean runsOnSameDisk(NodeIdentity identity) {
     NodeProcess process = getNode(identity.nodeId()).findProcess();

@@ -292,6 +292,10 @@ public final class SimulatedNode {
     return powered;
   }
 
+  boolean isCorrupted() {
+    return corrupted;
+  }
+
   boolean isDiskStalled() {
     return diskStalled;
   }
