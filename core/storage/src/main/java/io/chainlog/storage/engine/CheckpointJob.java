@@ -88,11 +88,7 @@ final class CheckpointJob {
       if (dataFile.file.kind() == Kind.COPY) {
         directory.syncFile(dataFile.file.name());
       }
-      var writer = new RowFileWriter(directory, dataFile.indexFile, BatchRun.COLUMN_COUNT);
-      for (BatchRun run : entry.getValue()) {
-        run.writeRows(writer);
-      }
-      writer.finishFile();
+      writeIndex(directory, dataFile, entry.getValue());
     }
     if (frozenHints != null) {
       frozenHints.run.writeTable(directory, frozenHints.table);
@@ -103,6 +99,14 @@ final class CheckpointJob {
     directory.syncDirectory();
     checkpoint.writeFile(directory, file);
     directory.syncDirectory();
+  }
+
+  static void writeIndex(StorageDirectory directory, DataFile dataFile, List<BatchRun> runs) throws IOException {
+    var writer = new RowFileWriter(directory, dataFile.indexFile, BatchRun.COLUMN_COUNT);
+    for (BatchRun run : runs) {
+      run.writeRows(writer);
+    }
+    writer.finishFile();
   }
 
   /** Switches lookups and reads from memory to the new files. */

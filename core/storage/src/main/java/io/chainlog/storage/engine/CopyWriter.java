@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * syncs the file and makes the batches durable together with their deduplication state.
  */
 final class CopyWriter {
+  /** The offset in the frame of a batch that compaction moved before its commit. */
+  static final long UNCOMMITTED_OFFSET = -1;
+
   private static final int MAX_WRITE_BYTES = 768 << 10;
 
   /** Bounds what the checkpoint's sync must flush, because appends wait behind it. */
@@ -60,7 +63,7 @@ final class CopyWriter {
     }
   }
 
-  private record Placement(Request request, RecordBatch batch, int position) {
+  private record Placement(Request request, RecordBatch batch, int position, boolean committed) {
     int getEndPosition() {
       return position + batch.getByteCount();
     }
@@ -175,7 +178,7 @@ final class CopyWriter {
       taken.add(request);
       for (RecordBatch batch : request.batches) {
         if (request.needsBatch(batch)) {
-          placements.add(new Placement(request, batch, position + Frame.BYTES));
+          placements.add(new Placement(request, batch, position + Frame.BYTES, batch.getEndOffset() <= request.log.getCommitOffset()));
           position += Frame.BYTES + batch.getByteCount();
           entryCount += batch.getEntryCount();
         }
@@ -188,7 +191,7 @@ final class CopyWriter {
     var parts = new ArrayList<byte[]>();
     for (Placement placement : placements) {
       int logId = placement.request.log.getLogId();
-      var frame = Frame.createBatchFrame(logId, 0, placement.batch, 0);
+      var frame = Frame.createBatchFrame(logId, 0, placement.batch, placement.committed ? 0 : UNCOMMITTED_OFFSET);
       parts.add(frame.encodeFrame(dataFile.file, placement.position - Frame.BYTES));
       parts.add(placement.batch.getBytes());
     }

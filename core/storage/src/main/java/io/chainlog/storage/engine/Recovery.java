@@ -15,6 +15,7 @@ import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.index.Segment;
 import io.chainlog.storage.index.SegmentIndex;
 import io.chainlog.storage.io.ReadRetryDirectory;
+import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,20 +99,26 @@ final class Recovery {
   private StoreState createStore(String nodeId, RandomGenerator random) throws IOException {
     var state = new StoreState(random.nextLong(1, Long.MAX_VALUE));
     state.nodeId = nodeId;
-    state.startGeneration(random);
     files.forEach(file -> state.abandonedStorageIds.add(file.storageId()));
     if (!files.isEmpty()) {
       LOGGER.error(
-          "no checkpoint is intact, so the node starts empty; {} files such as {} are kept unused",
+          "no checkpoint is intact, so the node starts empty; {} files such as {} are kept unused."
+ + " If they hold the last replica of a log, run 'chainlog node rebuild'",
           files.size(),
           files.getFirst().name());
     }
+    writeFirstCheckpoint(directory, state, random);
+    return state;
+  }
+
+  /** Makes a state durable that no checkpoint or stream file precedes. */
+  static void writeFirstCheckpoint(StorageDirectory directory, StoreState state, RandomGenerator random) throws IOException {
+    state.startGeneration(random);
     var streamFile = new DataFile(state.getFile(Kind.STREAM, state.streamNumber));
     directory.createFile(streamFile.file.name());
     var job = new CheckpointJob(state, streamFile, /* hintTableEntries= */ 1);
     job.writeFiles(directory);
     job.installFiles();
-    return state;
   }
 
   private void checkFilesExist(StoreState state) {

@@ -1,6 +1,7 @@
 package io.chainlog.cli.admin;
 
 import io.chainlog.cli.data.DumpCommand;
+import io.chainlog.cli.data.RebuildCommand;
 import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
 /** {@code chainlog node}. */
 @Command(
     description = "Run, drain and remove nodes, and dump their data files.",
-    subcommands = {NodeCommand.Run.class, DumpCommand.class})
+    subcommands = {NodeCommand.Run.class, DumpCommand.class, RebuildCommand.class})
 public final class NodeCommand {
   record StopSafety(boolean safe, List<String> reasons) {}
 

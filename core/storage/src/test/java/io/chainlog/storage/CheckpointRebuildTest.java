@@ -1,0 +1,158 @@
+package io.chainlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.engine.CheckpointRebuilder;
+import io.chainlog.storage.format.RecordType;
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.index.RangeSet;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A store that has only its data files serves their entries again, and no truncated one. */
+final class CheckpointRebuildTest {
+  private final StoreFixture fixture =
+      new StoreFixture(1, TestOptions.createOptions(4 << 10, 200, 1));
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void servesEveryEntryAfterTruncationsCompactionsAndRestarts(int seed) throws IOException {
+    fixture.random.setSeed(seed);
+    var expectedEpochs = new ArrayList<Long>();
+    for (long epoch = 1; epoch <= 12; epoch++) {
+      long keptOffset =
+          fixture.random.nextLong(getLog().getCommitOffset(), getLog().getEndOffset() + 1);
+      getLog().truncateAfter(getLog().getPositionAt(keptOffset));
+      expectedEpochs.subList((int) keptOffset, expectedEpochs.size()).clear();
+      getLog().appendBatch(RecordBatch.createMarker(epoch, keptOffset));
+      fixture.appendUpTo(getLog(), keptOffset + fixture.random.nextInt(30));
+      while (expectedEpochs.size() < getLog().getEndOffset()) {
+        expectedEpochs.add(epoch);
+      }
+      getLog().commitTo(fixture.random.nextLong(keptOffset, getLog().getEndOffset() + 1));
+      fixture.runFor(fixture.random.nextInt(1500, 4000));
+      if (fixture.random.nextBoolean()) {
+        fixture.losePowerAndRestart();
+      }
+    }
+    MemoryDirectory source = fixture.disk.copySyncedState();
+
+    rebuildAndRestart(/* assumesComplete= */ false);
+    assertHeldBatches(expectedEpochs);
+    fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
+    for (String name : source.listFiles()) {
+      fixture.copyFile(source, name);
+    }
+    rebuildAndRestart(/* assumesComplete= */ true);
+
+    assertThat(getLog().hasDamagedSuffix()).isTrue();
+    assertThat(getLog().getMissingRanges()).isEmpty();
+    assertThat(getLog().getEndOffset()).isEqualTo(expectedEpochs.size());
+    assertHeldBatches(expectedEpochs);
+    assertThat(fixture.findRequest(getLog(), "c", 0)).isInstanceOf(LookupResult.Found.class);
+  }
+
+  @Test
+  void omitsTruncatedBatchesWhoseTruncationAndReplacementAreLost() throws IOException {
+    fixture.appendUpTo(getLog(), 5);
+    getLog().commitTo(3);
+    endStreamFile();
+    getLog().truncateAfter(new LogPosition(1, 3));
+    getLog().appendBatch(RecordBatch.createMarker(2, 3));
+    fixture.appendUpTo(getLog(), 5);
+    getLog().commitTo(5);
+    endStreamFile();
+    fixture.appendUpTo(getLog(), 8);
+    fixture.disk.deleteFile(
+        new StoredRecords(fixture.disk)
+            .findRecord(1, record -> record.frame().type() == RecordType.TRUNCATE)
+            .name());
+
+    rebuildAndRestart(/* assumesComplete= */ false);
+
+    assertThat(getLog().getMissingRanges()).containsExactly(new OffsetRange(3, 5));
+    assertThat(getLog().getEndPosition()).isEqualTo(new LogPosition(2, 8));
+  }
+
+  @Test
+  void losesOnlyTheDamagedBatch() throws IOException {
+    fixture.appendUpTo(getLog(), 60);
+    getLog().commitTo(60);
+    fixture.appendUpTo(getLog(), 61);
+    var records = new StoredRecords(fixture.disk);
+    records.flipPayloadBit(records.findBatch(1, 30));
+
+    rebuildAndRestart(/* assumesComplete= */ false);
+
+    assertThat(getLog().getMissingRanges()).containsExactly(new OffsetRange(30, 31));
+    assertThat(getLog().getEndOffset()).isEqualTo(61);
+  }
+
+  @Test
+  void refusesAmbiguousStorageIdExistingOutputAndUnknownLog(@TempDir Path directory)
+      throws IOException {
+    for (long storageId = 1; storageId <= 2; storageId++) {
+      Files.createFile(
+          directory.resolve(StoreFile.createIdentity(storageId, StoreFile.Kind.STREAM, 0).name()));
+    }
+    Path output = directory.resolve("output");
+    String storageId = "0000000000000001";
+
+    assertThatThrownBy(() -> DirectoryRebuilder.rebuildDirectory(directory, null, Set.of(1), false, output))
+        .hasMessageContainingAll(storageId, "0000000000000002");
+    assertThatThrownBy(
+            () -> DirectoryRebuilder.rebuildDirectory(directory, storageId, Set.of(1), false, directory))
+        .hasMessageContaining("already exists");
+    assertThatThrownBy(
+            () -> DirectoryRebuilder.rebuildDirectory(directory, storageId, Set.of(1), false, output))
+        .hasMessageContaining("no record of logId=1");
+  }
+
+  private void assertHeldBatches(List<Long> expectedEpochs) {
+    RangeSet missingOffsets = RangeSet.copyRanges(getLog().getMissingRanges());
+    for (int offset = 0; offset < getLog().getEndOffset(); offset++) {
+      if (!missingOffsets.overlapsRange(offset, offset + 1L)) {
+        assertThat(fixture.readFrom(getLog(), offset).getFirst().getBytes())
+          .isEqualTo(TestBatches.createBatch(expectedEpochs.get(offset), offset).getBytes());
+      }
+    }
+  }
+
+  private LogStore getLog() {
+    return fixture.store.openLog(1);
+  }
+
+  private void endStreamFile() {
+    fixture.runFor(1500);
+    fixture.restartProcess();
+  }
+
+  private void rebuildAndRestart(boolean assumesComplete) throws IOException {
+    List<String> names = fixture.listFiles(".data");
+    fixture.disk.listFiles().stream()
+        .filter(name -> !names.contains(name))
+        .forEach(fixture.disk::deleteFile);
+    CheckpointRebuilder.rebuildCheckpoint(
+        fixture.disk, names.stream().map(StoreFile::parseName).toList(), Set.of(1), assumesComplete, fixture.random);
+    fixture.losePowerAndRestart();
+    fixture.runFor(5000);
+  }
+}
