@@ -66,7 +66,7 @@ final class RecentIds {
     if (rowNumber >= roots.length) {
       roots = Arrays.copyOf(roots, 2 * rowNumber);
     }
-    if (roots[rowNumber] != NO_NODE && requestId - 1 == getLastId(roots[rowNumber])) {
+    if (roots[rowNumber] != NO_NODE && canExtendRoot(roots[rowNumber], requestId)) {
       ids[2 * roots[rowNumber] + 1] = requestId;
       return;
     }
@@ -113,6 +113,19 @@ final class RecentIds {
   ClientRunWriter.SourceFactory freezeRanges() {
     IntFunction<ClientKey> keyOfRow = cache.snapshotKeys(Kind.EXACT);
     return () -> new SortedRanges(keyOfRow);
+  }
+
+  /** A rebuild adds ids again, and the search tree requires that ranges do not overlap. */
+  private boolean canExtendRoot(int root, long requestId) {
+    if (requestId - 1 != getLastId(root)) {
+      return false;
+    }
+    if (getChild(root, RIGHT) == NO_NODE) {
+      return true;
+    }
+    int nextNode = splayTree(getChild(root, RIGHT), requestId);
+    setChild(root, RIGHT, nextNode);
+    return requestId < getFirstId(nextNode);
   }
 
   private int splayRow(int row, long requestId) {
