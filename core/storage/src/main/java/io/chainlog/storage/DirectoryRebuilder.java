@@ -4,6 +4,7 @@ import io.chainlog.storage.engine.CheckpointRebuilder;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.DiskDirectory;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -21,13 +22,17 @@ public final class DirectoryRebuilder {
   private DirectoryRebuilder() {}
 
   /**
-   * Copies the data files into {@code outputDirectory}, and writes their checkpoint there.
+   * Links or copies the data files into {@code outputDirectory}, and writes their checkpoint there.
    * {@code sourceDirectory} is unchanged, so it keeps every batch that the rebuild omits.
    *
    * @param storageId the prefix of the files' names, or null if all have the same
    */
   public static List<CheckpointRebuilder.RebuiltLog> rebuildDirectory(
-      Path sourceDirectory, @Nullable String storageId, Set<Integer> logIds, boolean assumesComplete, Path outputDirectory)
+      Path sourceDirectory,
+      @Nullable String storageId,
+      Set<Integer> logIds,
+      boolean assumesComplete,
+      Path outputDirectory)
       throws IOException {
     List<StoreFile> dataFiles = selectDataFiles(sourceDirectory, storageId);
     if (Files.exists(outputDirectory)) {
@@ -35,10 +40,19 @@ public final class DirectoryRebuilder {
     }
     try (var output = DiskDirectory.openDirectory(outputDirectory)) {
       for (StoreFile file : dataFiles) {
-        // A hard link would not protect the source, because a store truncates what it deletes.
-        Files.copy(sourceDirectory.resolve(file.name()), outputDirectory.resolve(file.name()));
+        linkOrCopyFile(sourceDirectory.resolve(file.name()), outputDirectory.resolve(file.name()));
       }
-      return CheckpointRebuilder.rebuildCheckpoint(output, dataFiles, logIds, assumesComplete, new SecureRandom());
+      return CheckpointRebuilder.rebuildCheckpoint(
+          output, dataFiles, logIds, assumesComplete, new SecureRandom());
+    }
+  }
+
+  /** A link is safe, because a store neither writes an indexed file nor truncates a linked one. */
+  private static void linkOrCopyFile(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException _) {
+      Files.copy(source, target);
     }
   }
 

@@ -116,13 +116,17 @@ final class CheckpointRebuildTest {
     Path output = directory.resolve("output");
     String storageId = "0000000000000001";
 
-    assertThatThrownBy(() -> DirectoryRebuilder.rebuildDirectory(directory, null, Set.of(1), false, output))
+    assertThatThrownBy(
+            () -> DirectoryRebuilder.rebuildDirectory(directory, null, Set.of(1), false, output))
         .hasMessageContainingAll(storageId, "0000000000000002");
     assertThatThrownBy(
-            () -> DirectoryRebuilder.rebuildDirectory(directory, storageId, Set.of(1), false, directory))
+            () ->
+                DirectoryRebuilder.rebuildDirectory(
+                    directory, storageId, Set.of(1), false, directory))
         .hasMessageContaining("already exists");
     assertThatThrownBy(
-            () -> DirectoryRebuilder.rebuildDirectory(directory, storageId, Set.of(1), false, output))
+            () ->
+                DirectoryRebuilder.rebuildDirectory(directory, storageId, Set.of(1), false, output))
         .hasMessageContaining("no record of logId=1");
   }
 
@@ -131,7 +135,7 @@ final class CheckpointRebuildTest {
     for (int offset = 0; offset < getLog().getEndOffset(); offset++) {
       if (!missingOffsets.overlapsRange(offset, offset + 1L)) {
         assertThat(fixture.readFrom(getLog(), offset).getFirst().getBytes())
-          .isEqualTo(TestBatches.createBatch(expectedEpochs.get(offset), offset).getBytes());
+            .isEqualTo(TestBatches.createBatch(expectedEpochs.get(offset), offset).getBytes());
       }
     }
   }
@@ -151,7 +155,11 @@ final class CheckpointRebuildTest {
         .filter(name -> !names.contains(name))
         .forEach(fixture.disk::deleteFile);
     CheckpointRebuilder.rebuildCheckpoint(
-        fixture.disk, names.stream().map(StoreFile::parseName).toList(), Set.of(1), assumesComplete, fixture.random);
+        fixture.disk,
+        names.stream().map(StoreFile::parseName).toList(),
+        Set.of(1),
+        assumesComplete,
+        fixture.random);
     fixture.losePowerAndRestart();
     fixture.runFor(5000);
   }

@@ -101,7 +101,8 @@ final class CheckpointJob {
     directory.syncDirectory();
   }
 
-  static void writeIndex(StorageDirectory directory, DataFile dataFile, List<BatchRun> runs) throws IOException {
+  static void writeIndex(StorageDirectory directory, DataFile dataFile, List<BatchRun> runs)
+      throws IOException {
     var writer = new RowFileWriter(directory, dataFile.indexFile, BatchRun.COLUMN_COUNT);
     for (BatchRun run : runs) {
       run.writeRows(writer);

@@ -40,12 +40,14 @@ public final class CheckpointRebuilder {
    * Reads {@code dataFiles} twice, and changes none of them.
    *
    * @param dataFiles all files of {@code directory}: at least one, and all of one storage id
-   * @param assumesComplete whether the replicas lacked no range, and no data file is lost or damaged
+   * @param assumesComplete whether the replicas lacked no range, and no data file is lost or
+   *     damaged
    */
   public static List<RebuiltLog> rebuildCheckpoint(
       StorageDirectory directory,
       List<StoreFile> dataFiles,
-      Set<Integer> logIds, boolean assumesComplete,
+      Set<Integer> logIds,
+      boolean assumesComplete,
       RandomGenerator random)
       throws IOException {
     var rebuilder = new CheckpointRebuilder(directory, dataFiles.getFirst().storageId());
@@ -76,10 +78,9 @@ public final class CheckpointRebuilder {
         previousFrame = null;
       }
       if (batch != null) {
-boolean isCommittedCopy = file.kind() == StoreFile.Kind.COPY && frame.offset() != CopyWriter.UNCOMMITTED_OFFSET;
-        getEvidence(frame)
-            .addBatch(
-                batch, isCommittedCopy ? batch.getEndOffset() : frame.offset());
+        boolean isCommittedCopy =
+            file.kind() == StoreFile.Kind.COPY && frame.offset() != CopyWriter.UNCOMMITTED_OFFSET;
+        getEvidence(frame).addBatch(batch, isCommittedCopy ? batch.getEndOffset() : frame.offset());
       }
       switch (frame.type()) {
         case CLUSTER -> state.clusterId = frame.argument();

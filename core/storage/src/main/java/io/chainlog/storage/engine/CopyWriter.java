@@ -178,7 +178,12 @@ final class CopyWriter {
       taken.add(request);
       for (RecordBatch batch : request.batches) {
         if (request.needsBatch(batch)) {
-          placements.add(new Placement(request, batch, position + Frame.BYTES, batch.getEndOffset() <= request.log.getCommitOffset()));
+          placements.add(
+              new Placement(
+                  request,
+                  batch,
+                  position + Frame.BYTES,
+                  batch.getEndOffset() <= request.log.getCommitOffset()));
           position += Frame.BYTES + batch.getByteCount();
           entryCount += batch.getEntryCount();
         }
@@ -191,7 +196,9 @@ final class CopyWriter {
     var parts = new ArrayList<byte[]>();
     for (Placement placement : placements) {
       int logId = placement.request.log.getLogId();
-      var frame = Frame.createBatchFrame(logId, 0, placement.batch, placement.committed ? 0 : UNCOMMITTED_OFFSET);
+      var frame =
+          Frame.createBatchFrame(
+              logId, 0, placement.batch, placement.committed ? 0 : UNCOMMITTED_OFFSET);
       parts.add(frame.encodeFrame(dataFile.file, placement.position - Frame.BYTES));
       parts.add(placement.batch.getBytes());
     }

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives one log's epoch history from any subset of its records, in any order.
  *
- * <p>The record of a truncation may be in a deleted file, so the presence of a batch proves nothing.
- * An epoch has one head, which only appends. A batch therefore belongs to the log if the log
- * committed past it in its epoch, or if the marker of a later epoch of the log follows it. Only the
- * last epoch keeps an uncommitted suffix.
+ * <p>The record of a truncation may be in a deleted file, so the presence of a batch proves
+ * nothing. An epoch has one head, which only appends. A batch therefore belongs to the log if the
+ * log committed past it in its epoch, or if the marker of a later epoch of the log follows it. Only
+ * the last epoch keeps an uncommitted suffix.
  */
 final class HistoryEvidence {
   record Result(EpochHistory history, long commitOffset, long endOffset) {}
@@ -98,7 +98,9 @@ final class HistoryEvidence {
         endOffset = epoch.endOffset;
       } else if (!proven.isEmpty() && proven.getLast().epoch.previousEpoch == epoch.number) {
         endOffset = limitOffset;
-      } else if (assumesComplete && epoch.firstOffset < Math.min(epoch.endOffset, limitOffset) && !conflictsWithEarlierCommit(epoch)) {
+      } else if (assumesComplete
+          && epoch.firstOffset < Math.min(epoch.endOffset, limitOffset)
+          && !conflictsWithEarlierCommit(epoch)) {
         endOffset = Math.min(epoch.endOffset, limitOffset);
       } else if (epoch.commitOffset > epoch.firstOffset) {
         endOffset = Math.min(epoch.commitOffset, limitOffset);

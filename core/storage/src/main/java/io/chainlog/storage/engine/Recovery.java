@@ -103,7 +103,7 @@ final class Recovery {
     if (!files.isEmpty()) {
       LOGGER.error(
           "no checkpoint is intact, so the node starts empty; {} files such as {} are kept unused."
- + " If they hold the last replica of a log, run 'chainlog node rebuild'",
+              + " If they hold the last replica of a log, run 'chainlog node rebuild'",
           files.size(),
           files.getFirst().name());
     }
@@ -112,7 +112,8 @@ final class Recovery {
   }
 
   /** Makes a state durable that no checkpoint or stream file precedes. */
-  static void writeFirstCheckpoint(StorageDirectory directory, StoreState state, RandomGenerator random) throws IOException {
+  static void writeFirstCheckpoint(
+      StorageDirectory directory, StoreState state, RandomGenerator random) throws IOException {
     state.startGeneration(random);
     var streamFile = new DataFile(state.getFile(Kind.STREAM, state.streamNumber));
     directory.createFile(streamFile.file.name());

@@ -45,10 +45,13 @@ public final class RebuildCommand implements Callable<Integer> {
       names = "--output-dir",
       required = true,
       paramLabel = "NEW_DIR",
-      description = "The directory to create. It needs space for a copy of the data files.")
+      description = "The directory to create. On the same file system, no data is copied.")
   Path outputDirectory = Path.of("");
 
-  @Option(names = "--assume-complete", description = "Also keep batches without proof of their commit. Correct only if the replica was SERVING and no data file is lost or damaged.")
+  @Option(
+      names = "--assume-complete",
+      description =
+          "Also keep batches without proof of their commit. Correct only if the replica was SERVING and no data file is lost or damaged.")
   boolean assumesComplete;
 
   @Mixin OutputOptions format = new OutputOptions();
@@ -57,7 +60,8 @@ public final class RebuildCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var output = new StandardOutput();
     for (var log :
-        DirectoryRebuilder.rebuildDirectory(sourceDirectory, storageId, logIds, assumesComplete, outputDirectory)) {
+        DirectoryRebuilder.rebuildDirectory(
+            sourceDirectory, storageId, logIds, assumesComplete, outputDirectory)) {
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("log_id", log.logId());
       fields.put("end_offset", log.endOffset());
