@@ -1,6 +1,6 @@
 # Audit
 
-Models that wrote none of the audited code, except for the fix in finding 4, did this audit; no human reviewed it. The recorder and checker are in
+Models that wrote none of the audited code, except for the fixes in findings 4 and 7 to 13, did this audit; no human reviewed it. The recorder and checker are in
 [`audit/`](../testing/audit/README.md). Its native client was written from `docs/wire-protocol.md`, except for the admin JSON.
 
 ## Promises and checks
@@ -22,6 +22,11 @@ Models that wrote none of the audited code, except for the fix in finding 4, did
 | `Stopping` may be ignored, and goes only to version 2 | Connections alternate between versions 1 and 2, and ignore it. |
 | Draining and rebalancing lose nothing | P1 to P8 hold when a head is killed during a drain, and when the next fault meets the moves of a rebalance. |
 | JSON changes no byte of a payload | Half of the HTTP payloads are text with quotes, control characters and multibyte characters. |
+| A failure ends its successors (P7) | Two processes share a client id, with automatic ids and a timeout of 300 ms. Between two visible failures, the stored appends are a prefix. HTTP batches and `chainlog append --timeout 2s` keep their order through repeats. |
+| `REQUEST_EXPIRED` is exact | Only a request that the log has held gets it, also with ids scattered over 63 bits on trimmed logs. |
+| The disk queue stores each event once and in order | Its process is killed, and its directory is restored from a backup or deleted after a drain. |
+| Checkpoints are durable and fenced | A load returns the last save, across compactions. No save of two stores undoes unseen progress or an unseen rewind, and no current store is refused. |
+| Retention by age deletes nothing early | The entry before each start offset was sent at least that age earlier. |
 | Recovery needs no operator | Within 45 s of each scenario all chains are whole and acknowledge appends. No process exits by itself, and every process listens at the end. |
 
 ## Runs
@@ -91,6 +96,18 @@ process logs, which show 14 or 15 starts of each node. That run covers neither t
 moved. The likely cause is that the recorder sent each trim once, even during an outage. It now repeats it until a leader answers.
 Seed 67 had the same machines, used the command line and trimmed a log. A model that wrote parts of the code ran it.
 
+### Release 1.1
+
+All with `--secure --retention-age` and the client library, on the shared 32-core VM at a load average of about 100.
+
+| Code | Mode, seed | Scenarios | Acknowledgements | Queued events | Checkpoint calls | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1fb19df | `local`, 101; an outage suspended retention, which the recorder now resumes | 16 | 67,588 | 4,115 | 1,974 | 0 |
+| With the fixes of findings 9 to 12 | `local`, 102 | 31, all kinds | 132,436 | 10,244 | 2,627 | 1 of P7 |
+| cdd9646 | `local`, 102 | 20 | 84,478 | 8,138 | 1,607 | 2 of P7 |
+| cdd9646 | `record`, 104 | no faults | 42,095 | 1,953 | 2,026 | 0 |
+| cdd9646 with the fix of finding 7 | `local`, 102 | 22 | 95,390 | 7,387 | 1,808 | 0 |
+
 ## Findings
 
 1. **P7 was violated after trimming. Fixed.** The head admitted an append whose predecessor had expired, reasoning that
@@ -120,6 +137,20 @@ Seed 67 had the same machines, used the command line and trimmed a log. A model 
    data and no weakened test. The auditing model wrote that range's changes to `bench` and to the reload of security files, so
    these had no independent reader.
 
+7. **P7 was violated while a topic was unresolved. Fixed.** The successor of a failed append was checked only at routing, so it waited
+   for the topic. Its timeout then ended valid appends behind it, and later ones passed those. Two runs showed it at a cold client's
+   start. `UnresolvedTopicOrderTest` also covers a failure of one log that ends the appends to another.
+8. **P7 was violated around a failure's callback. Fixed.** This was the first, wrong guess at the cause of finding 7, and a test showed it
+   to be real too. A thread that the callback had notified got one append refused and the next accepted. Treating each such refusal as a
+   new failure would refuse a continuous submitter forever, so the submitter waits for the callback, unless that is blocked.
+9. **Refused appends exhausted a node's heap. Fixed.** Dropped streams had a limit for each connection, and none in total. Nine connections
+   with 90,000 client ids each ended a node with a heap of 256 MiB. With a shared budget it survived 24.
+10. **One bootstrap node with a rejected certificate failed a client's first operation. Fixed;** see `RejectedCertificateTest`.
+11. **An HTTP batch with a permanently refused line got 503. Fixed.** Valid lines behind oversized headers were also marked as not retryable.
+12. **A callback that waited through `allOf` or a latch stopped its event loop for good. Fixed** by a watchdog. An interrupt does not end
+    `join`, and would end listeners that block only for back pressure.
+13. **A follower's client index had no back pressure. Fixed.** Syncs now wait for a late checkpoint, which works in every role.
+
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.
 
@@ -133,8 +164,7 @@ spare or a controller to start, so the audit now checks that at its end.
   rests on the simulator.
 - Overlap of leases (P6) and a controller's votes (P8), which a client cannot observe.
 - Load above about 1,000 new appends/s from the recorder, logs above 275,000 entries, and payloads above 9 KB.
-- TLS and credentials, retention by size or age, the client's disk queue, reader
-  checkpoints, the operator's recovery commands, and topic generations after a restore. The Maven tests cover these.
+- Restricted credentials, retention by size, the Kafka gateway, power loss under a disk queue, the operator's recovery commands, and topic generations after a restore. The Maven tests cover these.
 - The targets for waits, throughput and size, and the memory limits. They are measurements, which `bench` makes.
 - The Raft startup code and most of the planner were exercised but not read.
 
