@@ -46,6 +46,8 @@ final class SecuredTarballIT {
   void keepsBenchmarkOffServerClassPathAndShipsValidSamples() throws IOException {
     try (Stream<Path> files = Files.list(cli.installation().resolve("lib"))) {
       assertThat(files.map(file -> file.getFileName().toString()))
+          // The gateway and its codec are the only Kafka jars that a server needs.
+          .filteredOn(name -> !name.matches("(chainlog-kafka|kafka-clients)-[0-9].*"))
           .noneMatch(name -> name.matches(".*(bench|kafka).*\\.jar"));
     }
     Path samples = cli.installation().resolve("conf");
