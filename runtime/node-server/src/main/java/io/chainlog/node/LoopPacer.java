@@ -11,10 +11,10 @@ import java.util.concurrent.locks.LockSupport;
 final class LoopPacer {
   /**
    * Makes the interval grow with the thread's run-queue delay, at any rate. That lets 300 nodes on
-   * 32 cores keep up, and the launcher sets it when nodes outnumber processors. It is off
+   * 32 cores keep up, and the setting {@code oversubscribed} turns it on. It is off
    * otherwise, because it adds tens of milliseconds. See journal/many-processes.md.
    */
-  static final boolean SHARES_PROCESSORS = Boolean.getBoolean("chainlog.shares.processors");
+  private boolean oversubscribed;
 
   /** Each such part of the run-queue delay adds one interval. */
   private static final long DELAY_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(8);
@@ -50,7 +50,9 @@ final class LoopPacer {
     this.iterationStartNanos = nowNanos;
   }
 
-  void recordEntries(int entryCount, int byteCount) {
+  void setOversubscribed() { oversubscribed = true; }
+
+void recordEntries(int entryCount, int byteCount) {
     iterationBytes += byteCount;
     iterationEntryCount += entryCount;
   }
@@ -58,7 +60,7 @@ final class LoopPacer {
   /** Under load, returns no sooner than one interval after the previous call returned. */
   void awaitNextIteration() {
     long nowNanos = System.nanoTime();
-    long delayNanos = SHARES_PROCESSORS ? runQueueDelay.measureDelayNanos(nowNanos) : 0;
+    long delayNanos = oversubscribed ? runQueueDelay.measureDelayNanos(nowNanos) : 0;
     long pauseNanos = iterationStartNanos + finishIteration(nowNanos, delayNanos) - nowNanos;
     if (pauseNanos > MIN_PAUSE_NANOS) {
       LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);

@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.replication.health.FailureTimeouts;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.protocol.EntryFormat;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param clientThreadCount the number of event loops for client sockets
  * @param copyDeadline the time within which a copy should finish, even if that delays appends
  * @param roundInterval the time between two polls of the client sockets under load
+ * @param failureTimeout the lower bound of the failure detector's timeout
+ * @param oversubscribed whether the machine runs more nodes than it has processors
  * @param kafka null turns off the Kafka listener
  */
 public record NodeConfig(
@@ -38,14 +41,16 @@ public record NodeConfig(
     int maxPayloadBytes,
     int clientThreadCount,
     Duration copyDeadline,
-    Duration roundInterval,
+    Duration roundInterval, Duration failureTimeout, boolean oversubscribed,
     @Nullable KafkaConfig kafka) {
 
   public static final int DEFAULT_MAX_PAYLOAD_BYTES = 1 << 20;
 
   public static final Duration DEFAULT_ROUND_INTERVAL = Duration.ofMillis(2);
 
-  private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
+  public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofNanos(FailureTimeouts.DEFAULT_MINIMUM_NANOS);
+
+private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_CLIENT_THREAD_COUNT = 64;
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -70,7 +75,8 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "copy-deadline must be positive and at most 365d, got " + copyDeadline);
     }
-    clientAddress.checkExposure(security);
+    checkFailureTimeout(failureTimeout);
+clientAddress.checkExposure(security);
     peerAddress.checkExposure(security);
     if (httpAddress != null) {
       httpAddress.checkExposure(security);
@@ -87,6 +93,15 @@ public record NodeConfig(
   public static int getDefaultClientThreadCount() {
     int processorCount = Runtime.getRuntime().availableProcessors();
     return Math.clamp((processorCount - 6) / 2, processorCount < 4 ? 1 : 2, 8);
+  }
+
+  /** Returns {@code timeout}, or throws {@link IllegalArgumentException} if it is out of range. */
+  public static Duration checkFailureTimeout(Duration timeout) {
+    Duration maximum = Duration.ofNanos(FailureTimeouts.MAXIMUM_NANOS);
+    if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(maximum) > 0) {
+      throw new IllegalArgumentException("failure timeout must be 1 to %d ms".formatted(maximum.toMillis()));
+    }
+    return timeout;
   }
 
   private static void checkRange(String name, int value, int maximum) {

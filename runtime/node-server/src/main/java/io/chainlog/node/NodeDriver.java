@@ -111,6 +111,9 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
+ public long getMinimumFailureTimeoutNanos() { return runtime.config().failureTimeout().toNanos(); }
+
+@Override
   public void stopWithError(String reason) {
     runtime.coreLoop().failNode(new IOException(reason));
   }

@@ -54,7 +54,10 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  public EventLoop getEventLoop() {
+  /** Must precede {@link #startLoop}. */
+ void setOversubscribed() { pacer.setOversubscribed(); }
+
+public EventLoop getEventLoop() {
     return loop;
   }
 

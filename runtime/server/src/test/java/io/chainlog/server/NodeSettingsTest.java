@@ -65,6 +65,7 @@ final class NodeSettingsTest {
           max-payload=1.5MB                   | invalid max-payload='1.5MB'
           max-payload=9MiB                    | invalid max-payload='9MiB'
           insecure=yes                        | invalid insecure='yes'
+          failure-timeout=2s                  | failure timeout must be 1 to 500 ms
           client-threads=two                  | invalid client-threads='two'
           rack="a"                            | invalid rack='"a"'
           rack=a # the first                  | invalid rack='a # the first'

@@ -52,7 +52,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
     int processorShare =
         Math.clamp(2L * processorCount / nodeCount, 2, Math.max(2, processorCount));
     List<String> sizing = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + processorShare));
-    if (nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT)) {
+    if (isOversubscribed(nodeCount, processorCount)) {
       sizing.addAll(readOptions("small-node"));
       if (nodeCount <= MAX_DENSE_NODE_COUNT) {
         sizing.add("-Xmx256m");
@@ -155,4 +155,6 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
     arguments.addAll(List.of("-cp", classPath, mainClass, configurationFile.toString()));
     return arguments;
   }
+
+  static boolean isOversubscribed(int nodeCount, int processorCount) { return nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT); }
 }

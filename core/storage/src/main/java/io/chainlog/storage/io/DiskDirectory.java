@@ -39,7 +39,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
 
   private final Path path;
   private final FileStore fileStore;
-  private final boolean direct;
+  private final boolean direct; private final boolean fillsZeros;
   private final DirectoryLock lock;
   private final FileChannel directoryChannel;
   private final RangeReader rangeReader;
@@ -47,11 +47,11 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   /** In order of last use. */
   private final LinkedHashMap<String, OpenFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
 
-  private DiskDirectory(Path path, DirectoryLock lock) throws IOException {
+  private DiskDirectory(Path path, DirectoryLock lock, boolean fillsZeros) throws IOException {
     this.path = path;
     this.fileStore = Files.getFileStore(path);
     this.direct = supportsDirectIo(path.resolve(PROBE_FILE), fileStore);
-    this.lock = lock;
+    this.lock = lock; this.fillsZeros = fillsZeros;
     this.directoryChannel = FileChannel.open(path, READ);
     this.rangeReader = new RangeReader(this::readSpan);
     if (IS_LINUX) {
@@ -65,11 +65,14 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
    *
    * @throws IOException if another process or store has locked it
    */
-  public static DiskDirectory openDirectory(Path path) throws IOException {
+  public static DiskDirectory openDirectory(Path path) throws IOException { return openDirectory(path, /* fillsZeros= */ true); }
+
+ /** Without {@code fillsZeros}, half as many bytes are written and each sync is slower. */
+ public static DiskDirectory openDirectory(Path path, boolean fillsZeros) throws IOException {
     DurableFiles.createPrivateDirectory(path);
     DirectoryLock lock = DirectoryLock.lockDirectory(path);
     try {
-      return new DiskDirectory(path.toRealPath(), lock);
+      return new DiskDirectory(path.toRealPath(), lock, fillsZeros);
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -202,8 +205,8 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   private OpenFile openFile(String name) throws IOException {
     Path file = path.resolve(name);
     return direct && name.endsWith(".data")
-        ? new OpenFile(FileChannel.open(file, READ, WRITE, DIRECT), true)
-        : new OpenFile(FileChannel.open(file, READ, WRITE), false);
+        ? new OpenFile(FileChannel.open(file, READ, WRITE, DIRECT), true, fillsZeros)
+        : new OpenFile(FileChannel.open(file, READ, WRITE), false, fillsZeros);
   }
 
   private synchronized @Nullable OpenFile acquireFile(String name, @Nullable OpenFile opened) {

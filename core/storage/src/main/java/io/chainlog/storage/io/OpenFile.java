@@ -42,7 +42,8 @@ final class OpenFile {
   volatile boolean unsynced;
 
   private final int alignment;
-  private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
+  private final boolean fillsZeros;
+private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
 
   /** The bytes between the last page boundary and {@code tailPosition}, where a write ended. */
   private byte[] tailBytes = new byte[0];
@@ -52,7 +53,7 @@ final class OpenFile {
   /** The end of the pages that were written, zeros included. */
   private long filledPosition;
 
-  OpenFile(FileChannel channel, boolean direct) {
+  OpenFile(FileChannel channel, boolean direct, boolean fillsZeros) { this.fillsZeros = fillsZeros;
     this.channel = channel;
     this.alignment = direct ? PAGE_BYTES : 1;
   }
@@ -121,7 +122,7 @@ final class OpenFile {
         limitFillBytes(
             bufferPosition + alignedLength,
             Math.min(
-                fillPolicy.computeFillBytes(bufferPosition + length - position, startNanos),
+                fillsZeros ? fillPolicy.computeFillBytes(bufferPosition + length - position, startNanos) : 0,
                 buffer.capacity() - alignedLength));
     int paddedLength = alignedLength + fillBytes;
     while (buffer.position() < paddedLength) {

@@ -6,11 +6,7 @@ package io.chainlog.storage.io;
  * overwrites, at the cost of writing each page twice. See {@code journal/storage-layout.md}.
  */
 final class ZeroFillPolicy {
-  /**
-   * Halves the bytes written, and slows each sync. The launcher sets it when many nodes share one
-   * disk's bandwidth. See {@code journal/many-processes.md}.
-   */
-  private static final boolean DISABLED = Boolean.getBoolean("chainlog.skip.zero.fill");
+  
 
   /** Larger writes mean that the node is busy, and then bandwidth matters more than metadata. */
   private static final int MAX_WRITE_BYTES = 32 << 10;
@@ -29,7 +25,7 @@ final class ZeroFillPolicy {
 
   /** Returns the zeros to add to a write of {@code writeBytes} that reaches an unwritten page. */
   int computeFillBytes(long writeBytes, long nowNanos) {
-    return DISABLED || writeBytes > MAX_WRITE_BYTES || nowNanos - nextFillNanos < 0
+    return  writeBytes > MAX_WRITE_BYTES || nowNanos - nextFillNanos < 0
         ? 0
         : Math.max(MIN_FILL_BYTES, WRITES_PER_FILL * (int) writeBytes);
   }
