@@ -30,7 +30,7 @@ public final class ChainTable {
   private long copyLimitBytesPerSecond;
 
   /** Returns false, and changes nothing, if {@code update} does not continue this version. */
-  boolean applyUpdate(TableUpdate update) {
+  public boolean applyUpdate(TableUpdate update) {
     if (update.baseVersion() > version || update.version() <= version) {
       return false;
     }
@@ -75,7 +75,7 @@ public final class ChainTable {
   }
 
   /** Passes the log id of each updated chain to {@code listener}, after the whole update. */
-  void addChainListener(IntConsumer listener) {
+  public void addChainListener(IntConsumer listener) {
     chainListeners.add(listener);
   }
 

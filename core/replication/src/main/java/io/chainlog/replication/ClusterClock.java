@@ -29,12 +29,12 @@ public final class ClusterClock {
 
   private boolean isConfirmed;
 
-  ClusterClock(Scheduler scheduler) {
+  public ClusterClock(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
   /** Records the time in a reply that the leader made at most {@code maxAgeMs} ago. */
-  void recordTime(ClusterTime time, long maxAgeMs) {
+  public void recordTime(ClusterTime time, long maxAgeMs) {
     long nowMs = readMonotonicMs();
     long stepMs = time.timeMs() - nowMs - offsetMs;
     boolean isStep =

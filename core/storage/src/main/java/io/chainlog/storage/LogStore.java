@@ -47,7 +47,15 @@ public interface LogStore extends RequestIndex {
    * names.
    */
   default boolean containsPosition(LogPosition position) {
-    return getEpochHistory().findCommonOffset(position, getEndOffset()) == position.offset();
+    return findCommonOffset(position) == position.offset();
+  }
+
+  /**
+   * Returns the end of the prefix shared with a log that contains {@code position}, or 0 if
+   * unknown.
+   */
+  default long findCommonOffset(LogPosition position) {
+    return getEpochHistory().findCommonOffset(position, getEndOffset());
   }
 
   /** Returns the end of the prefix of the present log that would survive a power loss. */

@@ -2,7 +2,7 @@ package io.chainlog.node;
 
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.replication.ChainTable;
-import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.node.NodeCore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import io.chainlog.http.monitoring.ProcessProbe;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.metrics.LatencyHistogram;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.NodeStore;

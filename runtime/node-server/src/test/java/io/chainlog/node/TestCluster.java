@@ -3,7 +3,7 @@ package io.chainlog.node;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.replication.NodeEnvironment;
+import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;

@@ -8,7 +8,7 @@ import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.node.NodeConfig;
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.replication.NodeEnvironment;
+import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
@@ -105,7 +105,7 @@ public final class NodeSettings {
             KAFKA_ALLOW_NON_IDEMPOTENT,
             KAFKA_ALLOW_ANY_PARTITION,
             MAX_PAYLOAD,
-            CLIENT_THREADS,
+            CLIENT_THREADS, FAILURE_TIMEOUT, OVERSUBSCRIBED,
             COPY_DEADLINE,
             ROUND_INTERVAL),
         "CHAINLOG_NODE_");

@@ -101,10 +101,7 @@ public final class CopySources {
       lastQueryNanos = nowNanos;
       var query =
           new PeerMessage.RangeQuery(
-              log.getLogId(),
-              chain.epoch(),
-              nowNanos,
-              HistoryComparison.getPositionAt(log, log.getCommitOffset()));
+              log.getLogId(), chain.epoch(), nowNanos, log.getPositionAt(log.getCommitOffset()));
       listHolders(table, chain, messenger.getIdentity())
           .forEach(holder -> messenger.sendMessage(holder, query));
     }
@@ -116,8 +113,8 @@ public final class CopySources {
         Math.max(
             report.commonOffset(),
             Math.max(
-                HistoryComparison.findCommonOffset(log, report.commitPosition()),
-                HistoryComparison.findCommonOffset(log, report.endPosition())));
+                log.findCommonOffset(report.commitPosition()),
+                log.findCommonOffset(report.endPosition())));
     long commonOffset = Math.min(provenOffset, log.getCommitOffset());
     List<OffsetRange> ranges =
         OffsetRanges.subtractRanges(

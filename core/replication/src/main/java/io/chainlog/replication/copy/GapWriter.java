@@ -32,7 +32,7 @@ final class GapWriter {
   static RecordBatch createGap(LogStore log, OffsetRange range, long timestampMs) {
     return RecordBatch.createGap(
         (int) Math.min(range.countEntries(), Integer.MAX_VALUE),
-        HistoryComparison.getPositionAt(log, range.fromOffset() + 1).epoch(),
+        log.getPositionAt(range.fromOffset() + 1).epoch(),
         range.fromOffset(),
         timestampMs);
   }

@@ -5,7 +5,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
-import io.chainlog.replication.copy.HistoryComparison;
 import io.chainlog.storage.LogStore;
 import java.util.HashMap;
 import java.util.List;
@@ -58,10 +57,7 @@ public final class CopyConfirmations {
       }
       var query =
           new PeerMessage.RangeQuery(
-              log.getLogId(),
-              chain.epoch(),
-              nowNanos,
-              HistoryComparison.getPositionAt(log, log.getCommitOffset()));
+              log.getLogId(), chain.epoch(), nowNanos, log.getPositionAt(log.getCommitOffset()));
       chain.members().forEach(member -> sender.accept(member.identity(), query));
     }
   }

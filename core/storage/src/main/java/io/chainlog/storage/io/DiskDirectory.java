@@ -39,7 +39,8 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
 
   private final Path path;
   private final FileStore fileStore;
-  private final boolean direct; private final boolean fillsZeros;
+  private final boolean direct;
+  private final boolean fillsZeros;
   private final DirectoryLock lock;
   private final FileChannel directoryChannel;
   private final RangeReader rangeReader;
@@ -51,7 +52,8 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     this.path = path;
     this.fileStore = Files.getFileStore(path);
     this.direct = supportsDirectIo(path.resolve(PROBE_FILE), fileStore);
-    this.lock = lock; this.fillsZeros = fillsZeros;
+    this.lock = lock;
+    this.fillsZeros = fillsZeros;
     this.directoryChannel = FileChannel.open(path, READ);
     this.rangeReader = new RangeReader(this::readSpan);
     if (IS_LINUX) {
@@ -65,10 +67,12 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
    *
    * @throws IOException if another process or store has locked it
    */
-  public static DiskDirectory openDirectory(Path path) throws IOException { return openDirectory(path, /* fillsZeros= */ true); }
+  public static DiskDirectory openDirectory(Path path) throws IOException {
+    return openDirectory(path, /* fillsZeros= */ true);
+  }
 
- /** Without {@code fillsZeros}, half as many bytes are written and each sync is slower. */
- public static DiskDirectory openDirectory(Path path, boolean fillsZeros) throws IOException {
+  /** Without {@code fillsZeros}, half as many bytes are written and each sync is slower. */
+  public static DiskDirectory openDirectory(Path path, boolean fillsZeros) throws IOException {
     DurableFiles.createPrivateDirectory(path);
     DirectoryLock lock = DirectoryLock.lockDirectory(path);
     try {

@@ -43,7 +43,7 @@ final class OpenFile {
 
   private final int alignment;
   private final boolean fillsZeros;
-private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
+  private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
 
   /** The bytes between the last page boundary and {@code tailPosition}, where a write ended. */
   private byte[] tailBytes = new byte[0];
@@ -53,7 +53,8 @@ private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
   /** The end of the pages that were written, zeros included. */
   private long filledPosition;
 
-  OpenFile(FileChannel channel, boolean direct, boolean fillsZeros) { this.fillsZeros = fillsZeros;
+  OpenFile(FileChannel channel, boolean direct, boolean fillsZeros) {
+    this.fillsZeros = fillsZeros;
     this.channel = channel;
     this.alignment = direct ? PAGE_BYTES : 1;
   }
@@ -122,7 +123,9 @@ private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
         limitFillBytes(
             bufferPosition + alignedLength,
             Math.min(
-                fillsZeros ? fillPolicy.computeFillBytes(bufferPosition + length - position, startNanos) : 0,
+                fillsZeros
+                    ? fillPolicy.computeFillBytes(bufferPosition + length - position, startNanos)
+                    : 0,
                 buffer.capacity() - alignedLength));
     int paddedLength = alignedLength + fillBytes;
     while (buffer.position() < paddedLength) {

@@ -6,7 +6,6 @@ package io.chainlog.storage.io;
  * overwrites, at the cost of writing each page twice. See {@code journal/storage-layout.md}.
  */
 final class ZeroFillPolicy {
-  
 
   /** Larger writes mean that the node is busy, and then bandwidth matters more than metadata. */
   private static final int MAX_WRITE_BYTES = 32 << 10;
@@ -25,7 +24,7 @@ final class ZeroFillPolicy {
 
   /** Returns the zeros to add to a write of {@code writeBytes} that reaches an unwritten page. */
   int computeFillBytes(long writeBytes, long nowNanos) {
-    return  writeBytes > MAX_WRITE_BYTES || nowNanos - nextFillNanos < 0
+    return writeBytes > MAX_WRITE_BYTES || nowNanos - nextFillNanos < 0
         ? 0
         : Math.max(MIN_FILL_BYTES, WRITES_PER_FILL * (int) writeBytes);
   }

@@ -14,7 +14,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
-import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.node.NodeCore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeLoop;
 import io.chainlog.node.NodeRuntime;
 import io.chainlog.protocol.Response;
-import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.node.NodeCore;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.Sockets;
 import io.netty.channel.Channel;

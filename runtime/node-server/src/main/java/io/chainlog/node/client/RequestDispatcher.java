@@ -10,7 +10,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.DroppedAppends.Stage;
-import io.chainlog.replication.NodeCore;
+import io.chainlog.replication.node.NodeCore;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
 import java.util.function.BooleanSupplier;

@@ -6,7 +6,7 @@ import io.chainlog.node.NodeConfig;
 import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeServer;
 import io.chainlog.node.warmup.ScriptedController;
-import io.chainlog.replication.NodeEnvironment;
+import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.memory.MemoryDirectory;

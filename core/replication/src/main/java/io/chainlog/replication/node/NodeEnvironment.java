@@ -1,8 +1,9 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.health.FailureTimeouts;
 import java.time.Duration;
 

@@ -1,8 +1,10 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.ClusterClock;
 import io.chainlog.storage.LogStore;
 import java.util.Objects;
 import java.util.OptionalLong;

@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
@@ -6,6 +6,7 @@ import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.ClientConnection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
@@ -11,7 +11,10 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
+import io.chainlog.replication.Ticks;
 import io.chainlog.replication.append.AppendPipeline;
 import io.chainlog.replication.chain.EpochRole;
 import io.chainlog.replication.chain.LearnerRole;

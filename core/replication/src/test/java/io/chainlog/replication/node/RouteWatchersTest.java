@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,6 +6,10 @@ import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.AppendLoad;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends;
+import io.chainlog.replication.RecordingConnection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

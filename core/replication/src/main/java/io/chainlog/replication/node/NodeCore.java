@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeDescriptor;
@@ -12,6 +12,13 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.CatalogFile;
+import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.MemoryLimits;
+import io.chainlog.replication.Ticks;
 import io.chainlog.replication.health.DelayMeter;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.LogStore;

@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.Ticks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,8 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.replication.LogAppender;
+import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.append.AppendPipeline;
 import io.chainlog.replication.append.AppendServices;
 import io.chainlog.replication.chain.ChainServices;

@@ -1,10 +1,14 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.MemoryLimits;
+import io.chainlog.replication.PeerMessenger;
 import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;

@@ -1,9 +1,10 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.replication.ChainTable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;

@@ -1,9 +1,10 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.replication.CatalogFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,10 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.PeerMessenger;
 import io.chainlog.replication.copy.CopySources;
 import io.chainlog.replication.dedup.HolderDirectory;
 import java.util.List;

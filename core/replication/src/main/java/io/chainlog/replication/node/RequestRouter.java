@@ -1,9 +1,14 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendRefusals;
+import io.chainlog.replication.AppendView;
+import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DroppedAppends;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.chainlog.replication;
+package io.chainlog.replication.node;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.Scheduler;
