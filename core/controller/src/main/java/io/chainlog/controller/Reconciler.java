@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reconciler {
   private static final int TICKS_PER_SWEEP = 20;
+
+  /** With more idle logs than this, each is examined only in every few sweeps. */
+  private static final int IDLE_LOGS_PER_SWEEP = 512;
+
   private static final int MAX_BALANCE_STEPS_PER_SWEEP = 2;
 
   /** Commit offsets go out before the end of the sweep at this count, to keep commands small. */
@@ -56,6 +60,9 @@ final class Reconciler {
   private final NavigableSet<Integer> sweptLogs = new TreeSet<>();
   private final NavigableSet<Integer> trimmableLogs = new TreeSet<>();
 
+  /** Logs that were settled and had no clients when they were last examined. */
+  private final Set<Integer> idleLogs = new HashSet<>();
+
   /** Logs with a change in flight. */
   private final Set<Integer> pendingLogs = new HashSet<>();
 
@@ -66,6 +73,7 @@ final class Reconciler {
   private final Map<Integer, Command.CommitOffset> commitOffsets = new TreeMap<>();
 
   private int sweepTick;
+  private long sweepCount;
   private boolean hasSweepEnded;
   private int balanceStepCount;
   private long nextTrimTimeMs;
@@ -97,15 +105,22 @@ final class Reconciler {
   void handleTick(long nowMs) {
     registry.expireUnregisteredSessions(nowMs);
     observer.handleTick(nowMs, changedLogs::add);
+    int idleSweepPeriod = Math.max(1, Math.ceilDiv(idleLogs.size(), IDLE_LOGS_PER_SWEEP));
     for (int logId : state.getLogIds()) {
-      if (logId % TICKS_PER_SWEEP == sweepTick) {
+      if (logId % TICKS_PER_SWEEP == sweepTick
+          && (!idleLogs.contains(logId)
+              || (logId / TICKS_PER_SWEEP + sweepCount) % idleSweepPeriod == 0)) {
         sweptLogs.add(logId);
       }
     }
     changedLogs.addAll(unsettledLogs);
     changedLogs.addAll(sweptLogs);
     sweepTick = (sweepTick + 1) % TICKS_PER_SWEEP;
-    hasSweepEnded |= sweepTick == 0;
+    if (sweepTick == 0) {
+      hasSweepEnded = true;
+      sweepCount++;
+      idleLogs.removeIf(logId -> !state.hasLog(logId));
+    }
   }
 
   void handleChange(Change change, long nowMs) {
@@ -238,6 +253,11 @@ final class Reconciler {
       unsettledLogs.remove(logId);
     } else {
       unsettledLogs.add(logId);
+    }
+    if (plan.settled() && !view.isBusy()) {
+      idleLogs.add(logId);
+    } else {
+      idleLogs.remove(logId);
     }
     if (plan.change() != null || !sweptLogs.contains(logId)) {
       return plan.change();

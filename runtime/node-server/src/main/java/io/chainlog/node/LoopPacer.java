@@ -11,8 +11,8 @@ import java.util.concurrent.locks.LockSupport;
 final class LoopPacer {
   /**
    * Makes the interval grow with the thread's run-queue delay, at any rate. That lets 300 nodes on
-   * 32 cores keep up, and the setting {@code oversubscribed} turns it on. It is off
-   * otherwise, because it adds tens of milliseconds. See journal/many-processes.md.
+   * 32 cores keep up, and the setting {@code oversubscribed} turns it on. It is off otherwise,
+   * because it adds tens of milliseconds. See journal/many-processes.md.
    */
   private boolean oversubscribed;
 
@@ -50,9 +50,11 @@ final class LoopPacer {
     this.iterationStartNanos = nowNanos;
   }
 
-  void setOversubscribed() { oversubscribed = true; }
+  void setOversubscribed() {
+    oversubscribed = true;
+  }
 
-void recordEntries(int entryCount, int byteCount) {
+  void recordEntries(int entryCount, int byteCount) {
     iterationBytes += byteCount;
     iterationEntryCount += entryCount;
   }

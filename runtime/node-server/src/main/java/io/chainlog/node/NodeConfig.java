@@ -1,9 +1,9 @@
 package io.chainlog.node;
 
-import io.chainlog.replication.health.FailureTimeouts;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.replication.health.FailureTimeouts;
 import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
@@ -41,16 +41,19 @@ public record NodeConfig(
     int maxPayloadBytes,
     int clientThreadCount,
     Duration copyDeadline,
-    Duration roundInterval, Duration failureTimeout, boolean oversubscribed,
+    Duration roundInterval,
+    Duration failureTimeout,
+    boolean oversubscribed,
     @Nullable KafkaConfig kafka) {
 
   public static final int DEFAULT_MAX_PAYLOAD_BYTES = 1 << 20;
 
   public static final Duration DEFAULT_ROUND_INTERVAL = Duration.ofMillis(2);
 
-  public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofNanos(FailureTimeouts.DEFAULT_MINIMUM_NANOS);
+  public static final Duration DEFAULT_FAILURE_TIMEOUT =
+      Duration.ofNanos(FailureTimeouts.DEFAULT_MINIMUM_NANOS);
 
-private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_CLIENT_THREAD_COUNT = 64;
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -76,7 +79,7 @@ private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
           "copy-deadline must be positive and at most 365d, got " + copyDeadline);
     }
     checkFailureTimeout(failureTimeout);
-clientAddress.checkExposure(security);
+    clientAddress.checkExposure(security);
     peerAddress.checkExposure(security);
     if (httpAddress != null) {
       httpAddress.checkExposure(security);
@@ -99,7 +102,8 @@ clientAddress.checkExposure(security);
   public static Duration checkFailureTimeout(Duration timeout) {
     Duration maximum = Duration.ofNanos(FailureTimeouts.MAXIMUM_NANOS);
     if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(maximum) > 0) {
-      throw new IllegalArgumentException("failure timeout must be 1 to %d ms".formatted(maximum.toMillis()));
+      throw new IllegalArgumentException(
+          "failure timeout must be 1 to %d ms".formatted(maximum.toMillis()));
     }
     return timeout;
   }

@@ -111,9 +111,11 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
- public long getMinimumFailureTimeoutNanos() { return runtime.config().failureTimeout().toNanos(); }
+  public long getMinimumFailureTimeoutNanos() {
+    return runtime.config().failureTimeout().toNanos();
+  }
 
-@Override
+  @Override
   public void stopWithError(String reason) {
     runtime.coreLoop().failNode(new IOException(reason));
   }

@@ -55,9 +55,11 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   /** Must precede {@link #startLoop}. */
- void setOversubscribed() { pacer.setOversubscribed(); }
+  void setOversubscribed() {
+    pacer.setOversubscribed();
+  }
 
-public EventLoop getEventLoop() {
+  public EventLoop getEventLoop() {
     return loop;
   }
 

@@ -123,11 +123,13 @@ public final class NodeServer implements AutoCloseable {
     SecurityContext security =
         SecurityContext.loadContext(config.security(), config.clientAddress().advertised().host());
     resources.push(security);
-    DiskDirectory directory = DiskDirectory.openDirectory(config.dataDirectory(), /* fillsZeros= */ !config.oversubscribed());
+    DiskDirectory directory =
+        DiskDirectory.openDirectory(
+            config.dataDirectory(), /* fillsZeros= */ !config.oversubscribed());
     resources.push(directory);
     var stopRequest = new CompletableFuture<Boolean>();
     var coreLoop = new NodeLoop("core", CORE_INTERVAL_NANOS, stopRequest);
-    
+
     var storageExecutor = new ThreadedExecutor(coreLoop);
     resources.push(storageExecutor);
     NodeStore store =
@@ -146,7 +148,11 @@ public final class NodeServer implements AutoCloseable {
             .mapToObj(index -> new NodeLoop("client-" + index, CLIENT_INTERVAL_NANOS, stopRequest))
             .toList();
     clientLoops.forEach(resources::push);
- if (config.oversubscribed()) { coreLoop.execute(BatchScheduling::requestBatchPolicy); coreLoop.setOversubscribed(); clientLoops.forEach(NodeLoop::setOversubscribed); }
+    if (config.oversubscribed()) {
+      coreLoop.execute(BatchScheduling::requestBatchPolicy);
+      coreLoop.setOversubscribed();
+      clientLoops.forEach(NodeLoop::setOversubscribed);
+    }
     EventLoopGroup handshakeGroup = EventLoops.createGroup("handshake", config.clientThreadCount());
     resources.push(() -> handshakeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
     var runtime =

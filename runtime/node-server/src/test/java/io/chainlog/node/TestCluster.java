@@ -98,7 +98,9 @@ final class TestCluster implements AutoCloseable {
             maxPayloadBytes,
             1,
             NodeEnvironment.DEFAULT_COPY_DEADLINE,
-            NodeConfig.DEFAULT_ROUND_INTERVAL, NodeConfig.DEFAULT_FAILURE_TIMEOUT, /* oversubscribed= */ false,
+            NodeConfig.DEFAULT_ROUND_INTERVAL,
+            NodeConfig.DEFAULT_FAILURE_TIMEOUT,
+            /* oversubscribed= */ false,
             /* kafka= */ null);
     configs.put(nodeId, config);
     servers.put(nodeId, NodeServer.startServer(config, instrumentation));

@@ -66,8 +66,16 @@ public final class NodeSettings {
           "",
           "Accept a keyed Kafka record in a partition other than its key's.");
 
-  private static final Setting FAILURE_TIMEOUT = new Setting("failure-timeout", "DURATION", "Least delay at which a peer counts as late, up to 500ms. Default: 8ms");
-  private static final Setting OVERSUBSCRIBED = new Setting("oversubscribed", "", "Save CPU and disk bandwidth at the cost of latency, if nodes outnumber processors.");
+  private static final Setting FAILURE_TIMEOUT =
+      new Setting(
+          "failure-timeout",
+          "DURATION",
+          "Least delay at which a peer counts as late, up to 500ms. Default: 8ms");
+  private static final Setting OVERSUBSCRIBED =
+      new Setting(
+          "oversubscribed",
+          "",
+          "Save CPU and disk bandwidth at the cost of latency, if nodes outnumber processors.");
   private static final Setting ROUND_INTERVAL =
       new Setting(
           "round-interval",
@@ -105,7 +113,9 @@ public final class NodeSettings {
             KAFKA_ALLOW_NON_IDEMPOTENT,
             KAFKA_ALLOW_ANY_PARTITION,
             MAX_PAYLOAD,
-            CLIENT_THREADS, FAILURE_TIMEOUT, OVERSUBSCRIBED,
+            CLIENT_THREADS,
+            FAILURE_TIMEOUT,
+            OVERSUBSCRIBED,
             COPY_DEADLINE,
             ROUND_INTERVAL),
         "CHAINLOG_NODE_");
@@ -141,7 +151,12 @@ public final class NodeSettings {
             .orElse(NodeEnvironment.DEFAULT_COPY_DEADLINE),
         settings
             .findValue(ROUND_INTERVAL, Units::parseDuration)
-            .orElse(NodeConfig.DEFAULT_ROUND_INTERVAL), settings.findValue(FAILURE_TIMEOUT, text -> NodeConfig.checkFailureTimeout(Units.parseDuration(text))).orElse(NodeConfig.DEFAULT_FAILURE_TIMEOUT), settings.isEnabled(OVERSUBSCRIBED),
+            .orElse(NodeConfig.DEFAULT_ROUND_INTERVAL),
+        settings
+            .findValue(
+                FAILURE_TIMEOUT, text -> NodeConfig.checkFailureTimeout(Units.parseDuration(text)))
+            .orElse(NodeConfig.DEFAULT_FAILURE_TIMEOUT),
+        settings.isEnabled(OVERSUBSCRIBED),
         settings
             .findValue(KAFKA_ADDRESS, HostPort::parseAddress)
             .map(bind -> addresses.readAddress(KAFKA_ADDRESS, ADVERTISED_KAFKA_ADDRESS, bind))

@@ -156,5 +156,7 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
     return arguments;
   }
 
-  static boolean isOversubscribed(int nodeCount, int processorCount) { return nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT); }
+  static boolean isOversubscribed(int nodeCount, int processorCount) {
+    return nodeCount > Math.max(processorCount, MAX_FULL_SIZE_NODE_COUNT);
+  }
 }

@@ -206,7 +206,10 @@ public final class LocalCluster implements AutoCloseable {
       // A warm-up would starve the running nodes at each restart.
       nodeSettings.putIfAbsent("skip-warm-up", "true");
     }
- if (JavaCommand.isOversubscribed(nodes.size(), Runtime.getRuntime().availableProcessors())) { nodeSettings.putIfAbsent("oversubscribed", "true"); nodeSettings.putIfAbsent("failure-timeout", "200ms"); }
+    if (JavaCommand.isOversubscribed(nodes.size(), Runtime.getRuntime().availableProcessors())) {
+      nodeSettings.putIfAbsent("oversubscribed", "true");
+      nodeSettings.putIfAbsent("failure-timeout", "200ms");
+    }
     for (LocalProcess node : nodes) {
       if (options.servesKafka()) {
         nodeSettings.put("kafka-address", getKafkaAddress(node));

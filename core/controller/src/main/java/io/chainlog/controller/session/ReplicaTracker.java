@@ -40,6 +40,7 @@ final class ReplicaTracker {
       copyProgressTimeMs = nowMs;
     }
     return next.activity().needsDecision()
+        || next.activity().busy() != previous.activity().busy()
         || next.epoch() != previous.epoch()
         || next.status() != previous.status()
         || next.complete() != previous.complete()

@@ -45,7 +45,8 @@ class WireSchemaTest {
         addDeclarations(variant);
       }
     } else if (type.isRecord()) {
-      if (type.getAnnotation(Tag.class) instanceof Tag tag) {
+      Tag tag = type.getAnnotation(Tag.class);
+      if (tag != null) {
         declarations.add("%s tag %d".formatted(type.getSimpleName(), tag.value()));
       }
       for (RecordComponent component : type.getRecordComponents()) {

@@ -88,7 +88,9 @@ final class WarmUpCluster implements AutoCloseable {
             NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
             /* clientThreadCount= */ 1,
             NodeEnvironment.DEFAULT_COPY_DEADLINE,
-            NodeConfig.DEFAULT_ROUND_INTERVAL, NodeConfig.DEFAULT_FAILURE_TIMEOUT, /* oversubscribed= */ false,
+            NodeConfig.DEFAULT_ROUND_INTERVAL,
+            NodeConfig.DEFAULT_FAILURE_TIMEOUT,
+            /* oversubscribed= */ false,
             /* kafka= */ null);
     servers.add(NodeServer.startServer(config, IN_MEMORY));
     clientAddresses.add(clientAddress.advertised().toString());
