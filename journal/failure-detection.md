@@ -53,3 +53,24 @@ at peak. The read-back was cut short, so these histories are unchecked. The rows
 
 The third set was seconds behind before the freeze in both of the last rows. In the second row, a handover for waits of 300 ms was followed by waits of 1,425.
 In the last row the new epoch came about 100 ms after the freeze, so most of the wait is the new head's backlog.
+
+## Measured on one machine
+
+One log at 6,000 appends/s from 2,000 clients, 5 nodes on one 32-core AMD EPYC VM, every member syncing, no TLS. Three alternating runs of 1.0.0 and of
+`19277d7`, which also has all other changes up to then. Worst append wait in ms:
+
+| Fault | 1.0.0 | This model | Target |
+| --- | --- | --- | --- |
+| The middle pauses | 118, 117, 106 | 51, 34, 43 | 20 |
+| The tail is cut off | 111, 107, 112 | 47, 33, 30 | 20 |
+| The middle's disk stalls | 108, 98, 101 | 75, 36, 60 | 20 |
+| The tail crashes | 13, 14, 14 | 19, 18, 26 | 15 |
+| The head pauses | 126, 142, 129 | 73, 63, 61 | 50 |
+| The head crashes | 125, 155, 129 | 72, 63, 66 | 35 |
+| Appends on a full chain | 85% | 100% | |
+
+Every target is missed. Followers were reported after 8 to 18 ms; the rest is the swap, which was not profiled. It is slower than the
+plain removal of a crashed tail, probably because the standby must first receive and sync the uncommitted entries.
+
+4,096 idle logs on four nodes take 0.37 cores on the nodes and 0.17 on the controller leader (one run, on a loaded machine). The leader took 0.53
+while it examined every idle log each second.
