@@ -42,14 +42,14 @@ public final class CheckpointLagScanner {
   public void scanLog(LogName checkpointLog) {
     LogRange range = client.getOffsetRange(checkpointLog).join();
     for (long offset = range.startOffset(); offset < range.latestOffset(); ) {
-      var entries = client.read(checkpointLog, offset, ENTRIES_PER_READ).join().entries();
-      if (entries.isEmpty()) {
+      var page = CheckpointTable.readPage(client, checkpointLog, offset, ENTRIES_PER_READ).join();
+      if (page.nextOffset() == offset) {
         isComplete = false;
         return;
       }
-      entries.forEach(entry -> addEntry(checkpointLog, entry));
-      offset += entries.size();
-      readEntryCount += entries.size();
+      page.entries().forEach(entry -> addEntry(checkpointLog, entry));
+      offset = page.nextOffset();
+      readEntryCount += page.entries().size();
     }
   }
 

@@ -7,13 +7,17 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LostRangeMessage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The newest value of each register in a range of one log of a {@link CheckpointTopic}. */
 final class CheckpointTable {
   private static final int ENTRIES_PER_READ = 100_000;
+
+  record Page(List<LogEntry> entries, long nextOffset) {}
 
   private final LogName log;
   private final long startOffset;
@@ -49,6 +53,15 @@ final class CheckpointTable {
         .withHeaders(entry.getHeaders());
   }
 
+  /** Skips a lost range, which would otherwise block listing and compaction permanently. */
+  static CompletableFuture<Page> readPage(ChainlogClient client, LogName log, long fromOffset, int maxEntries) {
+    return client.read(log, fromOffset, maxEntries)
+        .thenApply(result -> new Page(result.entries(), fromOffset + result.entries().size()))
+        .exceptionallyCompose(failure -> ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST
+           ? CompletableFuture.completedFuture(new Page(List.of(), LostRangeMessage.parseNextOffset(String.valueOf(failure.getMessage()))))
+           : CompletableFuture.failedFuture(failure));
+  }
+
   long getStartOffset() {
     return startOffset;
   }
@@ -63,11 +76,10 @@ final class CheckpointTable {
     if (fromOffset >= endOffset) {
       return CompletableFuture.completedFuture(this);
     }
-    return client
-        .read(log, fromOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - fromOffset))
+    return readPage(client, log, fromOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - fromOffset))
         .thenCompose(
             result -> {
-              if (result.entries().isEmpty()) {
+              if (result.nextOffset() == fromOffset) {
                 throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
               }
               for (LogEntry entry : result.entries()) {
@@ -76,7 +88,7 @@ final class CheckpointTable {
                     copyEntry(log, entry),
                     (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
               }
-              return addEntries(client, fromOffset + result.entries().size(), endOffset);
+              return addEntries(client, result.nextOffset(), endOffset);
             });
   }
 }

@@ -84,6 +84,10 @@ public final class CheckpointTopic {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  CompletableFuture<Long> getHighestRequestId(String clientId) {
+    return findLog(clientId).thenCompose(log -> client.getHighestRequestId(log, clientId));
+  }
+
   /** Returns the value of every register, by client id. */
   public CompletableFuture<Map<String, NewEntry>> readAllRegisters() {
     var registers = new HashMap<String, NewEntry>();

@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.protocol.ErrorCode;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -108,10 +109,15 @@ final class CheckpointWriter {
   private CompletableFuture<Void> readAndWrite(String clientId, Save save) {
     return topic
         .readRegister(clientId)
-        .thenCompose(
-            value ->
-                writeRecord(
-                    clientId, value.map(CheckpointRecord::decodeRecord).orElse(null), save));
+        .thenApply(value -> value.map(CheckpointRecord::decodeRecord))
+        .exceptionallyCompose(failure -> save.isReset() && ChainlogException.findErrorCode(failure) == ErrorCode.REQUEST_EXPIRED
+            ? substituteLostRecord(clientId, save) : CompletableFuture.failedFuture(failure))
+        .thenCompose(current -> writeRecord(clientId, current.orElse(null), save));
+  }
+
+  /** Uses a generation above every earlier one, so that running readers cannot undo the reset. */
+  private CompletableFuture<Optional<CheckpointRecord>> substituteLostRecord(String clientId, Save save) {
+    return topic.getHighestRequestId(clientId).thenApply(requestId -> Optional.of(new CheckpointRecord(requestId, save.position(), requestId + 1, "")));
   }
 
   private CompletableFuture<Void> writeRecord(

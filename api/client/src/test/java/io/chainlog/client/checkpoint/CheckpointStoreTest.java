@@ -200,6 +200,38 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void listsAndCopiesValuesAfterLostRange() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLog = new LogName("single", 0);
+    var singleLogStore = new CheckpointStore(client, "single");
+    singleLogStore.saveOffset("lost", LOG, 1).get();
+    singleLogStore.saveOffset("intact", LOG, 2).get();
+    server.changeCluster(fake -> fake.getLog("single", 0).lostOffset = 0);
+    var scanner = new CheckpointLagScanner(client, 10);
+
+    scanner.scanLog(singleLog);
+
+    assertThat(scanner.computeLags().values()).containsExactly(998L);
+    assertThat(singleLogStore.listCheckpoints().get()).containsExactly(new CheckpointId("intact", LOG));
+    assertThat(new CheckpointCopier(client, singleLog).copyCurrentValues(0, 2).get()).isEqualTo(1);
+  }
+
+  @Test
+  void replacesLostValueOnlyByReset() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var readerStore = new CheckpointStore(client, "single");
+    var operatorStore = new CheckpointStore(client, "single");
+    readerStore.saveOffset("lost", LOG, 9).get();
+    server.changeCluster(fake -> fake.getLog("single", 0).lostOffset = 0);
+
+    assertThatThrownBy(() -> operatorStore.saveOffset("lost", LOG, 3).get()).hasMessageContaining("entry is lost");
+    operatorStore.resetOffset("lost", LOG, 3).get();
+
+    assertThat(operatorStore.loadOffset("lost", LOG).get()).hasValue(3);
+    assertThatThrownBy(() -> readerStore.saveOffset("lost", LOG, 10).get()).hasMessageContaining("STALE_CHECKPOINT");
+  }
+
+  @Test
   void copiesOnlyCurrentValuesAndLetsSavesContinue() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var singleLogStore = new CheckpointStore(client, "single");

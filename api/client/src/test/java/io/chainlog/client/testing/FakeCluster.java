@@ -240,10 +240,16 @@ public final class FakeCluster {
       return new Response.QueryResult(id, log.findHighestRequestId(highest.clientId()));
     } else if (request instanceof Request.FindRequest find) {
       int offset = log.findOffset(find.clientId(), find.requestId());
+      if (offset >= 0 && offset == log.lostOffset) {
+        return new Response.Refused(id, ErrorCode.REQUEST_EXPIRED, "the entry is lost", null);
+      }
       return new Response.QueryResult(id, offset < log.commitOffset ? offset : -1);
     } else if (request instanceof Request.FindTimestamp find) {
       return new Response.QueryResult(id, find.timestampMs() / 1000);
     } else if (request instanceof Request.Read read) {
+      if (read.fromOffset() == log.lostOffset) {
+        return new Response.Refused(id, ErrorCode.OFFSET_LOST, "nextOffset=" + (log.lostOffset + 1), null);
+      }
       var batches = new ArrayList<RecordBatch>();
       long endOffset = Math.min(log.commitOffset, read.fromOffset() + read.maxEntries());
       for (long offset = read.fromOffset(); offset < endOffset; ) {

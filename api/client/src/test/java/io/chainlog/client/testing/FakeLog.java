@@ -17,6 +17,10 @@ public final class FakeLog {
 
   public final List<byte[]> entries = new ArrayList<>();
   public int startOffset;
+
+  /** The offset of an entry whose loss was accepted, or -1. */
+  public long lostOffset = -1;
+
   int commitOffset;
   private final Map<String, Integer> offsetsByRequest = new HashMap<>();
 
