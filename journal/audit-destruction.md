@@ -26,9 +26,48 @@ The runs under load found no new defect. All three came from reading, and were t
 
 ### Open
 
-- A sole survivor that loses both copies of its checkpoint starts empty. Its data files are kept, but no command imports
-  them: 3,000 intact entries were on disk, and only an empty log was offered.
 - A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
 - From reading: the holder of the third defect can rejoin, and then serves entries for which other members answer `OFFSET_LOST`.
 - From reading: a table of 1.0.0 has no recorded time, so restoring an old backup of it does not suspend retention by age.
 - From reading: with only two hosts polling, every process votes on the time, so one host's clock can win.
+
+## Second pass
+
+Four nodes and one controller. To make merges and compactions frequent, the nodes ran a build with data files of 256 KiB, a
+checkpoint delay of 300 ms, hint tables of 200 entries and a client cache of 8 KiB. In the first four runs, six writers used
+600 client ids, half of them with random request ids. Every untrimmed entry was then read from every member, and each log's end offset
+was compared with the number of acknowledged appends. Each row is one run.
+
+| Faults | Result |
+| --- | --- |
+| 7 kills of one or all processes: three right after a topic deletion, one with an emptied disk. A log with retention shared its files with one without | 36,420 appends, 3,642 retries: no loss or duplicate |
+| 7 rounds of full disks (tmpfs) with kills: on one node, on all, or on the targets of a throttled copy. The nodes logged 9 removals by deletion order | 41,280 appends, 4,128 retries: none |
+| 26 pauses and kills of the head and of followers in a chain with a standby | 89,480 appends, 8,948 retries: none. Truncation was barely tested: one had occurred when the logs were searched, near the end |
+| 49 deletions of all `ids` or all `hints` files of a running head, with shuffled ids, after the first fix below | 167,640 appends, 16,764 retries: none |
+| 5 pauses and kills of the head of a checkpoint log, while compaction trimmed 218,200 entries | All 350 checked registers kept their last value |
+
+Again the runs under load found nothing, and the defects came from reading.
+
+| Defect | Reproduction | Fix |
+| --- | --- | --- |
+| After the loss of a client run, the rebuild adds ids that are still in memory. A range then grew over its successor in the search tree, and later ids were not found. | In the store: a committed request was reported absent, which admits its retry | A range grows only up to its successor. |
+| One accepted lost range in a checkpoint log blocked listing, lag metrics and compaction permanently. A checkpoint whose last value was in it could not be reset. | Real processes: `checkpoint list` failed with `OFFSET_LOST` | Readers of the topic skip the range, and a reset replaces a lost value. |
+
+### A sole survivor without a checkpoint
+
+The first pass found 3,000 intact entries on a disk for which only an empty log was offered.
+
+| Option | Assessment |
+| --- | --- |
+| A third copy of the checkpoint | Has the same failure mode. |
+| Replay all stream files | Wrong. Files without live batches are deleted with their markers and truncations, so truncated entries would return. |
+| Rebuild automatically at startup | The epoch history is inexact, so a node with healthy peers could become `DIVERGED` instead of repairing itself. |
+| `node rebuild` into a new directory | Chosen. The source stays unchanged, and `accept-data-loss` remains the decision. |
+
+On real processes, all untrimmed entries of 3,000 were served by three members and a retry returned its original offset: under a
+new node id, under the old one, and after a trim had deleted files. In the last case the preview counted 1,000 trimmed offsets as lost.
+
+### Not covered
+
+Power loss and TLS on real processes, and a rebuild of a full-size directory or of one that 1.0.0 wrote. From reading: the trim that
+ends a checkpoint compaction names its log by index, so it is not bound to the history that the compactor checked just before.

@@ -54,12 +54,19 @@ final class CheckpointTable {
   }
 
   /** Skips a lost range, which would otherwise block listing and compaction permanently. */
-  static CompletableFuture<Page> readPage(ChainlogClient client, LogName log, long fromOffset, int maxEntries) {
-    return client.read(log, fromOffset, maxEntries)
+  static CompletableFuture<Page> readPage(
+      ChainlogClient client, LogName log, long fromOffset, int maxEntries) {
+    return client
+        .read(log, fromOffset, maxEntries)
         .thenApply(result -> new Page(result.entries(), fromOffset + result.entries().size()))
-        .exceptionallyCompose(failure -> ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST
-           ? CompletableFuture.completedFuture(new Page(List.of(), LostRangeMessage.parseNextOffset(String.valueOf(failure.getMessage()))))
-           : CompletableFuture.failedFuture(failure));
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST
+                    ? CompletableFuture.completedFuture(
+                        new Page(
+                            List.of(),
+                            LostRangeMessage.parseNextOffset(String.valueOf(failure.getMessage()))))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   long getStartOffset() {
@@ -76,7 +83,8 @@ final class CheckpointTable {
     if (fromOffset >= endOffset) {
       return CompletableFuture.completedFuture(this);
     }
-    return readPage(client, log, fromOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - fromOffset))
+    return readPage(
+            client, log, fromOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - fromOffset))
         .thenCompose(
             result -> {
               if (result.nextOffset() == fromOffset) {

@@ -110,14 +110,23 @@ final class CheckpointWriter {
     return topic
         .readRegister(clientId)
         .thenApply(value -> value.map(CheckpointRecord::decodeRecord))
-        .exceptionallyCompose(failure -> save.isReset() && ChainlogException.findErrorCode(failure) == ErrorCode.REQUEST_EXPIRED
-            ? substituteLostRecord(clientId, save) : CompletableFuture.failedFuture(failure))
+        .exceptionallyCompose(
+            failure ->
+                save.isReset()
+                        && ChainlogException.findErrorCode(failure) == ErrorCode.REQUEST_EXPIRED
+                    ? substituteLostRecord(clientId, save)
+                    : CompletableFuture.failedFuture(failure))
         .thenCompose(current -> writeRecord(clientId, current.orElse(null), save));
   }
 
   /** Uses a generation above every earlier one, so that running readers cannot undo the reset. */
-  private CompletableFuture<Optional<CheckpointRecord>> substituteLostRecord(String clientId, Save save) {
-    return topic.getHighestRequestId(clientId).thenApply(requestId -> Optional.of(new CheckpointRecord(requestId, save.position(), requestId + 1, "")));
+  private CompletableFuture<Optional<CheckpointRecord>> substituteLostRecord(
+      String clientId, Save save) {
+    return topic
+        .getHighestRequestId(clientId)
+        .thenApply(
+            requestId ->
+                Optional.of(new CheckpointRecord(requestId, save.position(), requestId + 1, "")));
   }
 
   private CompletableFuture<Void> writeRecord(

@@ -212,7 +212,8 @@ class CheckpointStoreTest {
     scanner.scanLog(singleLog);
 
     assertThat(scanner.computeLags().values()).containsExactly(998L);
-    assertThat(singleLogStore.listCheckpoints().get()).containsExactly(new CheckpointId("intact", LOG));
+    assertThat(singleLogStore.listCheckpoints().get())
+        .containsExactly(new CheckpointId("intact", LOG));
     assertThat(new CheckpointCopier(client, singleLog).copyCurrentValues(0, 2).get()).isEqualTo(1);
   }
 
@@ -224,11 +225,13 @@ class CheckpointStoreTest {
     readerStore.saveOffset("lost", LOG, 9).get();
     server.changeCluster(fake -> fake.getLog("single", 0).lostOffset = 0);
 
-    assertThatThrownBy(() -> operatorStore.saveOffset("lost", LOG, 3).get()).hasMessageContaining("entry is lost");
+    assertThatThrownBy(() -> operatorStore.saveOffset("lost", LOG, 3).get())
+        .hasMessageContaining("entry is lost");
     operatorStore.resetOffset("lost", LOG, 3).get();
 
     assertThat(operatorStore.loadOffset("lost", LOG).get()).hasValue(3);
-    assertThatThrownBy(() -> readerStore.saveOffset("lost", LOG, 10).get()).hasMessageContaining("STALE_CHECKPOINT");
+    assertThatThrownBy(() -> readerStore.saveOffset("lost", LOG, 10).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
   }
 
   @Test

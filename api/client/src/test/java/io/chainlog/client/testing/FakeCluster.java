@@ -248,7 +248,8 @@ public final class FakeCluster {
       return new Response.QueryResult(id, find.timestampMs() / 1000);
     } else if (request instanceof Request.Read read) {
       if (read.fromOffset() == log.lostOffset) {
-        return new Response.Refused(id, ErrorCode.OFFSET_LOST, "nextOffset=" + (log.lostOffset + 1), null);
+        return new Response.Refused(
+            id, ErrorCode.OFFSET_LOST, "nextOffset=" + (log.lostOffset + 1), null);
       }
       var batches = new ArrayList<RecordBatch>();
       long endOffset = Math.min(log.commitOffset, read.fromOffset() + read.maxEntries());
