@@ -49,6 +49,7 @@ final class ModelNode implements PollConnection {
     boolean complete = true;
     boolean diverged;
     boolean damagedSuffix;
+    long commitLag;
     long retentionOffset;
   }
 
@@ -336,7 +337,7 @@ final class ModelNode implements PollConnection {
                     replica.status,
                     replica.position,
                     0,
-                    replica.position.offset(),
+                    replica.position.offset() - replica.commitLag,
                     replica.complete ? List.of() : List.of(new OffsetRange(0, 1)),
                     replica.complete,
                     replica.complete,

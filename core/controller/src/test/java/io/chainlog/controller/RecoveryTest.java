@@ -79,6 +79,7 @@ class RecoveryTest {
         (AdminResponse.Result)
             cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
     assertThat(preview.effects().getFirst()).contains("600 committed entries");
+    assertThat(preview.effects()).contains("--yes requires --resume-offset 400.");
     assertWaiting("accept-data-loss");
     cluster.endOffset = 400;
     cluster.sendAdmin(ACCEPT_LOSS);
@@ -208,6 +209,7 @@ class RecoveryTest {
         .contains(
             "gives up 1 entries that have no intact copy: offsets 0 to 0",
             "a retry of one can be appended again",
+            "--yes requires --lost-entries 1.",
             "Node " + head.id + " is not up");
   }
 
@@ -234,5 +236,29 @@ class RecoveryTest {
     assertThat(tail.replicas).containsKey(0);
     cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
     assertThat(tail.replicas).isEmpty();
+  }
+
+  @Test
+  void excludesReturningHolderOfLostRangeWithCurrentMarkerAndLaggingCommitOffset() {
+    spare.killProcess();
+    var replica = new ModelNode.Replica();
+    replica.position = head.replicas.get(0).position;
+    replica.commitLag = replica.position.offset();
+    spare.replicas.put(0, replica);
+    // Every member now reports a missing range.
+    cluster.logBytes++;
+    cluster.runFor(1000);
+    assertThat(cluster.getLog().active()).isTrue();
+    assertThat(
+            cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 1, false)))
+        .isInstanceOf(AdminResponse.Result.class);
+
+    spare.startProcess();
+    cluster.runFor(3000);
+
+    assertThat(cluster.getLog().active()).isTrue();
+    assertThat(cluster.getLog().otherReplicas())
+        .extracting(LogStatus.Replica::state)
+        .containsExactly(LogStatus.ReplicaState.DIVERGED);
   }
 }

@@ -41,8 +41,15 @@ public record ReplicaReport(
 
   /** Returns the committed offsets that the report proves to be held. */
   public List<OffsetRange> listCommittedRanges() {
+    return listHeldRanges(commitOffset);
+  }
+
+  /** Returns the offsets below {@code belowOffset} that the report proves to be held. */
+  public List<OffsetRange> listHeldRanges(long belowOffset) {
     long endOffset =
-        missingRanges.size() < MAX_RANGE_COUNT ? commitOffset : missingRanges.getLast().toOffset();
+        missingRanges.size() < MAX_RANGE_COUNT
+            ? belowOffset
+            : Math.min(belowOffset, missingRanges.getLast().toOffset());
     return OffsetRanges.subtractRanges(
         OffsetRanges.createRanges(startOffset, endOffset), missingRanges);
   }

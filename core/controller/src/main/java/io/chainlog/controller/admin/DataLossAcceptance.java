@@ -13,6 +13,7 @@ import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,12 +41,36 @@ final class DataLossAcceptance {
     }
 
     checkLostEntryCount(request, view, lost);
-    LogRecord log =
-        view.log().editLog().acceptLostRanges(lost.ranges(), lost.idRanges()).buildLog();
+    var effects =
+        new ArrayList<>(
+            DataLossEffects.listRangeEffects(view, view.getRegisteredMembers().getFirst(), lost));
+    LogEditor editor = view.log().editLog();
+    Change.Cause cause = null;
+    if (!view.log().isFenced()) {
+      // Only the new epoch's marker distinguishes a replica with gaps from one with the entries.
+      boolean hasAbsentMember = view.countLiveMembers() < view.getChain().members().size();
+      if (hasAbsentMember) {
+        // An absent member must not sync that marker when it resumes.
+        editor.fenceEpoch();
+      } else {
+        editor.startEpoch(view.getChain().members());
+      }
+      cause =
+          new Change.Cause(
+              hasAbsentMember ? Reconfiguration.Kind.FENCE : Reconfiguration.Kind.PLANNED,
+              List.of(),
+              "an operator accepted data loss: " + effects.getFirst());
+    }
+    LogRecord log = editor.acceptLostRanges(lost.ranges(), lost.idRanges()).buildLog();
+    if (request.preview()) {
+      effects.add("--yes requires" + formatLostEntriesFlag(lost) + ".");
+    }
     return AdminOutcome.createResult(
-        request.preview(),
-        List.of(new Change.PutLog(log, null)),
-        DataLossEffects.listRangeEffects(view, view.getRegisteredMembers().getFirst(), lost));
+        request.preview(), List.of(new Change.PutLog(log, cause)), effects);
+  }
+
+  private static String formatLostEntriesFlag(LostRanges lost) {
+    return lost.isEmpty() ? "" : " --lost-entries " + OffsetRanges.countEntries(lost.ranges());
   }
 
   private static AdminOutcome resumeFromLongestReplica(
@@ -86,6 +111,11 @@ final class DataLossAcceptance {
             Reconfiguration.Kind.FENCE,
             List.of(),
             "an operator accepted data loss: " + effects.getFirst());
+    if (request.preview()) {
+      effects.add(
+          "--yes requires --resume-offset %d%s."
+              .formatted(position.offset(), formatLostEntriesFlag(lost)));
+    }
     long commitOffset = Math.min(position.offset(), view.recordedCommitOffset());
     return AdminOutcome.createResult(
         request.preview(),

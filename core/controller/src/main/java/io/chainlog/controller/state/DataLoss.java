@@ -21,13 +21,25 @@ public record DataLoss(
     LogPosition resumePosition,
     @JsonProperty(defaultValue = "[]") List<OffsetRange> ranges,
     @JsonProperty(defaultValue = "[]") List<Long> witnessIncarnations) {
-  /** Returns whether a replica holds entries that were given up. */
+  /** Returns whether a replica outside the chain holds entries that were given up. */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
+    return hasDiscarded(holder, report, /* isListed= */ false);
+  }
+
+  /**
+   * Returns whether a replica holds entries that were given up. A member or learner may have
+   * recovered {@code ranges} before any gap was written, and the log can depend on it.
+   */
+  public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report, boolean isListed) {
     LogPosition position = report.durablePosition();
     // A replica without a marker since the decision has no gap for it, so it holds real entries.
+    // Its commit offset may lag, so the entries after that count too.
     return position.epoch() < epoch
         && !witnessIncarnations.contains(holder.incarnation())
         && (resumePosition.isBefore(position)
-            || !OffsetRanges.intersectRanges(ranges, report.listCommittedRanges()).isEmpty());
+            || (!isListed
+                && !OffsetRanges.intersectRanges(
+                        ranges, report.listHeldRanges(report.durablePosition().offset()))
+                    .isEmpty()));
   }
 }

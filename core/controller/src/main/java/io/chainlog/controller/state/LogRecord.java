@@ -86,7 +86,8 @@ public record LogRecord(
 
   /** Returns whether a replica holds entries that were given up. */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
-    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(holder, report));
+    boolean isListed = chain.findMemberIndex(holder) >= 0 || chain.learners().contains(holder);
+    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(holder, report, isListed));
   }
 
   public @Nullable CopyTarget findCopyTarget(NodeIdentity identity) {

@@ -82,8 +82,8 @@ class DataLossScenarioTest extends Scenario {
     nodeA.getProcess().submitTask(() -> getReplica(nodeA).discardRange(lost));
     log.recordDestruction(List.of(lost));
     runFor(3_000);
-    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
     assertThat(getChain().epoch()).isEqualTo(epoch);
+    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
     cluster.addNode();
     waitUntil("the chain is whole", operator::areChainsWhole);
 
