@@ -12,6 +12,7 @@
     <module>runtime/platform</module>
     <module>runtime/linux</module>
     <module>api/protocol</module>
+    <module>testing/testkit</module>
     <module>api/client</module>
     <module>core/server-protocol</module>
     <module>core/storage</module>
@@ -30,6 +31,7 @@
     <module>testing/simulator</module>
     <module>testing/system-tests</module>
     <module>tools/examples</module>
+    <module>testing/architecture-tests</module>
   </modules>
 
   <properties>

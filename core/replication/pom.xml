@@ -16,5 +16,11 @@
       <artifactId>chainlog-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

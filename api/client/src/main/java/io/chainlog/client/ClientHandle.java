@@ -2,7 +2,7 @@ package io.chainlog.client;
 
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.StreamFailure;
-import io.chainlog.client.netty.EventLoopScheduler;
+import io.chainlog.client.netty.NettyScheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -99,6 +99,6 @@ record ClientHandle(
   void close() {
     submitCall(core::close);
     // After the present callback, which may still wait for the appends that the close ends.
-    new EventLoopScheduler(loop).schedule(0, () -> watchdog.getBuffers().remove(buffer));
+    new NettyScheduler(loop).schedule(0, () -> watchdog.getBuffers().remove(buffer));
   }
 }

@@ -2,8 +2,8 @@ package io.chainlog.client;
 
 import io.chainlog.client.core.ClientGroup;
 import io.chainlog.client.core.CoreEnvironment;
-import io.chainlog.client.netty.EventLoopScheduler;
 import io.chainlog.client.netty.NettyConnector;
+import io.chainlog.client.netty.NettyScheduler;
 import io.chainlog.client.netty.NettyTransport;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -154,16 +154,16 @@ public final class ClientRuntime implements AutoCloseable {
    */
   public void closeImmediately() {
     for (int loopIndex = 0; loopIndex < groups.size(); loopIndex++) {
-      new EventLoopScheduler(getEventLoop(loopIndex)).schedule(0, groups.get(loopIndex)::close);
+      new NettyScheduler(getEventLoop(loopIndex)).schedule(0, groups.get(loopIndex)::close);
     }
-    isolatedGroups.forEach((group, loop) -> new EventLoopScheduler(loop).schedule(0, group::close));
+    isolatedGroups.forEach((group, loop) -> new NettyScheduler(loop).schedule(0, group::close));
     transport.close();
   }
 
   private static CoreEnvironment createEnvironment(
       EventLoop loop, @Nullable SslContext sslContext) {
     return new CoreEnvironment(
-        new EventLoopScheduler(loop),
+        new NettyScheduler(loop),
         new NettyConnector(sslContext, loop),
         new SplittableRandom(SEEDS.nextLong()));
   }

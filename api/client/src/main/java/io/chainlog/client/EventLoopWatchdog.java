@@ -1,6 +1,6 @@
 package io.chainlog.client;
 
-import io.chainlog.client.netty.EventLoopScheduler;
+import io.chainlog.client.netty.NettyScheduler;
 import io.chainlog.protocol.ErrorCode;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -30,7 +30,7 @@ final class EventLoopWatchdog {
           Executors.newCachedThreadPool(new DefaultThreadFactory("chainlog-watchdog", true)));
 
   private final EventLoop loop;
-  private final EventLoopScheduler scheduler;
+  private final NettyScheduler scheduler;
   private final ClientOptions options;
   private final Set<AppendBuffer> buffers = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> queries = ConcurrentHashMap.newKeySet();
@@ -44,7 +44,7 @@ final class EventLoopWatchdog {
 
   EventLoopWatchdog(EventLoop loop, ClientOptions options) {
     this.loop = loop;
-    this.scheduler = new EventLoopScheduler(loop);
+    this.scheduler = new NettyScheduler(loop);
     this.options = options;
   }
 

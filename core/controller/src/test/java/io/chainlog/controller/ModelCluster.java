@@ -12,6 +12,7 @@ import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.testkit.ManualScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +25,11 @@ import java.util.function.BooleanSupplier;
 final class ModelCluster implements ControllerEnvironment {
   static final String TOPIC = "events";
 
-  final ManualScheduler scheduler = new ManualScheduler();
+  final ManualScheduler scheduler =
+      new ManualScheduler(
+          /* originNanos= */ -3_000_000_000L,
+          /* wallClockOriginMs= */ 1_799_999_997_000L,
+          /* nanosPerReading= */ 0);
   final List<byte[]> committedCommands = new ArrayList<>();
   final List<ModelNode> nodes = new ArrayList<>();
   ControllerCore core = new ControllerCore(scheduler, this);
@@ -111,7 +116,7 @@ final class ModelCluster implements ControllerEnvironment {
   }
 
   void runFor(long durationMs) {
-    scheduler.runFor(durationMs);
+    scheduler.advanceMillis(durationMs);
   }
 
   void waitUntil(long timeoutMs, BooleanSupplier condition) {

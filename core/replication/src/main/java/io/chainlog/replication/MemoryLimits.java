@@ -9,7 +9,7 @@ public record MemoryLimits(long maxHeapBytes) {
   private static final long MAX_APPEND_UNIT_BYTES = 8 << 20;
 
   private static final long MAX_LEARNER_UNSYNCED_BYTES = 32 << 20;
-  private static final int MAX_COPY_LANE_COUNT = 64;
+  private static final int MAX_COPY_STREAM_COUNT = 64;
 
   /** The size of a batch with a payload of the default maximum size. */
   private static final int LARGE_BATCH_BYTES = 1 << 20;
@@ -36,9 +36,9 @@ public record MemoryLimits(long maxHeapBytes) {
     return getBytes(Part.FOLLOWER_BATCHES);
   }
 
-  /** Each lane holds one fetched chunk, which is at least one batch. */
-  public int getCopyLaneCount() {
-    return Math.clamp(getBytes(Part.COPIES) / LARGE_BATCH_BYTES, 2, MAX_COPY_LANE_COUNT);
+  /** Each stream holds one fetched chunk, which is at least one batch. */
+  public int getCopyStreamCount() {
+    return Math.clamp(getBytes(Part.COPIES) / LARGE_BATCH_BYTES, 2, MAX_COPY_STREAM_COUNT);
   }
 
   /** The batches that all subscriptions have requested from the disk and not sent yet. */

@@ -31,7 +31,7 @@ public interface RequestIndex {
    * Returns whether no lookup needs another replica, and every filled batch is durable. Damage to
    * an entry that the state already covers does not change it.
    */
-  boolean isComplete();
+  boolean hasDeduplicationState();
 
   /** Returns whether every client's highest committed id is known, which a head needs. */
   boolean hasHighestRequestIds();

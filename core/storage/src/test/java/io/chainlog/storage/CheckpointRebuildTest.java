@@ -7,6 +7,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.engine.CheckpointRebuilder;
+import io.chainlog.storage.engine.DirectoryRebuilder;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.RangeSet;

@@ -97,7 +97,7 @@ final class ClientIndexTest {
       fixture.syncLog(getLog(fixture));
     }
 
-    assertThat(fixture.getWallClockMillis()).isGreaterThan(fixture.checkpointDurationMs);
+    assertThat(fixture.scheduler.getWallClockMillis()).isGreaterThan(fixture.checkpointDurationMs);
   }
 
   @Test
@@ -197,7 +197,7 @@ final class ClientIndexTest {
     getLog(joiner).commitTo(3);
 
     getLog(joiner).abandonRequestIds(0, 2);
-    joiner.runUntil(getLog(joiner)::isComplete);
+    joiner.runUntil(getLog(joiner)::hasDeduplicationState);
     joiner.losePowerAndRestart();
 
     assertThat(findRequest(joiner, "c", 2)).isEqualTo(EXPIRED);
@@ -219,7 +219,7 @@ final class ClientIndexTest {
     assertThat(getLog(fixture).hasHighestRequestIds()).isFalse();
 
     getLog(fixture).abandonRequestIds(0, 10);
-    fixture.runUntil(getLog(fixture)::isComplete);
+    fixture.runUntil(getLog(fixture)::hasDeduplicationState);
 
     assertThat(findRequest(fixture, "c", 20)).isInstanceOf(LookupResult.Found.class);
     assertThat(findRequest(fixture, "c", 21)).isEqualTo(ABSENT);

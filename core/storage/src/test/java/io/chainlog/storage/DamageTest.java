@@ -41,7 +41,7 @@ final class DamageTest {
 
     assertThat(getLog().getMissingRanges()).containsExactly(new OffsetRange(3, 4));
     assertThat(getLog().hasDamagedSuffix()).isFalse();
-    assertThat(getLog().isComplete()).isFalse();
+    assertThat(getLog().hasDeduplicationState()).isFalse();
     assertThat(fixture.findRequest(getLog(), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
     assertRepairedByPeer();
   }
@@ -135,7 +135,7 @@ final class DamageTest {
 
     assertThat(fixture.readFrom(getLog(), 0)).hasSize(3);
     assertThat(getLog().getMissingRanges()).containsExactly(new OffsetRange(3, 4));
-    assertThat(getLog().isComplete()).isTrue();
+    assertThat(getLog().hasDeduplicationState()).isTrue();
     assertThat(fixture.findRequest(getLog(), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
     assertThat(fixture.findRequest(getLog(), "c", 7)).isEqualTo(new LookupResult.Absent());
     assertThat(fixture.<Long>awaitResult(done -> getLog().findTimestamp(30, done::accept)))
@@ -183,7 +183,7 @@ final class DamageTest {
     fixture.runFor(2 * CHECKPOINT_DELAY_MS);
     fixture.listFiles(suffix).forEach(fixture.disk::deleteFile);
     fixture.restartProcess();
-    fixture.runUntil(getLog()::isComplete);
+    fixture.runUntil(getLog()::hasDeduplicationState);
 
     assertHoldsAllBatches();
   }
@@ -194,14 +194,14 @@ final class DamageTest {
     fixture.listFiles(".hints").forEach(fixture.disk::deleteFile);
 
     assertThat(fixture.findRequest(getLog(), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
-    assertThat(getLog().isComplete()).isFalse();
+    assertThat(getLog().hasDeduplicationState()).isFalse();
     fixture.losePowerAndRestart();
     assertThat(fixture.findRequest(getLog(), "c", 6)).isNotEqualTo(new LookupResult.Absent());
-    fixture.runUntil(getLog()::isComplete);
+    fixture.runUntil(getLog()::hasDeduplicationState);
     // The rebuilt hints are only in memory until the next checkpoint.
     fixture.losePowerAndRestart();
     assertThat(fixture.findRequest(getLog(), "c", 6)).isNotEqualTo(new LookupResult.Absent());
-    fixture.runUntil(getLog()::isComplete);
+    fixture.runUntil(getLog()::hasDeduplicationState);
     assertHoldsAllBatches();
   }
 
@@ -214,7 +214,7 @@ final class DamageTest {
     assertHoldsAllBatches();
     fixture.runUntil(
         () -> {
-          assertThat(getLog().isComplete()).isTrue();
+          assertThat(getLog().hasDeduplicationState()).isTrue();
           return !fixture.disk.listFiles().contains(name);
         });
     assertHoldsAllBatches();
@@ -246,10 +246,10 @@ final class DamageTest {
 
     assertThat(fixture.findRequest(getLog(), "c", 2)).isInstanceOf(LookupResult.Undetermined.class);
     assertThat(getLog().getMissingRanges()).isEmpty();
-    assertThat(getLog().isComplete()).isFalse();
+    assertThat(getLog().hasDeduplicationState()).isFalse();
     fixture.importRequestIds(getLog(), /* exact= */ false, peer, peerLog);
     fixture.importRequestIds(getLog(), /* exact= */ true, peer, peerLog);
-    fixture.runUntil(getLog()::isComplete);
+    fixture.runUntil(getLog()::hasDeduplicationState);
     assertThat(fixture.findRequest(getLog(), "c", 2)).isEqualTo(new LookupResult.Expired());
   }
 
@@ -287,7 +287,7 @@ final class DamageTest {
 
   private void assertRepairedByPeer() {
     fixture.fillMissingRanges(getLog());
-    fixture.runUntil(getLog()::isComplete);
+    fixture.runUntil(getLog()::hasDeduplicationState);
     assertHoldsAllBatches();
   }
 

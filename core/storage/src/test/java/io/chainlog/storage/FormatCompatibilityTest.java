@@ -38,7 +38,7 @@ final class FormatCompatibilityTest {
 
     LogStore log = fixture.store.openLog(1);
     assertThat(fixture.store.getClusterId()).isEqualTo(42);
-    assertThat(log.isComplete()).isTrue();
+    assertThat(log.hasDeduplicationState()).isTrue();
     assertThat(log.hasDamagedSuffix()).isFalse();
     assertThat(log.getEndPosition()).isEqualTo(new LogPosition(2, 32));
     assertThat(log.getCommitOffset()).isEqualTo(31);
@@ -61,7 +61,7 @@ final class FormatCompatibilityTest {
     log.trimTo(20);
     fixture.runUntil(() -> log.getStartOffset() == 20);
 
-    assertThat(log.isComplete()).isTrue();
+    assertThat(log.hasDeduplicationState()).isTrue();
     assertThat(fixture.findRequest(log, "c", 30)).isEqualTo(new LookupResult.Expired());
     assertThat(fixture.findRequest(log, "c", 31)).isEqualTo(new LookupResult.Absent());
   }

@@ -61,7 +61,7 @@ final class LargeLogTest {
     fixture.appendUpTo(copied, 0);
     copied.skipTo(copied.getEpochHistory(), 1);
     fixture.fillMissingRanges(copied);
-    fixture.runUntil(copied::isComplete);
+    fixture.runUntil(copied::hasDeduplicationState);
     assertThat(fixture.listFiles(".data")).hasSizeGreaterThan(fileCount / 2);
 
     fixture.losePowerAndRestart();

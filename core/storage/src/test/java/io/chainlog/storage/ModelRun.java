@@ -212,7 +212,7 @@ final class ModelRun {
     for (int index = 0; index < LOG_IDS.length; index++) {
       LogStore log = getLog(index);
       startOffsets[index] = log.getStartOffset();
-      wasWhole.add(log.isComplete() && log.getMissingRanges().isEmpty());
+      wasWhole.add(log.hasDeduplicationState() && log.getMissingRanges().isEmpty());
     }
     fixture.options = StorageOptions.createTinyOptions(random);
     fixture.restartProcess();
@@ -233,7 +233,7 @@ final class ModelRun {
           && wasWhole.get(index)
           && isSameReplica
           && log.getStartOffset() >= trimOffsets[index]) {
-        assertThat(log.getMissingRanges().isEmpty()).isEqualTo(log.isComplete());
+        assertThat(log.getMissingRanges().isEmpty()).isEqualTo(log.hasDeduplicationState());
       }
       trimOffsets[index] = 0;
     }
@@ -295,7 +295,7 @@ final class ModelRun {
       fixture.runUntil(() -> log.getStartOffset() >= trimOffset);
       getModel(index).importRequestIds(fixture, log, /* exact= */ false);
       getModel(index).importRequestIds(fixture, log, /* exact= */ true);
-      fixture.runUntil(log::isComplete);
+      fixture.runUntil(log::hasDeduplicationState);
       assertThat(log.getMissingRanges()).isEmpty();
       getModel(index).verifyCompleteLog(fixture, log);
     }

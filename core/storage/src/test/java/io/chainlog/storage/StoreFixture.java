@@ -6,33 +6,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ManualScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A store on a disk in memory, with simulated time and seeded delays for its blocking tasks. */
-final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listener {
+final class StoreFixture implements StorageExecutor, NodeStore.Listener {
   private static final long NANOS_PER_MS = 1_000_000;
   private static final long TIMEOUT_MS = 120_000;
 
-  private record Event(long timeNanos, long sequence, Runnable task) {}
-
+  final ManualScheduler scheduler = new ManualScheduler();
   final Random random;
   final MemoryDirectory disk = new MemoryDirectory();
   final List<Throwable> failures = new ArrayList<>();
@@ -44,12 +41,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
   Runnable roundStartHandler = () -> {};
   Runnable syncHandler = () -> {};
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
   private final Map<TaskQueue, Long> queueIdleNanos = new EnumMap<>(TaskQueue.class);
-  private long nowNanos;
-  private long eventCount;
   private long remainingOperationCount = Long.MAX_VALUE;
 
   StoreFixture(long seed, StorageOptions options) {
@@ -60,12 +52,12 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
 
   /** Drops all state in memory and recovers. Unsynced writes survive, as in a page cache. */
   void restartProcess() {
-    events.clear();
+    scheduler.cancelTimers();
     queueIdleNanos.clear();
     failures.clear();
     remainingOperationCount = Long.MAX_VALUE;
     try {
-      store = SharedFileStore.openStore(nodeId, wrapDisk(), this, this, options, random);
+      store = SharedFileStore.openStore(nodeId, wrapDisk(), this, scheduler, options, random);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -85,20 +77,18 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
 
   void runFor(long durationMs) {
     var elapsed = new boolean[1];
-    schedule(durationMs * NANOS_PER_MS, () -> elapsed[0] = true);
+    scheduler.schedule(durationMs * NANOS_PER_MS, () -> elapsed[0] = true);
     runUntil(() -> elapsed[0]);
   }
 
   void runUntil(BooleanSupplier condition) {
-    long deadlineNanos = nowNanos + TIMEOUT_MS * NANOS_PER_MS;
+    long deadlineNanos = scheduler.getMonotonicNanos() + TIMEOUT_MS * NANOS_PER_MS;
     while (!condition.getAsBoolean()) {
-      if (nowNanos > deadlineNanos) {
+      if (scheduler.getMonotonicNanos() > deadlineNanos) {
         throw new AssertionError("timeout, failures=" + failures);
       }
       store.flushWrites();
-      Event event = events.remove();
-      nowNanos = event.timeNanos;
-      event.task.run();
+      scheduler.runNextTimer();
     }
   }
 
@@ -185,6 +175,7 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
     if (taskQueue == TaskQueue.WRITER) {
       roundStartHandler.run();
     }
+    long nowNanos = scheduler.getMonotonicNanos();
     long idleNanos =
         taskQueue.isConcurrent() ? nowNanos : queueIdleNanos.getOrDefault(taskQueue, 0L);
     long startNanos = Math.max(nowNanos, idleNanos) + drawDelayNanos();
@@ -193,23 +184,8 @@ final class StoreFixture implements Scheduler, StorageExecutor, NodeStore.Listen
       endNanos += checkpointDurationMs * NANOS_PER_MS;
     }
     queueIdleNanos.put(taskQueue, endNanos);
-    schedule(startNanos - nowNanos, task);
-    schedule(endNanos - nowNanos, completion);
-  }
-
-  @Override
-  public long getMonotonicNanos() {
-    return nowNanos;
-  }
-
-  @Override
-  public long getWallClockMillis() {
-    return nowNanos / NANOS_PER_MS;
-  }
-
-  @Override
-  public void schedule(long delayNanos, Runnable task) {
-    events.add(new Event(nowNanos + delayNanos, eventCount++, task));
+    scheduler.schedule(startNanos - nowNanos, task);
+    scheduler.schedule(endNanos - nowNanos, completion);
   }
 
   @Override

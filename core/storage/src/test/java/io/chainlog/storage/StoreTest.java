@@ -162,11 +162,11 @@ final class StoreTest {
   void isCompleteOnlyOnceCopyIsDurable() {
     log.skipTo(EpochHistory.createHistory(List.of(new LogPosition(1, 0))), 20);
     fixture.fillMissingRanges(log);
-    assertThat(log.isComplete()).isFalse();
-    fixture.runUntil(log::isComplete);
+    assertThat(log.hasDeduplicationState()).isFalse();
+    fixture.runUntil(log::hasDeduplicationState);
     fixture.losePowerAndRestart();
 
-    assertThat(fixture.store.openLog(1).isComplete()).isTrue();
+    assertThat(fixture.store.openLog(1).hasDeduplicationState()).isTrue();
     assertThat(fixture.readFrom(fixture.store.openLog(1), 0)).hasSize(20);
   }
 

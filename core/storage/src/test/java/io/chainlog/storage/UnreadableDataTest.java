@@ -40,7 +40,7 @@ final class UnreadableDataTest {
     appendAndRestart(10);
     List<String> names = fixture.listFiles(".data");
     failReads("");
-    fixture.schedule(TimeUnit.SECONDS.toNanos(1), this::endReadErrors);
+    fixture.scheduler.schedule(TimeUnit.SECONDS.toNanos(1), this::endReadErrors);
 
     assertHoldsBatches(1, 10);
     assertThat(fixture.store.getReadErrorCount()).isPositive();
@@ -137,7 +137,7 @@ final class UnreadableDataTest {
   void keepsHintsThroughReadErrorOfTenSeconds() {
     appendAndRestart(10);
     failReads(".hints");
-    fixture.schedule(TimeUnit.SECONDS.toNanos(10), this::endReadErrors);
+    fixture.scheduler.schedule(TimeUnit.SECONDS.toNanos(10), this::endReadErrors);
 
     assertThat(fixture.findRequest(getLog(1), "c", 6)).isInstanceOf(LookupResult.Found.class);
   }

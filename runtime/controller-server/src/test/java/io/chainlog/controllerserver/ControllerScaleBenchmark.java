@@ -57,7 +57,7 @@ class ControllerScaleBenchmark {
   private final List<ControllerPeer> peers = FreePorts.createPeers(5);
   private final Map<String, Process> processes = new TreeMap<>();
   private final EventLoopGroup loops = EventLoops.createGroup("poller", 8);
-  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<PollingNode> nodes = new ArrayList<>();
   private final Set<String> deadIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastAnswerNanos = new AtomicLong();
   private final AtomicLong longestGapNanos = new AtomicLong();
@@ -114,10 +114,10 @@ class ControllerScaleBenchmark {
       runPhase("leader killed", () -> processes.get(leaderId).destroyForcibly().waitFor());
       startController(leaderId);
       runPhase("its restart", () -> {});
-      List<SimulatedNode> lost =
+      List<PollingNode> lost =
           shuffled.subList(round * LOST_POLLER_COUNT, (round + 1) * LOST_POLLER_COUNT);
       long lossTimeMs = System.currentTimeMillis();
-      runPhase(lost.size() + " nodes lost", () -> lost.forEach(SimulatedNode::stopPolling));
+      runPhase(lost.size() + " nodes lost", () -> lost.forEach(PollingNode::stopPolling));
       printRepair(lossTimeMs);
     }
   }
@@ -176,7 +176,7 @@ class ControllerScaleBenchmark {
 
   private void startNodes() throws IOException {
     var shared =
-        new SimulatedNode.SharedState(
+        new PollingNode.SharedState(
             peers.stream().map(ControllerPeer::pollAddress).toList(),
             new Sockets(SecurityContext.loadContext(SecurityConfig.LOOPBACK_ONLY)),
             deadIds,
@@ -184,7 +184,7 @@ class ControllerScaleBenchmark {
             nanos -> sendDelaysMicros.recordValue(Math.max(0, nanos / 1000)),
             nanos -> decisionTimesMicros.recordValue(Math.max(0, nanos / 1000)));
     for (int index = 0; index < POLLER_COUNT; index++) {
-      nodes.add(new SimulatedNode(index, shared, loops.next()));
+      nodes.add(new PollingNode(index, shared, loops.next()));
       nodes.getLast().startPolling();
     }
   }

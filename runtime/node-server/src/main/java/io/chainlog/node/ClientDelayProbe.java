@@ -1,6 +1,7 @@
 package io.chainlog.node;
 
 import io.chainlog.cluster.NodeDelay;
+import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.replication.health.DelayMeter;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

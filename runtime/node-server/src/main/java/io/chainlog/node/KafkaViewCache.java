@@ -1,6 +1,7 @@
 package io.chainlog.node;
 
 import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.node.NodeCore;
 import java.util.concurrent.CompletableFuture;

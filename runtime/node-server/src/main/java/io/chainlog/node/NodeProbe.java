@@ -13,7 +13,7 @@ import io.chainlog.replication.node.NodeCore;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.destruction.DestructionRecorder;
-import io.chainlog.transport.EventCounts;
+import io.chainlog.transport.metrics.EventCounts;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 

@@ -1,9 +1,9 @@
 package io.chainlog.node;
 
+import static io.chainlog.node.SocketTestClient.assertRefused;
+import static io.chainlog.node.SocketTestClient.createAppend;
 import static io.chainlog.node.TestController.LOG_ID;
 import static io.chainlog.node.TestController.OTHER_LOG_ID;
-import static io.chainlog.node.WireClient.assertRefused;
-import static io.chainlog.node.WireClient.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -50,14 +50,14 @@ class AuthorizationTest {
 
   @Test
   void refusesClientWithoutCredential() throws IOException {
-    try (WireClient client = cluster.openConnection("head")) {
+    try (SocketTestClient client = cluster.openConnection("head")) {
       assertRefused(client.exchangeRequest(new Request.Hello(0, 2, "")), ErrorCode.UNAUTHENTICATED);
     }
   }
 
   @Test
   void limitsAppendCredentialToItsTopicAndClientIds() throws IOException {
-    try (WireClient client = connectClient(Action.APPEND, "parcels")) {
+    try (SocketTestClient client = connectClient(Action.APPEND, "parcels")) {
       assertAllowed(client, createAppend(LOG_ID, "truck-1", 1, 10));
       assertAllowed(client, createAppend(LOG_ID, "truck-2", 1, 500_000));
       assertAllowed(client, new Request.GetTopic(1, "parcels"));
@@ -83,7 +83,7 @@ class AuthorizationTest {
 
   @Test
   void limitsReadCredentialToReadsOfItsTopic() throws IOException {
-    try (WireClient client = connectClient(Action.READ, "parcels")) {
+    try (SocketTestClient client = connectClient(Action.READ, "parcels")) {
       assertAllowed(client, new Request.Read(1, LOG_ID, 0, 1, 1));
       assertAllowed(client, new Request.GetOffsetRange(1, LOG_ID));
       assertDenied(client, new Request.Read(1, OTHER_LOG_ID, 0, 1, 1));
@@ -95,8 +95,8 @@ class AuthorizationTest {
 
   @Test
   void requiresAdminOnAllTopicsToChangeCluster() throws IOException {
-    try (WireClient topicAdmin = connectClient(Action.ADMIN, "parcels");
-        WireClient clusterAdmin = connectClient(Action.ADMIN, "*")) {
+    try (SocketTestClient topicAdmin = connectClient(Action.ADMIN, "parcels");
+        SocketTestClient clusterAdmin = connectClient(Action.ADMIN, "*")) {
       assertAllowed(topicAdmin, createAdmin(new AdminRequest.TrimLog("parcels", 0, 1, false)));
       assertDenied(topicAdmin, createAdmin(new AdminRequest.TrimLog("billing", 0, 1, false)));
       assertDenied(topicAdmin, createAdmin(new AdminRequest.DrainNode("tail", false)));
@@ -108,7 +108,7 @@ class AuthorizationTest {
   @Test
   void closesOpenConnectionOfRevokedCredential() throws IOException {
     var issued = authority.issueCredential(Permissions.UNRESTRICTED, VALIDITY);
-    try (WireClient client = cluster.connectClient("head", issued.token())) {
+    try (SocketTestClient client = cluster.connectClient("head", issued.token())) {
       Files.writeString(memberDirectory.resolve("revoked-credentials"), issued.claims().id());
       assertRefused(client.receiveResponse(), ErrorCode.UNAUTHENTICATED);
       client.assertEndOfStream();
@@ -128,13 +128,13 @@ class AuthorizationTest {
     await()
         .untilAsserted(
             () -> {
-              try (WireClient client = cluster.openConnection("head")) {
+              try (SocketTestClient client = cluster.openConnection("head")) {
                 assertAllowed(client, new Request.Hello(0, 2, token));
               }
             });
 
-    try (WireClient removed = cluster.connectClient("head", token);
-        WireClient retained = connectClient(Action.APPEND, "parcels")) {
+    try (SocketTestClient removed = cluster.connectClient("head", token);
+        SocketTestClient retained = connectClient(Action.APPEND, "parcels")) {
       Files.writeString(keyFile, keys);
       assertRefused(removed.receiveResponse(), ErrorCode.UNAUTHENTICATED);
       removed.assertEndOfStream();
@@ -142,7 +142,7 @@ class AuthorizationTest {
     }
   }
 
-  private static WireClient connectClient(Action action, String topic) throws IOException {
+  private static SocketTestClient connectClient(Action action, String topic) throws IOException {
     var permissions = new Permissions(Set.of(action), List.of(topic), "truck-*");
     return cluster.connectClient("head", authority.issueCredential(permissions, VALIDITY).token());
   }
@@ -151,11 +151,11 @@ class AuthorizationTest {
     return new Request.Admin(1, AdminJson.encodeJson(request));
   }
 
-  private static void assertAllowed(WireClient client, Request request) throws IOException {
+  private static void assertAllowed(SocketTestClient client, Request request) throws IOException {
     assertThat(client.exchangeRequest(request)).isNotInstanceOf(Response.Refused.class);
   }
 
-  private static void assertDenied(WireClient client, Request request) throws IOException {
+  private static void assertDenied(SocketTestClient client, Request request) throws IOException {
     assertRefused(client.exchangeRequest(request), ErrorCode.PERMISSION_DENIED);
   }
 }

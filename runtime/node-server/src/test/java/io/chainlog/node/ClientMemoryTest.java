@@ -2,6 +2,7 @@ package io.chainlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.RequestCodec;
 import io.chainlog.protocol.Response;
@@ -39,7 +40,7 @@ final class ClientMemoryTest {
     var iterationEnd = new Semaphore(0);
     try (var cluster =
             new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, instrumentation, "head");
-        WireClient client = cluster.connectClient("head", "")) {
+        SocketTestClient client = cluster.connectClient("head", "")) {
       Channel channel = clientChannel.get();
       channel
           .eventLoop()
@@ -59,11 +60,11 @@ final class ClientMemoryTest {
   @Test
   void shrinksAReadBufferThatHoldsOnlyTheStartOfASmallFrame(@TempDir Path directory)
       throws Exception {
-    byte[] frame = WireClient.encodeFrame(new Request.Ping(1));
+    byte[] frame = SocketTestClient.encodeFrame(new Request.Ping(1));
     ByteBuf readBuffer = Unpooled.buffer(128 << 10).writeBytes(frame, 0, 6);
     try (var cluster =
             new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, instrumentation, "head");
-        WireClient client = cluster.connectClient("head", "")) {
+        SocketTestClient client = cluster.connectClient("head", "")) {
       Channel channel = clientChannel.get();
       channel
           .eventLoop()

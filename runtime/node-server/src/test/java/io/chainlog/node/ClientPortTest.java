@@ -1,10 +1,10 @@
 package io.chainlog.node;
 
+import static io.chainlog.node.SocketTestClient.assertRefused;
+import static io.chainlog.node.SocketTestClient.createAppend;
+import static io.chainlog.node.SocketTestClient.encodeFrame;
 import static io.chainlog.node.TestCluster.MAX_PAYLOAD_BYTES;
 import static io.chainlog.node.TestController.LOG_ID;
-import static io.chainlog.node.WireClient.assertRefused;
-import static io.chainlog.node.WireClient.createAppend;
-import static io.chainlog.node.WireClient.encodeFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ClientPortTest {
   private TestCluster cluster;
-  private WireClient client;
+  private SocketTestClient client;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
@@ -102,7 +102,7 @@ class ClientPortTest {
             new byte[] {0, 0, 0, 5, 99, 0, 0, 0, 0},
             "GET / HTTP/1.1\r\n".getBytes(StandardCharsets.UTF_8),
             encodeFrame(new Request.Hello(0, 2, "")))) {
-      try (WireClient sender = cluster.connectClient("head", "")) {
+      try (SocketTestClient sender = cluster.connectClient("head", "")) {
         sender.sendBytes(frame);
         assertRefused(sender.receiveResponse(), ErrorCode.MALFORMED_FRAME);
         sender.assertEndOfStream();
@@ -114,8 +114,8 @@ class ClientPortTest {
 
   @Test
   void requiresHelloOfKnownVersionFirst() throws IOException {
-    try (WireClient early = cluster.openConnection("head");
-        WireClient newer = cluster.openConnection("head")) {
+    try (SocketTestClient early = cluster.openConnection("head");
+        SocketTestClient newer = cluster.openConnection("head")) {
       assertRefused(
           early.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10)), ErrorCode.MALFORMED_FRAME);
       assertRefused(
@@ -128,7 +128,7 @@ class ClientPortTest {
     var senders = new ArrayList<Callable<Response>>();
     for (int index = 0; index < 48; index++) {
       byte[] frame = encodeFrame(createAppend(99, "truck", 1, MAX_PAYLOAD_BYTES));
-      WireClient sender = cluster.connectClient("head", "");
+      SocketTestClient sender = cluster.connectClient("head", "");
       sender.sendBytes(Arrays.copyOf(frame, 100));
       senders.add(
           () -> {
@@ -148,7 +148,7 @@ class ClientPortTest {
   @Test
   void closesClientsThatDoNotReadAndServesOthers() throws IOException {
     int entryCount = 16;
-    var stalledClients = new ArrayList<WireClient>();
+    var stalledClients = new ArrayList<SocketTestClient>();
     for (int index = 0; index < 100; index++) {
       stalledClients.add(cluster.connectClient("head", ""));
       stalledClients.getLast().sendRequest(new Request.Subscribe(1, LOG_ID, 0, Integer.MAX_VALUE));
@@ -158,7 +158,7 @@ class ClientPortTest {
           .isEqualTo(new Response.Acknowledged(index, index, index));
     }
     int closedCount = 0;
-    for (WireClient stalled : stalledClients) {
+    for (SocketTestClient stalled : stalledClients) {
       try (stalled) {
         for (int receivedCount = 0; receivedCount < entryCount; ) {
           receivedCount += ((Response.Entries) stalled.receiveResponse()).batches().size();
@@ -182,7 +182,7 @@ class ClientPortTest {
             createAppend(LOG_ID, "truck", 1, 11),
             damaged,
             createAppend(LOG_ID, "truck", 1, 9 << 20))) {
-      try (WireClient sender = cluster.connectClient("head", "")) {
+      try (SocketTestClient sender = cluster.connectClient("head", "")) {
         sender.sendRequest(refused);
         assertThat(sender.exchangeRequest(successor)).isInstanceOf(Response.Refused.class);
         assertRefused(sender.receiveResponse(), ErrorCode.PREDECESSOR_MISSING);
@@ -192,7 +192,7 @@ class ClientPortTest {
 
   @Test
   void servesRequestsThatArriveTogetherWithHello() throws IOException {
-    try (WireClient sender = cluster.openConnection("head")) {
+    try (SocketTestClient sender = cluster.openConnection("head")) {
       sender.sendBytes(
           ByteBufUtil.getBytes(
               Unpooled.wrappedBuffer(
@@ -207,7 +207,7 @@ class ClientPortTest {
   @Test
   void acceptsLargeAppendsWhileOtherConnectionsStallInsideAFrame() throws IOException {
     byte[] frame = encodeFrame(createAppend(LOG_ID, "stalled", 9, MAX_PAYLOAD_BYTES));
-    var stalledClients = new ArrayList<WireClient>();
+    var stalledClients = new ArrayList<SocketTestClient>();
     for (int index = 0; index < 400; index++) {
       stalledClients.add(cluster.connectClient("head", ""));
       stalledClients.getLast().sendBytes(Arrays.copyOf(frame, 20_000));
@@ -218,7 +218,7 @@ class ClientPortTest {
     stalledClients.getFirst().sendBytes(Arrays.copyOfRange(frame, 20_000, frame.length));
     assertThat(stalledClients.getFirst().receiveResponse())
         .isEqualTo(new Response.Acknowledged(9, 9, 1));
-    for (WireClient stalled : stalledClients) {
+    for (SocketTestClient stalled : stalledClients) {
       stalled.close();
     }
   }
@@ -229,7 +229,7 @@ class ClientPortTest {
     client.exchangeRequest(stored);
     cluster.restartNode("head", /* maxPayloadBytes= */ 1000);
 
-    try (WireClient sender = cluster.connectClient("head", "")) {
+    try (SocketTestClient sender = cluster.connectClient("head", "")) {
       assertThat(sender.exchangeRequest(stored)).isEqualTo(new Response.Acknowledged(1, 1, 0));
       assertRefused(
           sender.exchangeRequest(createAppend(LOG_ID, "truck", 2, 1001)),

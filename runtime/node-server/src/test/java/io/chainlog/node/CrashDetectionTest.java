@@ -64,6 +64,23 @@ class CrashDetectionTest {
   }
 
   @Test
+  void refusesLivenessConnectionIfDisabled(@TempDir Path directory) throws IOException {
+    String nodeId = TestCluster.NODE_WITHOUT_LIVENESS;
+    try (var otherCluster = new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, nodeId);
+        var socket =
+            new Socket(
+                InetAddress.getLoopbackAddress(),
+                otherCluster.configs.get(nodeId).peerAddress().bind().port())) {
+      NodeIdentity node = otherCluster.controller.getPolls().get(nodeId).node().identity();
+      ByteBuf frame = Unpooled.buffer();
+      new PeerHandshake(CLUSTER_ID, Purpose.FIRST_LIVENESS, PEER, node).encodeHandshake(frame);
+      socket.getOutputStream().write(ByteBufUtil.getBytes(frame));
+      ByteBuf reply = readFrame(socket);
+      assertThat(PeerHandshake.decodeReply(reply, reply.readableBytes())).contains("disabled");
+    }
+  }
+
+  @Test
   void reportsPeerWhoseLivenessConnectionClosesFirst() throws IOException {
     var sockets = new EnumMap<Purpose, Socket>(Purpose.class);
     try (var listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {

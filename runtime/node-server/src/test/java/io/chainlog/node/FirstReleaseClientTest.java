@@ -28,8 +28,8 @@ class FirstReleaseClientTest {
     byte[] clientId = {'t'};
     EntryExtension extension = EntryExtension.EMPTY.withKey(new byte[1000]);
     try (var cluster = new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, "head");
-        WireClient writer = cluster.openConnection("head");
-        WireClient reader = cluster.openConnection("head")) {
+        SocketTestClient writer = cluster.openConnection("head");
+        SocketTestClient reader = cluster.openConnection("head")) {
       writer.completeHandshake("");
       reader.sendBytes(HELLO);
       assertThat(reader.receiveResponse()).isInstanceOf(Response.Welcome.class);
@@ -48,7 +48,7 @@ class FirstReleaseClientTest {
     }
   }
 
-  private static RecordBatch receiveBatch(WireClient reader) throws IOException {
+  private static RecordBatch receiveBatch(SocketTestClient reader) throws IOException {
     for (int heartbeatCount = 0; heartbeatCount < 1000; heartbeatCount++) {
       List<RecordBatch> batches = ((Response.Entries) reader.receiveResponse()).batches();
       if (!batches.isEmpty()) {

@@ -34,7 +34,7 @@ class MetricsTest {
       for (int requestId : List.of(1, 2, 2, 3)) {
         assertThat(
                 writer.exchangeRequest(
-                    WireClient.createAppend(TestController.LOG_ID, "truck", requestId, 10)))
+                    SocketTestClient.createAppend(TestController.LOG_ID, "truck", requestId, 10)))
             .isInstanceOf(Response.Acknowledged.class);
       }
 
@@ -56,10 +56,10 @@ class MetricsTest {
         var http = new HttpTestClient(cluster, "b");
         var client = cluster.connectClient("b", "");
         var clientWithoutHello = cluster.openConnection("b")) {
-      Request append = WireClient.createAppend(TestController.LOG_ID, "truck", 1, 1);
-      WireClient.assertRefused(client.exchangeRequest(append), ErrorCode.NOT_HEAD);
-      WireClient.assertRefused(client.exchangeRequest(append), ErrorCode.NOT_HEAD);
-      WireClient.assertRefused(
+      Request append = SocketTestClient.createAppend(TestController.LOG_ID, "truck", 1, 1);
+      SocketTestClient.assertRefused(client.exchangeRequest(append), ErrorCode.NOT_HEAD);
+      SocketTestClient.assertRefused(client.exchangeRequest(append), ErrorCode.NOT_HEAD);
+      SocketTestClient.assertRefused(
           clientWithoutHello.exchangeRequest(append), ErrorCode.MALFORMED_FRAME);
 
       assertThat(http.sendGet("/metrics"))

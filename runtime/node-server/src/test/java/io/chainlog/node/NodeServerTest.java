@@ -1,8 +1,8 @@
 package io.chainlog.node;
 
+import static io.chainlog.node.SocketTestClient.assertRefused;
+import static io.chainlog.node.SocketTestClient.createAppend;
 import static io.chainlog.node.TestController.LOG_ID;
-import static io.chainlog.node.WireClient.assertRefused;
-import static io.chainlog.node.WireClient.createAppend;
 import static io.chainlog.node.warmup.ScriptedController.CLUSTER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -15,6 +15,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.cluster.peer.PeerHandshake;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
+import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeServerTest {
   private TestCluster cluster;
-  private WireClient client;
+  private SocketTestClient client;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
@@ -50,7 +51,7 @@ class NodeServerTest {
   void replicatesEntryToTail() throws IOException {
     Request.Append append = createAppend(LOG_ID, "truck", 1, TestCluster.MAX_PAYLOAD_BYTES);
     assertThat(client.exchangeRequest(append)).isEqualTo(new Response.Acknowledged(1, 1, 0));
-    try (WireClient reader = cluster.connectClient("tail", "")) {
+    try (SocketTestClient reader = cluster.connectClient("tail", "")) {
       var entries = (Response.Entries) reader.exchangeRequest(new Request.Read(1, LOG_ID, 0, 5, 1));
       assertThat(entries.batches().getFirst().getBytes()).endsWith(append.entry());
     }
@@ -77,7 +78,7 @@ class NodeServerTest {
 
   @Test
   void announcesStopAndServesUntilTheHandover() throws Exception {
-    try (WireClient secondClient = cluster.openConnection("head")) {
+    try (SocketTestClient secondClient = cluster.openConnection("head")) {
       assertThat(secondClient.exchangeRequest(new Request.Hello(0, 2, "")))
           .isInstanceOf(Response.Welcome.class);
 
@@ -109,7 +110,7 @@ class NodeServerTest {
         response == null || response.correlationId() < appendCount;
         refusedCount++) {
       response = client.receiveResponse();
-      WireClient.assertRefused(response, ErrorCode.OVERLOADED);
+      SocketTestClient.assertRefused(response, ErrorCode.OVERLOADED);
     }
     assertThat(appendCount - refusedCount).isBetween(1, 34);
 
@@ -181,7 +182,7 @@ class NodeServerTest {
 
   private String exchangeHandshake(PeerHandshake handshake) throws IOException {
     int port = cluster.configs.get("head").peerAddress().bind().port();
-    try (var peer = new WireClient(port, cluster.security)) {
+    try (var peer = new SocketTestClient(port, cluster.security)) {
       ByteBuf frame = Unpooled.buffer();
       handshake.encodeHandshake(frame);
       peer.sendBytes(ByteBufUtil.getBytes(frame));

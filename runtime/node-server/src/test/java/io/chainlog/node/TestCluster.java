@@ -3,6 +3,8 @@ package io.chainlog.node;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.node.runtime.NodeConfig;
+import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
@@ -15,6 +17,7 @@ import java.util.Map;
 
 /** Nodes in this process, on real sockets and files, under a {@link TestController}. */
 final class TestCluster implements AutoCloseable {
+  static final String NODE_WITHOUT_LIVENESS = "no-liveness";
   static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
   final TestController controller;
@@ -52,12 +55,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Returns a connection that has not sent {@code Hello}. */
-  WireClient openConnection(String nodeId) throws IOException {
-    return new WireClient(configs.get(nodeId).clientAddress().bind().port(), security);
+  SocketTestClient openConnection(String nodeId) throws IOException {
+    return new SocketTestClient(configs.get(nodeId).clientAddress().bind().port(), security);
   }
 
-  WireClient connectClient(String nodeId, String credential) throws IOException {
-    WireClient client = openConnection(nodeId);
+  SocketTestClient connectClient(String nodeId, String credential) throws IOException {
+    SocketTestClient client = openConnection(nodeId);
     client.completeHandshake(credential);
     return client;
   }
@@ -101,6 +104,7 @@ final class TestCluster implements AutoCloseable {
             NodeConfig.DEFAULT_ROUND_INTERVAL,
             NodeConfig.DEFAULT_FAILURE_TIMEOUT,
             /* oversubscribed= */ false,
+            /* livenessConnections= */ !nodeId.equals(NODE_WITHOUT_LIVENESS),
             /* kafka= */ null);
     configs.put(nodeId, config);
     servers.put(nodeId, NodeServer.startServer(config, instrumentation));

@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.node.runtime.NodeLoop;
 import java.util.concurrent.CompletableFuture;
 
 /** Loops without a node, for the tests of other packages. */

@@ -1,8 +1,8 @@
 package io.chainlog.server;
 
-import io.chainlog.node.NodeConfig;
-import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeServer;
+import io.chainlog.node.runtime.NodeConfig;
+import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ public final class NodeMain {
     NativeLibraries.warnIfUnavailable();
     NodeServer server = NodeServer.startServer(config, instrumentation);
     if (warmsUp) {
-      WarmUp.startNodeWarmUp(config.security().isEnabled());
+      WarmUp.startNodeWarmUp(config.security().isEnabled(), config.livenessConnections());
     }
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }

@@ -6,7 +6,7 @@ import static io.chainlog.server.CommonSettings.INSECURE;
 import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 
 import io.chainlog.kafka.KafkaConfig;
-import io.chainlog.node.NodeConfig;
+import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.HostPort;
@@ -71,6 +71,11 @@ public final class NodeSettings {
           "failure-timeout",
           "DURATION",
           "Least delay at which a peer counts as late, up to 500ms. Default: 8ms");
+  private static final Setting LIVENESS_CONNECTIONS =
+      new Setting(
+          "liveness-connections",
+          "BOOLEAN",
+          "Hold idle connections that tell peers of a crash at once. Default: true.");
   private static final Setting OVERSUBSCRIBED =
       new Setting(
           "oversubscribed",
@@ -116,6 +121,7 @@ public final class NodeSettings {
             CLIENT_THREADS,
             FAILURE_TIMEOUT,
             OVERSUBSCRIBED,
+            LIVENESS_CONNECTIONS,
             COPY_DEADLINE,
             ROUND_INTERVAL),
         "CHAINLOG_NODE_");
@@ -157,6 +163,7 @@ public final class NodeSettings {
                 FAILURE_TIMEOUT, text -> NodeConfig.checkFailureTimeout(Units.parseDuration(text)))
             .orElse(NodeConfig.DEFAULT_FAILURE_TIMEOUT),
         settings.isEnabled(OVERSUBSCRIBED),
+        settings.findValue(LIVENESS_CONNECTIONS, Settings::parseBoolean).orElse(true),
         settings
             .findValue(KAFKA_ADDRESS, HostPort::parseAddress)
             .map(bind -> addresses.readAddress(KAFKA_ADDRESS, ADVERTISED_KAFKA_ADDRESS, bind))

@@ -127,7 +127,7 @@ public final class Settings {
     }
   }
 
-  private static boolean parseBoolean(String text) {
+  static boolean parseBoolean(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "true" -> true;
       case "false" -> false;

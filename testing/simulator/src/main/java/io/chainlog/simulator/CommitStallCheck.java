@@ -44,7 +44,8 @@ final class CommitStallCheck {
     boolean hasUncommittedEntries =
         listReplicas(members.stream(), chain).anyMatch(log -> log.getEndOffset() > commitOffset);
     boolean canFormChain =
-        listReplicas(members.stream().filter(this::isHealthy), chain).anyMatch(LogStore::isComplete)
+        listReplicas(members.stream().filter(this::isHealthy), chain)
+                .anyMatch(LogStore::hasDeduplicationState)
             && cluster.getNodes().stream().filter(this::isHealthy).count()
                 >= cluster.getShape().minChainLength();
     Stall stall = stalls.get(chain.logId());

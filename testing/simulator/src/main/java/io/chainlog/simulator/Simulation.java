@@ -10,7 +10,7 @@ import io.chainlog.simulator.fault.FaultInjector;
 import io.chainlog.simulator.fault.IntermittentFault;
 import io.chainlog.simulator.fault.PermanentFault;
 import io.chainlog.simulator.runtime.EventLoop;
-import io.chainlog.simulator.workload.Workload;
+import io.chainlog.simulator.workload.SimulatedWorkload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -70,7 +70,7 @@ public final class Simulation {
     if (loop.drawChance(0.5)) {
       loop.runFor(WARM_UP_NANOS);
     }
-    var workload = new Workload(cluster);
+    var workload = new SimulatedWorkload(cluster);
     var faults = new FaultInjector(cluster, operator, workload.getMachines());
     workload.startLoad();
     loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(400)));
@@ -125,7 +125,7 @@ public final class Simulation {
 
   /** Requires acknowledgements and deliveries on every log while one member stays faulty. */
   private static void checkAvailability(
-      SimulatedCluster cluster, Operator operator, Workload workload) {
+      SimulatedCluster cluster, Operator operator, SimulatedWorkload workload) {
     EventLoop loop = cluster.getLoop();
     PermanentFault fault = loop.drawElement(List.of(PermanentFault.values()));
     SimulatedNode node = fault.injectFault(cluster);

@@ -36,7 +36,7 @@ public final class AdminClient {
    * Returns the answer to {@code request}. A change is applied at most once, and neither after the
    * timeout nor after a later change of its subject.
    *
-   * @throws AdminException if the answer is a failure
+   * @throws AdminRequestException if the answer is a failure
    * @throws ChainlogException if no node answers, or the credential is refused
    */
   public <T extends AdminResponse> T sendRequest(AdminRequest request, Class<T> responseType) {
@@ -68,7 +68,7 @@ public final class AdminClient {
         return responseType.cast(response);
       }
       if (failure.code() != AdminResponse.Code.UNAVAILABLE || System.nanoTime() - deadlineNs > 0) {
-        throw new AdminException(failure.code(), failure.message());
+        throw new AdminRequestException(failure.code(), failure.message());
       }
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       answer = client.resendAdminRequest(json);

@@ -99,7 +99,7 @@ final class ClusterWaiter {
         if (blocker.isEmpty()) {
           return status;
         }
-      } catch (AdminException e) {
+      } catch (AdminRequestException e) {
         if (e.getCode() == AdminResponse.Code.INVALID_ARGUMENT) {
           throw e;
         }

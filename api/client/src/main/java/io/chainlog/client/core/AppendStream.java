@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Appends fail only as a suffix of the stream, so none can pass one that failed. After a final
  * refusal the stream drains first, so that the later appends end as refused and not as unknown.
  */
-final class AppendStream extends Activity {
+final class AppendStream extends PendingOperation {
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
   private static final long MIN_REPORT_DELAY_NANOS = 15_000_000;
@@ -35,7 +35,7 @@ final class AppendStream extends Activity {
 
   private final CoreContext context;
   private final Producer producer;
-  private final LogState log;
+  private final CachedRoute log;
   private final RequestIdTracker requestIds;
   private final RouteWatch routeWatch;
   private final CongestionWindow window;
@@ -50,7 +50,7 @@ final class AppendStream extends Activity {
   private @Nullable PendingAppend linkTarget;
 
   /** The session of all attempts in flight. */
-  private @Nullable NodeSession session;
+  private @Nullable EndpointSession session;
 
   /** The last retryable failure since an acknowledgement. */
   private @Nullable ChainlogException lastFailure;
@@ -67,7 +67,7 @@ final class AppendStream extends Activity {
   /** The wait at the last report of lateness since {@code progressNanos}, or 0. */
   private long reportedNanos;
 
-  AppendStream(Producer producer, LogState log) {
+  AppendStream(Producer producer, CachedRoute log) {
     this.context = producer.getPool().getContext();
     this.producer = producer;
     this.log = log;
@@ -76,7 +76,7 @@ final class AppendStream extends Activity {
     this.window = new CongestionWindow(context.roundTrips);
   }
 
-  LogState getLog() {
+  CachedRoute getLog() {
     return log;
   }
 
@@ -94,7 +94,7 @@ final class AppendStream extends Activity {
     if (sendCursor == null) {
       sendCursor = append;
     }
-    context.activities.runActivity(this, nowNanos);
+    context.operations.runOperation(this, nowNanos);
   }
 
   @Override
@@ -138,7 +138,7 @@ final class AppendStream extends Activity {
 
   void handleResponse(PendingAppend append, Response response) {
     long nowNanos = context.getNowNanos();
-    NodeSession source = Objects.requireNonNull(session);
+    EndpointSession source = Objects.requireNonNull(session);
     append.correlationId = 0;
     window.removeAttempt(append.entry.length);
     if (response instanceof Response.Acknowledged acknowledged
@@ -153,7 +153,7 @@ final class AppendStream extends Activity {
       window.recordAcknowledgement(
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
       removeAppend(append);
-      context.activities.runActivity(this, nowNanos);
+      context.operations.runOperation(this, nowNanos);
       context.runCallback(
           append.callback, createResult(append, Status.ACKNOWLEDGED, acknowledged.offset(), null));
       return;
@@ -164,7 +164,7 @@ final class AppendStream extends Activity {
         && refused.code().isRetryable()
         && isDraining) {
       // The refusal that started the drain is the cause of this one.
-      context.activities.runActivity(this, nowNanos);
+      context.operations.runOperation(this, nowNanos);
       return;
     }
     ChainlogException failure =
@@ -178,7 +178,7 @@ final class AppendStream extends Activity {
       hasFinalRefusal = true;
       isDraining = true;
     }
-    context.activities.runActivity(this, nowNanos);
+    context.operations.runOperation(this, nowNanos);
   }
 
   void handleConnectionLoss(PendingAppend append, ChainlogException cause) {
@@ -202,7 +202,7 @@ final class AppendStream extends Activity {
   }
 
   void runLater() {
-    context.activities.runActivityLater(this);
+    context.operations.runOperationLater(this);
   }
 
   /** Fails the first append that matches {@code filter}, and all later ones. */
@@ -211,7 +211,7 @@ final class AppendStream extends Activity {
         0,
         () -> {
           failSuffix(findFirstAppend(filter), cause);
-          context.activities.runActivity(this);
+          context.operations.runOperation(this);
         });
   }
 
@@ -254,7 +254,7 @@ final class AppendStream extends Activity {
    *
    * @return the nanoseconds until the next report
    */
-  private long reportIfLate(NodeSession head, long waitedNanos) {
+  private long reportIfLate(EndpointSession head, long waitedNanos) {
     long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
     long dueNanos =
         reportedNanos + Math.max(lateNanos, Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS));
@@ -269,7 +269,7 @@ final class AppendStream extends Activity {
     if (waitedNanos < dueNanos) {
       return dueNanos - waitedNanos;
     }
-    NodeSession follower = routeWatch.findWatchingFollower();
+    EndpointSession follower = routeWatch.findWatchingFollower();
     if (follower != null) {
       reportedNanos = waitedNanos;
       int waitedMs = (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE);
@@ -318,7 +318,7 @@ final class AppendStream extends Activity {
   }
 
   private void sendAppends(long nowNanos) {
-    NodeSession head = session;
+    EndpointSession head = session;
     if (head == null
         || sendCursor == null
         || isDraining
@@ -343,7 +343,7 @@ final class AppendStream extends Activity {
     }
   }
 
-  private void sendAppend(NodeSession head, PendingAppend append, long nowNanos) {
+  private void sendAppend(EndpointSession head, PendingAppend append, long nowNanos) {
     long previousRequestId = linkTarget == null ? Request.NO_REQUEST_ID : linkTarget.getRequestId();
     append.correlationId = head.addHandler(append, nowNanos);
     head.sendRequest(

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * the first node to answer would decide where a client writes. It is unnecessary with a configured
  * cluster id, and with TLS, where the authority and the credential identify the cluster.
  */
-final class BootstrapCheck extends Activity {
+final class BootstrapCheck extends PendingOperation {
   /** A longer list is sampled at equal distances, including both ends. */
   private static final int MAX_ADDRESS_COUNT = 16;
 
@@ -20,7 +20,7 @@ final class BootstrapCheck extends Activity {
 
   private final CoreContext context;
   private final SessionPool pool;
-  private final List<NodeSession> sessions = new ArrayList<>();
+  private final List<EndpointSession> sessions = new ArrayList<>();
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private boolean isStarted;
   private boolean hasAnswer;
@@ -55,7 +55,7 @@ final class BootstrapCheck extends Activity {
       isStarted = true;
       startNanos = context.getNowNanos();
       deadlineNanos = startNanos + context.options.getRequestTimeoutNanos();
-      context.activities.runActivity(this);
+      context.operations.runOperation(this);
     }
     return result;
   }
@@ -65,10 +65,10 @@ final class BootstrapCheck extends Activity {
     if (result.isDone()) {
       return IDLE;
     }
-    NodeSession answered = null;
+    EndpointSession answered = null;
     ChainlogException lastFailure = null;
     boolean isAnyConnecting = false;
-    for (NodeSession session : sessions) {
+    for (EndpointSession session : sessions) {
       if (session.getClusterId() == 0) {
         if (!hasAnswer) {
           session.ensureReady(this, nowNanos);
@@ -91,7 +91,7 @@ final class BootstrapCheck extends Activity {
       return failCheck(ClientCore.createClosedFailure());
     } else if (answered != null && (isExpired || !isAnyConnecting)) {
       result.complete(true);
-      sessions.forEach(NodeSession::closeIfUnused);
+      sessions.forEach(EndpointSession::closeIfUnused);
       return IDLE;
     } else if (!isAnyConnecting
         && lastFailure != null
@@ -109,7 +109,7 @@ final class BootstrapCheck extends Activity {
     return IDLE;
   }
 
-  private static ChainlogException createMismatch(NodeSession first, NodeSession second) {
+  private static ChainlogException createMismatch(EndpointSession first, EndpointSession second) {
     return new ChainlogException(
         ErrorCode.INVALID_ARGUMENT,
         "the bootstrap addresses span two clusters: %s has clusterId=%d, and %s has clusterId=%d"

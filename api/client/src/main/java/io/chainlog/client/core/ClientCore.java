@@ -114,7 +114,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
-    return readEntries(log, LogState::targetFollowersFirst, fromOffset, maxEntries);
+    return readEntries(log, CachedRoute::targetFollowersFirst, fromOffset, maxEntries);
   }
 
   public CompletableFuture<ReadResult> readFromMember(
@@ -123,7 +123,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<LogRange> getOffsetRange(LogName log) {
-    return queryOffsetRange(log, LogState::targetAnyMember);
+    return queryOffsetRange(log, CachedRoute::targetAnyMember);
   }
 
   public CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName log) {
@@ -153,7 +153,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Integer> getLogId(LogName log) {
-    return routes.resolveLog(log).thenApply(LogState::getLogId);
+    return routes.resolveLog(log).thenApply(CachedRoute::getLogId);
   }
 
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
@@ -168,7 +168,7 @@ public final class ClientCore {
                     Response.Topic.class))
         .thenApply(
             answer -> {
-              List<LogState> cachedLogs = routes.findTopic(topic);
+              List<CachedRoute> cachedLogs = routes.findTopic(topic);
               if (cachedLogs != null
                   && cachedLogs.get(0).getLogId() != answer.logs().get(0).logId()) {
                 routes.forgetTopic(topic);
@@ -183,7 +183,7 @@ public final class ClientCore {
         .thenApply(pool::getAppendWatch)
         .thenCompose(
             watch ->
-                queryLog(log, LogState::targetHead, Request.GetRoute::new, Response.Route.class))
+                queryLog(log, CachedRoute::targetHead, Request.GetRoute::new, Response.Route.class))
         .thenApply(Response.Route::route);
   }
 
@@ -242,16 +242,19 @@ public final class ClientCore {
     return readPool;
   }
 
-  CompletableFuture<LogState> resolveLog(LogName log) {
+  CompletableFuture<CachedRoute> resolveLog(LogName log) {
     return routes.resolveLog(log);
   }
 
-  private static Query.Target targetAddress(String address, @Nullable LogState log) {
+  private static Query.Target targetAddress(String address, @Nullable CachedRoute log) {
     return new Query.Target(() -> List.of(address), log);
   }
 
   private CompletableFuture<ReadResult> readEntries(
-      LogName log, Function<LogState, Query.Target> selectTarget, long fromOffset, int maxEntries) {
+      LogName log,
+      Function<CachedRoute, Query.Target> selectTarget,
+      long fromOffset,
+      int maxEntries) {
     return queryLog(
             log,
             selectTarget,
@@ -271,21 +274,21 @@ public final class ClientCore {
   }
 
   private CompletableFuture<LogRange> queryOffsetRange(
-      LogName log, Function<LogState, Query.Target> selectTarget) {
+      LogName log, Function<CachedRoute, Query.Target> selectTarget) {
     return queryLog(log, selectTarget, Request.GetOffsetRange::new, Response.OffsetRange.class)
         .thenApply(range -> new LogRange(range.startOffset(), range.latestOffset()));
   }
 
   private CompletableFuture<Long> queryValue(
       LogName log, BiFunction<Integer, Integer, Request> createRequest) {
-    return queryLog(log, LogState::targetAnyMember, createRequest, Response.QueryResult.class)
+    return queryLog(log, CachedRoute::targetAnyMember, createRequest, Response.QueryResult.class)
         .thenApply(Response.QueryResult::value);
   }
 
   /** {@code createRequest} receives the correlation id and the log id. */
   private <T extends Response> CompletableFuture<T> queryLog(
       LogName log,
-      Function<LogState, Query.Target> selectTarget,
+      Function<CachedRoute, Query.Target> selectTarget,
       BiFunction<Integer, Integer, Request> createRequest,
       Class<T> answerType) {
     return resolveLog(log)

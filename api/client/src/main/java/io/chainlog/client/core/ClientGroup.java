@@ -63,6 +63,6 @@ public final class ClientGroup {
   public void close() {
     context.isClosed = true;
     routes.close();
-    context.activities.sweepActivities();
+    context.operations.sweepOperations();
   }
 }

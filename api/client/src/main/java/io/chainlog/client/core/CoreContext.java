@@ -19,7 +19,7 @@ final class CoreContext {
   final Scheduler scheduler;
   final Connector connector;
   final RandomGenerator random;
-  final ActivityScheduler activities;
+  final OperationScheduler operations;
   final SubscriptionBudget subscriptionBudget;
 
   /** Shared by all threads of a runtime; 0 until the first handshake. */
@@ -49,7 +49,7 @@ final class CoreContext {
     scheduler = environment.scheduler();
     connector = environment.connector();
     random = environment.random();
-    activities = new ActivityScheduler(scheduler);
+    operations = new OperationScheduler(scheduler);
     subscriptionBudget = new SubscriptionBudget(options);
   }
 

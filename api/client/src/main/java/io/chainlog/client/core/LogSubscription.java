@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A paused subscription that exceeds the {@link SubscriptionBudget} is suspended: it leaves its
  * member, discards its undelivered entries, and fetches them again when it resumes.
  */
-public final class LogSubscription extends Activity implements Subscription {
+public final class LogSubscription extends PendingOperation implements Subscription {
   /** The node's heartbeat interval, which does not count as waiting. */
   private static final long HEARTBEAT_NANOS = 50_000_000;
 
@@ -45,7 +45,7 @@ public final class LogSubscription extends Activity implements Subscription {
   private final SubscriptionListener listener;
 
   /** Null until the log and the first offset are known. */
-  private @Nullable LogState log;
+  private @Nullable CachedRoute log;
 
   private @Nullable MemberSelector members;
   private EntryCursor cursor = new EntryCursor(0);
@@ -107,7 +107,7 @@ public final class LogSubscription extends Activity implements Subscription {
       context.scheduler.schedule(0, this::deliverEntries);
       if (isSuspended) {
         lastResponseNanos = context.getNowNanos();
-        context.activities.runActivityLater(this);
+        context.operations.runOperationLater(this);
       }
     }
   }
@@ -186,7 +186,7 @@ public final class LogSubscription extends Activity implements Subscription {
     return CompletableFuture.completedFuture(((StartPosition.Offset) start).offset());
   }
 
-  private void startAtPosition(LogState resolvedLog, ReadPosition startPosition) {
+  private void startAtPosition(CachedRoute resolvedLog, ReadPosition startPosition) {
     if (isClosed) {
       return;
     }
@@ -197,7 +197,7 @@ public final class LogSubscription extends Activity implements Subscription {
     members = new MemberSelector(resolvedLog);
     lastResponseNanos = context.getNowNanos();
     retryNanos = lastResponseNanos;
-    context.activities.runActivity(this);
+    context.operations.runOperation(this);
   }
 
   private void deliverEntries() {
@@ -232,7 +232,7 @@ public final class LogSubscription extends Activity implements Subscription {
     context.subscriptionBudget.addBufferedBytes(bufferedBytes - previousBytes);
   }
 
-  private void startAttempt(String address, LogState subscribedLog, long nowNanos) {
+  private void startAttempt(String address, CachedRoute subscribedLog, long nowNanos) {
     attempt = new Attempt(client.getReadPool().getSession(address), subscribedLog, nowNanos);
     attempt.session.ensureReady(this, nowNanos);
   }
@@ -272,7 +272,7 @@ public final class LogSubscription extends Activity implements Subscription {
     if (failureCount++ > 0) {
       retryNanos += context.computeBackoffNanos(RETRY_BASE_NANOS, failureCount, RETRY_MAX_NANOS);
     }
-    context.activities.runActivityLater(this);
+    context.operations.runOperationLater(this);
   }
 
   private void failSubscription(@Nullable Throwable failure) {
@@ -292,7 +292,7 @@ public final class LogSubscription extends Activity implements Subscription {
 
   /** The subscription at one member. */
   private final class Attempt implements ResponseHandler {
-    final NodeSession session;
+    final EndpointSession session;
     private final int logId;
 
     /** 0 unless the node holds this subscription. */
@@ -301,7 +301,7 @@ public final class LogSubscription extends Activity implements Subscription {
     private long silenceStartNanos;
     private long grantedBytes;
 
-    Attempt(NodeSession session, LogState subscribedLog, long nowNanos) {
+    Attempt(EndpointSession session, CachedRoute subscribedLog, long nowNanos) {
       this.session = session;
       logId = subscribedLog.getLogId();
       silenceStartNanos = nowNanos;

@@ -26,11 +26,11 @@ final class MemberSelector {
     }
   }
 
-  private final LogState log;
+  private final CachedRoute log;
   private final int readerIndex;
   private final Map<String, Penalty> penalties = new HashMap<>();
 
-  MemberSelector(LogState log) {
+  MemberSelector(CachedRoute log) {
     this.log = log;
     readerIndex = log.allocateReaderIndex();
   }

@@ -79,7 +79,7 @@ final class Producer {
     }
     long nowNanos = context.getNowNanos();
     var append = new UnroutedAppend(submission, nowNanos);
-    List<LogState> logs = routes.findTopic(destination.topic());
+    List<CachedRoute> logs = routes.findTopic(destination.topic());
     if (logs != null && !topicQueues.containsKey(destination.topic())) {
       routeAppend(append, logs, nowNanos);
     } else if (!refuseIfAfterUnseenFailure(
@@ -89,7 +89,7 @@ final class Producer {
             : new LogName(destination.topic(), StreamFailure.ALL_LOGS))) {
       TopicQueue queue = topicQueues.computeIfAbsent(destination.topic(), TopicQueue::new);
       queue.appends.add(append);
-      context.activities.runActivity(queue, nowNanos);
+      context.operations.runOperation(queue, nowNanos);
     }
   }
 
@@ -117,7 +117,7 @@ final class Producer {
         });
   }
 
-  private void routeAppend(UnroutedAppend append, List<LogState> logs, long nowNanos) {
+  private void routeAppend(UnroutedAppend append, List<CachedRoute> logs, long nowNanos) {
     AppendSubmission submission = append.submission();
     Destination destination = submission.destination();
     int logIndex =
@@ -127,7 +127,7 @@ final class Producer {
           append, RouteCache.createUnknownLogFailure(destination.topic(), logIndex, logs.size()));
       return;
     }
-    LogState log = logs.get(logIndex);
+    CachedRoute log = logs.get(logIndex);
     if (refuseIfAfterUnseenFailure(append, log.getName())) {
       return;
     }
@@ -161,7 +161,7 @@ final class Producer {
   }
 
   /** The appends that wait for the routes of one topic. */
-  private final class TopicQueue extends Activity {
+  private final class TopicQueue extends PendingOperation {
     final ArrayDeque<UnroutedAppend> appends = new ArrayDeque<>();
     private final String topic;
     private boolean isResolving;
@@ -173,7 +173,7 @@ final class Producer {
 
     @Override
     long advanceState(long nowNanos) {
-      List<LogState> logs = routes.findTopic(topic);
+      List<CachedRoute> logs = routes.findTopic(topic);
       long timeoutNanos = context.options.getAppendTimeoutNanos();
       while (!appends.isEmpty()) {
         long remainingNanos = timeoutNanos - (nowNanos - appends.element().submitNanos());
@@ -235,7 +235,7 @@ final class Producer {
               (logs, failure) -> {
                 isResolving = false;
                 lastFailure = failure instanceof ChainlogException cause ? cause : null;
-                context.activities.runActivityLater(this);
+                context.operations.runOperationLater(this);
               });
     }
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the next node is asked, and the first answer wins, so neither a paused node nor a slow link
  * blocks it. An admin request is repeated only after a refusal, because it may have had an effect.
  */
-final class Query<T extends Response> extends Activity {
+final class Query<T extends Response> extends PendingOperation {
   private static final long HEDGE_BASE_NANOS = 100_000_000;
   private static final long HEDGE_MAX_NANOS = 2_000_000_000;
   private static final long RETRY_BASE_NANOS = 4_000_000;
@@ -36,8 +36,9 @@ final class Query<T extends Response> extends Activity {
    *
    * @param log the log whose route is watched during the query, if any
    */
-  record Target(Supplier<List<String>> addresses, @Nullable LogState log, Preference preference) {
-    Target(Supplier<List<String>> addresses, @Nullable LogState log) {
+  record Target(
+      Supplier<List<String>> addresses, @Nullable CachedRoute log, Preference preference) {
+    Target(Supplier<List<String>> addresses, @Nullable CachedRoute log) {
       this(addresses, log, Preference.CONNECTED);
     }
   }
@@ -50,7 +51,7 @@ final class Query<T extends Response> extends Activity {
   private final CompletableFuture<T> answer = new CompletableFuture<>();
   private final List<Attempt> attempts = new ArrayList<>(1);
   private final long startNanos;
-  private final List<NodeSession> connectingSessions = new ArrayList<>(1);
+  private final List<EndpointSession> connectingSessions = new ArrayList<>(1);
 
   private @Nullable ChainlogException lastFailure;
   private @Nullable ChainlogException authenticationFailure;
@@ -79,7 +80,7 @@ final class Query<T extends Response> extends Activity {
   static <T extends Response> CompletableFuture<T> startQuery(
       SessionPool pool, Target target, IntFunction<Request> createRequest, Class<T> answerType) {
     var query = new Query<>(pool, target, createRequest, answerType);
-    query.context.activities.runActivity(query, query.startNanos);
+    query.context.operations.runOperation(query, query.startNanos);
     return query.answer;
   }
 
@@ -87,7 +88,7 @@ final class Query<T extends Response> extends Activity {
   long advanceState(long nowNanos) {
     long waitedNanos = nowNanos - startNanos;
     long timeoutNanos = context.options.getRequestTimeoutNanos();
-    LogState log = target.log();
+    CachedRoute log = target.log();
     if (answer.isDone()) {
       return IDLE;
     } else if (pool.isClosed()) {
@@ -138,7 +139,7 @@ final class Query<T extends Response> extends Activity {
     // A second copy of a large answer would only halve the rate of the first.
     boolean isReceiving =
         attempts.stream().anyMatch(sent -> sent.session.isReceiving(hedgeNanos / 2, nowNanos));
-    NodeSession session =
+    EndpointSession session =
         attempts.isEmpty() || (isRepeatable() && !isReceiving) ? selectSession() : null;
     if (session != null) {
       connectingSessions.add(session);
@@ -150,7 +151,7 @@ final class Query<T extends Response> extends Activity {
   }
 
   /** Starts with a preferred node if there is one, and continues in rotation. */
-  private @Nullable NodeSession selectSession() {
+  private @Nullable EndpointSession selectSession() {
     List<String> addresses = target.addresses().get();
     if (target.preference() == Preference.FOLLOWER && selectionCount < addresses.size() - 1) {
       addresses = addresses.subList(1, addresses.size());
@@ -169,7 +170,7 @@ final class Query<T extends Response> extends Activity {
       }
     }
     for (int step = 0; step < addresses.size(); step++) {
-      NodeSession session = pool.getSession(addresses.get(addressIndex++ % addresses.size()));
+      EndpointSession session = pool.getSession(addresses.get(addressIndex++ % addresses.size()));
       if (!connectingSessions.contains(session)
           && attempts.stream().noneMatch(sent -> sent.session == session)) {
         return session;
@@ -179,11 +180,11 @@ final class Query<T extends Response> extends Activity {
   }
 
   private void sendIfConnected(long nowNanos) {
-    LogState log = target.log();
+    CachedRoute log = target.log();
     if (connectingSessions.isEmpty() || (log != null && !log.isResolved())) {
       return;
     }
-    for (NodeSession session : List.copyOf(connectingSessions)) {
+    for (EndpointSession session : List.copyOf(connectingSessions)) {
       if (session.isConnecting() || answer.isDone()) {
         continue;
       }
@@ -203,7 +204,8 @@ final class Query<T extends Response> extends Activity {
   }
 
   /** One node's certificate or credential keys may be wrong, so others are asked first. */
-  private void handleConnectFailure(NodeSession session, ChainlogException failure, long nowNanos) {
+  private void handleConnectFailure(
+      EndpointSession session, ChainlogException failure, long nowNanos) {
     if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
       authenticationFailure = failure;
     } else if (!failure.getErrorCode().isRetryable()) {
@@ -242,7 +244,7 @@ final class Query<T extends Response> extends Activity {
   }
 
   private void cancelHandshakes() {
-    for (NodeSession session : connectingSessions) {
+    for (EndpointSession session : connectingSessions) {
       session.removeWaiter(this);
       if (session.isConnecting()) {
         session.closeIfUnused();
@@ -251,10 +253,10 @@ final class Query<T extends Response> extends Activity {
   }
 
   private final class Attempt implements ResponseHandler {
-    final NodeSession session;
+    final EndpointSession session;
     final int correlationId;
 
-    Attempt(NodeSession session, long nowNanos) {
+    Attempt(EndpointSession session, long nowNanos) {
       this.session = session;
       correlationId = session.addHandler(this, nowNanos);
     }
@@ -278,7 +280,7 @@ final class Query<T extends Response> extends Activity {
           && failure.getErrorCode() != ErrorCode.PREDECESSOR_MISSING) {
 
         scheduleRetry(failure, nowNanos);
-        context.activities.runActivity(Query.this, nowNanos);
+        context.operations.runOperation(Query.this, nowNanos);
       } else {
         failQuery(failure);
       }
@@ -289,7 +291,7 @@ final class Query<T extends Response> extends Activity {
       if (isRepeatable()) {
         attempts.remove(this);
         scheduleRetry(cause, context.getNowNanos());
-        context.activities.runActivityLater(Query.this);
+        context.operations.runOperationLater(Query.this);
       } else {
         context.runCallbackLater(
             Query.this::failQuery,

@@ -3,7 +3,7 @@ package io.chainlog.client.core;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.Response;
 
-/** Receives the outcome of one request that was sent through a {@link NodeSession}. */
+/** Receives the outcome of one request that was sent through a {@link EndpointSession}. */
 interface ResponseHandler {
   void handleResponse(Response response);
 

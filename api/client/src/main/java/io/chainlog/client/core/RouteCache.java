@@ -21,10 +21,10 @@ final class RouteCache {
 
   private final CoreContext context;
   private final RouteResolver resolver;
-  private final Map<String, List<LogState>> topics = new HashMap<>();
+  private final Map<String, List<CachedRoute>> topics = new HashMap<>();
   private final Map<String, TopicLayout> layouts = new ConcurrentHashMap<>();
-  private final Map<Integer, LogState> logsById = new HashMap<>();
-  private final Map<String, List<CompletableFuture<List<LogState>>>> waiters =
+  private final Map<Integer, CachedRoute> logsById = new HashMap<>();
+  private final Map<String, List<CompletableFuture<List<CachedRoute>>>> waiters =
       new LinkedHashMap<>();
 
   RouteCache(CoreContext context, RouteResolver resolver) {
@@ -38,8 +38,8 @@ final class RouteCache {
         "log=%d is outside 0..%d of topic=%s".formatted(logIndex, logCount - 1, topic));
   }
 
-  @Nullable List<LogState> findTopic(String topic) {
-    List<LogState> logs = topics.get(topic);
+  @Nullable List<CachedRoute> findTopic(String topic) {
+    List<CachedRoute> logs = topics.get(topic);
     return logs != null && logs.get(0).isResolved() ? logs : null;
   }
 
@@ -49,8 +49,8 @@ final class RouteCache {
   }
 
   /** Callers that wait for the same topic resume in the order of their calls. */
-  CompletableFuture<List<LogState>> resolveTopic(String topic) {
-    List<LogState> logs = findTopic(topic);
+  CompletableFuture<List<CachedRoute>> resolveTopic(String topic) {
+    List<CachedRoute> logs = findTopic(topic);
     if (logs != null) {
       return CompletableFuture.completedFuture(logs);
     }
@@ -67,12 +67,12 @@ final class RouteCache {
     if (!waiters.containsKey(topic)) {
       requestTopic(topic);
     }
-    var waiter = new CompletableFuture<List<LogState>>();
+    var waiter = new CompletableFuture<List<CachedRoute>>();
     waiters.computeIfAbsent(topic, key -> new ArrayList<>()).add(waiter);
     return waiter;
   }
 
-  CompletableFuture<LogState> resolveLog(LogName name) {
+  CompletableFuture<CachedRoute> resolveLog(LogName name) {
     return resolveTopic(name.topic())
         .thenApply(
             logs -> {
@@ -121,30 +121,30 @@ final class RouteCache {
   }
 
   boolean applyRoute(LogRoute route) {
-    LogState log = logsById.get(route.logId());
+    CachedRoute log = logsById.get(route.logId());
     boolean hasChanged = log != null && log.updateRoute(route);
     if (hasChanged) {
-      context.activities.requestSweep();
+      context.operations.requestSweep();
     }
     return hasChanged;
   }
 
   void applyTopic(String topic, List<LogRoute> routes, KeyHashType keyHash, long generation) {
-    List<LogState> knownLogs = topics.getOrDefault(topic, List.of());
+    List<CachedRoute> knownLogs = topics.getOrDefault(topic, List.of());
     if (!knownLogs.stream()
-        .map(LogState::getLogId)
+        .map(CachedRoute::getLogId)
         .toList()
         .equals(routes.stream().map(LogRoute::logId).toList())) {
       invalidateTopic(topic);
     }
     layouts.put(topic, new TopicLayout(routes.size(), keyHash));
-    List<LogState> logs = topics.computeIfAbsent(topic, key -> createLogs(topic, routes));
-    for (LogState log : logs) {
+    List<CachedRoute> logs = topics.computeIfAbsent(topic, key -> createLogs(topic, routes));
+    for (CachedRoute log : logs) {
       log.recordResolution(routes.get(log.getLogIndex()), generation);
       logsById.put(log.getLogId(), log);
     }
     if (!knownLogs.isEmpty()) {
-      context.activities.requestSweep();
+      context.operations.requestSweep();
     }
     removeWaiters(topic).forEach(waiter -> waiter.complete(logs));
   }
@@ -157,22 +157,22 @@ final class RouteCache {
     removeWaiters(topic).forEach(waiter -> waiter.completeExceptionally(failure));
   }
 
-  private List<LogState> createLogs(String topic, List<LogRoute> routes) {
-    var logs = new ArrayList<LogState>();
+  private List<CachedRoute> createLogs(String topic, List<LogRoute> routes) {
+    var logs = new ArrayList<CachedRoute>();
     for (LogRoute route : routes) {
-      logs.add(new LogState(this, new LogName(topic, logs.size()), route, context));
+      logs.add(new CachedRoute(this, new LogName(topic, logs.size()), route, context));
     }
     return logs;
   }
 
   private void invalidateTopic(String topic) {
-    List<LogState> logs = topics.remove(topic);
+    List<CachedRoute> logs = topics.remove(topic);
     if (logs != null) {
-      for (LogState log : logs) {
+      for (CachedRoute log : logs) {
         log.invalidateLog();
         logsById.remove(log.getLogId(), log);
       }
-      context.activities.requestSweep();
+      context.operations.requestSweep();
     }
   }
 
@@ -181,8 +181,8 @@ final class RouteCache {
         .forEach(topic -> failTopic(topic, ClientCore.createClosedFailure()));
   }
 
-  private List<CompletableFuture<List<LogState>>> removeWaiters(String topic) {
-    List<CompletableFuture<List<LogState>>> removed = waiters.remove(topic);
+  private List<CompletableFuture<List<CachedRoute>>> removeWaiters(String topic) {
+    List<CompletableFuture<List<CachedRoute>>> removed = waiters.remove(topic);
     return removed == null ? List.of() : removed;
   }
 }

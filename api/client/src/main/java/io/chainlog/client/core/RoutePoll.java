@@ -5,13 +5,13 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Response;
 
 /** A long poll for one log's route at one node. It is sent as soon as the session is ready. */
-final class RoutePoll extends Activity implements ResponseHandler {
+final class RoutePoll extends PendingOperation implements ResponseHandler {
   private static final long REFUSAL_BASE_NANOS = 200_000_000;
   private static final long REFUSAL_MAX_NANOS = 60_000_000_000L;
 
   private final CoreContext context;
   private final RouteWatch watch;
-  private final NodeSession session;
+  private final EndpointSession session;
 
   /** 0 unless the node holds this poll. */
   private int correlationId;
@@ -20,13 +20,13 @@ final class RoutePoll extends Activity implements ResponseHandler {
   private long retryNanos;
   private boolean isRequested;
 
-  RoutePoll(CoreContext context, RouteWatch watch, NodeSession session) {
+  RoutePoll(CoreContext context, RouteWatch watch, EndpointSession session) {
     this.context = context;
     this.watch = watch;
     this.session = session;
   }
 
-  NodeSession getSession() {
+  EndpointSession getSession() {
     return session;
   }
 

@@ -37,7 +37,7 @@ final class RouteWatch {
 
   private final CoreContext context;
   private final SessionPool pool;
-  private final LogState log;
+  private final CachedRoute log;
   private final boolean isForReads;
   private final List<RoutePoll> polls = new ArrayList<>(2);
 
@@ -58,7 +58,7 @@ final class RouteWatch {
   private long outsideStartNanos;
   private int outsideIndex;
 
-  RouteWatch(SessionPool pool, LogState log, boolean isForReads) {
+  RouteWatch(SessionPool pool, CachedRoute log, boolean isForReads) {
     this.context = pool.getContext();
     this.pool = pool;
     this.log = log;
@@ -76,7 +76,7 @@ final class RouteWatch {
         Math.min(roundTrips.getTimeoutNanos() + roundTrips.getMinNanos(), maxNanos));
   }
 
-  LogState getLog() {
+  CachedRoute getLog() {
     return log;
   }
 
@@ -132,7 +132,7 @@ final class RouteWatch {
   }
 
   /** Returns the session of the first follower that holds a poll, or null. */
-  @Nullable NodeSession findWatchingFollower() {
+  @Nullable EndpointSession findWatchingFollower() {
     for (String address : log.getAddresses()) {
       RoutePoll poll = findPoll(address);
       if (poll != null && poll.isHeld() && !address.equals(log.getHeadAddress())) {
@@ -170,7 +170,7 @@ final class RouteWatch {
     }
   }
 
-  void handleConnectionLoss(NodeSession session) {
+  void handleConnectionLoss(EndpointSession session) {
     if (!isForReads && session.getAddress().equals(headAddress) && findWatchingFollower() != null) {
       session.deferReconnection();
     }
@@ -321,7 +321,7 @@ final class RouteWatch {
   private void removePoll(RoutePoll poll) {
     polls.remove(poll);
     poll.cancelPoll();
-    NodeSession session = poll.getSession();
+    EndpointSession session = poll.getSession();
     boolean isOutside = poll.equals(outsidePoll);
     if (!isActive
         || session.isConnecting()

@@ -12,10 +12,10 @@ final class SessionPool {
   private final CoreContext context;
   private final @Nullable String credential;
   private final long idleTimeoutNanos;
-  private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
+  private final Map<String, EndpointSession> sessions = new LinkedHashMap<>();
 
-  private final Map<LogState, RouteWatch> appendWatches = new LinkedHashMap<>();
-  private final Map<LogState, RouteWatch> readWatches = new LinkedHashMap<>();
+  private final Map<CachedRoute, RouteWatch> appendWatches = new LinkedHashMap<>();
+  private final Map<CachedRoute, RouteWatch> readWatches = new LinkedHashMap<>();
   private boolean isClosed;
 
   SessionPool(CoreContext context, @Nullable String credential, long idleTimeoutNanos) {
@@ -36,32 +36,32 @@ final class SessionPool {
     return idleTimeoutNanos;
   }
 
-  NodeSession getSession(String address) {
-    return sessions.computeIfAbsent(address, key -> new NodeSession(context, this, key));
+  EndpointSession getSession(String address) {
+    return sessions.computeIfAbsent(address, key -> new EndpointSession(context, this, key));
   }
 
   boolean isReady(String address) {
-    NodeSession session = sessions.get(address);
+    EndpointSession session = sessions.get(address);
     return session != null && session.isReady();
   }
 
   long countHandshakes() {
-    return sessions.values().stream().filter(NodeSession::isConnecting).count();
+    return sessions.values().stream().filter(EndpointSession::isConnecting).count();
   }
 
-  RouteWatch getAppendWatch(LogState log) {
+  RouteWatch getAppendWatch(CachedRoute log) {
     return appendWatches.computeIfAbsent(log, key -> new RouteWatch(this, log, false));
   }
 
   /** Prefers the watch of appends, so that a producer's queries need no further connection. */
-  RouteWatch getWatch(LogState log) {
+  RouteWatch getWatch(CachedRoute log) {
     RouteWatch watch = appendWatches.get(log);
     return watch != null
         ? watch
         : readWatches.computeIfAbsent(log, key -> new RouteWatch(this, log, true));
   }
 
-  boolean hasAppendWatch(LogState log) {
+  boolean hasAppendWatch(CachedRoute log) {
     return appendWatches.containsKey(log);
   }
 
@@ -69,7 +69,7 @@ final class SessionPool {
     List.copyOf(appendWatches.values()).forEach(watch -> watch.handleStopNotice(address));
   }
 
-  /** Every activity that uses a closed pool fails at its next step. */
+  /** Every operation that uses a closed pool fails at its next step. */
   boolean isClosed() {
     return isClosed || context.isClosed;
   }
@@ -77,12 +77,12 @@ final class SessionPool {
   void dropConnections() {
     var cause = new ChainlogException(ErrorCode.UNAVAILABLE, "the client closed its connections");
     List.copyOf(sessions.values()).forEach(session -> session.closeConnection(cause));
-    sessions.values().forEach(NodeSession::cancelBackoff);
+    sessions.values().forEach(EndpointSession::cancelBackoff);
   }
 
   void close() {
     isClosed = true;
     dropConnections();
-    context.activities.requestSweep();
+    context.operations.requestSweep();
   }
 }

@@ -37,7 +37,7 @@ public final class NettyConnector implements Connector {
   private final Map<InetSocketAddress, Integer> addressIndexes = new HashMap<>();
 
   private final EventLoop loop;
-  private final EventLoopScheduler scheduler;
+  private final NettyScheduler scheduler;
   private final List<NettyConnection> unflushedConnections = new ArrayList<>();
   private final Runnable flushTask = this::flushConnections;
 
@@ -49,7 +49,7 @@ public final class NettyConnector implements Connector {
     this.resolver = resolver;
     this.sslContext = sslContext;
     this.loop = loop;
-    scheduler = new EventLoopScheduler(loop);
+    scheduler = new NettyScheduler(loop);
   }
 
   @Override

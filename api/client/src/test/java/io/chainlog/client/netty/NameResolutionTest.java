@@ -31,7 +31,7 @@ class NameResolutionTest {
   private final ClientCore client =
       new ClientGroup(
               new CoreEnvironment(
-                  new EventLoopScheduler(loop),
+                  new NettyScheduler(loop),
                   new NettyConnector(
                       null,
                       loop,

@@ -15,6 +15,7 @@ import io.chainlog.client.core.CoreEnvironment;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.testkit.ManualScheduler;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class SimulatedNetwork implements Connector {
   /** The longest time that a request has waited for the uplink. */
   public long maxUplinkQueueNanos;
 
-  public final ManualScheduler scheduler = new ManualScheduler();
+  public final ManualScheduler scheduler = ManualScheduler.createNearOverflow();
   public final FakeCluster cluster = new FakeCluster(List.of(HEAD, MIDDLE, TAIL));
 
   /** Traffic of these addresses is lost without any error. */

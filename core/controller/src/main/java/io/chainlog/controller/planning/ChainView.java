@@ -19,7 +19,8 @@ import java.util.SortedMap;
  * @param version the table version at which the chain configuration last changed
  * @param recordedCommitOffset the highest commit offset that the controllers have recorded
  * @param epochAgeMs the time for which this leader has known the present epoch
- * @param massSilence whether many nodes fell silent together, so that silence proves nothing
+ * @param massSilence whether the polls of many nodes are overdue together, in which case a poll
+ *     timeout alone removes no member
  * @param headAgeMs the time since this leader saw the head change, or {@link Long#MAX_VALUE}
  * @param shortMs for how long the chain has had fewer than {@code chainLength} members, or 0
  * @param replicas every holder, by node id

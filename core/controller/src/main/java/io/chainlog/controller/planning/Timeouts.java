@@ -2,7 +2,7 @@ package io.chainlog.controller.planning;
 
 /** The controller's timeouts. They trade availability against churn; safety depends on none. */
 public final class Timeouts {
-  /** Silence towards the controller that confirms one member's suspicion: a poll is overdue. */
+  /** The time since the last poll that confirms one member's suspicion: a poll is overdue. */
   public static final long OVERDUE_POLL_MS = 150;
 
   /** The age after which a poll's suspicions no longer count. */
@@ -14,19 +14,22 @@ public final class Timeouts {
   /** How long a new head keeps its role unless it has failed outright. */
   public static final long NEW_HEAD_MS = 5000;
 
-  /** Silence after which a node is given no new role. */
+  /** The time since the last poll after which a node is given no new role. */
   public static final long LIVE_MS = 500;
 
-  /** Silence after which a node is assumed unable to learn a new epoch. */
+  /** The time since the last poll after which a node is assumed unable to learn a new epoch. */
   public static final long UNREACHABLE_MS = 1000;
 
-  /** Silence after which a head is replaced. It stops admitting appends after 3 s. */
+  /**
+   * The time since the last poll after which a head is replaced. It stops admitting appends after 3
+   * s.
+   */
   public static final long SILENT_HEAD_MS = 1500;
 
-  /** Silence after which a working middle or tail is replaced. */
+  /** The time since the last poll after which a working middle or tail is replaced. */
   public static final long SILENT_MEMBER_MS = 10_000;
 
-  /** How long silence alone decides nothing after many nodes fell silent together. */
+  /** How long a poll timeout alone removes no member after a correlated poll timeout. */
   public static final long MASS_SILENCE_MS = 5000;
 
   /** How long a head may report incomplete deduplication state before it is replaced. */

@@ -49,7 +49,7 @@ public final class NodeRegistry {
   /** Unregistered processes that may register now, by that id. */
   private final Map<String, NodeDescriptor> dueRegistrations = new LinkedHashMap<>();
 
-  /** The silence of a node that has not polled this leader counts from here. */
+  /** The poll timeout of a node that has not polled this leader counts from here. */
   private long observationStartMs;
 
   private boolean revoked;
@@ -280,7 +280,7 @@ public final class NodeRegistry {
     sessions.values().forEach(session -> session.setAuthorized(false));
   }
 
-  /** Discards the silence that was measured while the leader itself did not run. */
+  /** Excludes from the poll timeout the time during which the leader itself did not run. */
   public void discountPause(long pauseMs) {
     observationStartMs += pauseMs;
     sessions.values().forEach(session -> session.discountPause(pauseMs));

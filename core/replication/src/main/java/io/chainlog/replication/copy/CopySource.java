@@ -42,7 +42,9 @@ public final class CopySource {
   public void handleRangeQuery(
       NodeIdentity requester, PeerMessage.RangeQuery query, long epoch, @Nullable EpochRole role) {
     boolean confirmsCopy =
-        role != null && role.getStatus() == ReplicaReport.Status.ACTIVE && log.isComplete();
+        role != null
+            && role.getStatus() == ReplicaReport.Status.ACTIVE
+            && log.hasDeduplicationState();
     messenger.sendMessage(
         requester,
         new PeerMessage.RangeReport(

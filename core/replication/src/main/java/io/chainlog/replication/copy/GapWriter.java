@@ -43,7 +43,7 @@ final class GapWriter {
     if (lostRanges.isEmpty()) {
       return;
     }
-    if (!log.isComplete()) {
+    if (!log.hasDeduplicationState()) {
       lostRanges.forEach(range -> log.abandonRequestIds(range.fromOffset(), range.toOffset()));
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();

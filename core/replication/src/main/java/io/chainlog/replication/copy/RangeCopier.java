@@ -251,7 +251,7 @@ public final class RangeCopier {
   }
 
   private boolean openStream(long fromOffset, long toOffset) {
-    if (!pacer.acquireStream(streams.isEmpty(), services.memoryLimits().getCopyLaneCount())) {
+    if (!pacer.acquireStream(streams.isEmpty(), services.memoryLimits().getCopyStreamCount())) {
       return false;
     }
     var stream = new CopyStream(fromOffset, toOffset);

@@ -2,13 +2,13 @@ package io.chainlog.replication.dedup;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.StoredEntry;
-import io.chainlog.storage.index.RangeSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +151,7 @@ public final class RequestLocator {
         return;
       }
       committed |= partial.committed();
-      possibleRanges = RangeSet.intersectRanges(possibleRanges, partial.possibleRanges());
+      possibleRanges = OffsetRanges.intersectRanges(possibleRanges, partial.possibleRanges());
       if (committed && possibleRanges.isEmpty()) {
         finishLookup(new LookupResult.Expired());
       } else if (!committed

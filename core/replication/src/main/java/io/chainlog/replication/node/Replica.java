@@ -313,7 +313,7 @@ final class Replica {
         List.copyOf(
             missingRanges.subList(
                 0, Math.min(missingRanges.size(), ReplicaReport.MAX_RANGE_COUNT))),
-        log.isComplete(),
+        log.hasDeduplicationState(),
         log.hasHighestRequestIds(),
         log.hasDamagedSuffix(),
         log.hasTornSuffix(),
@@ -361,7 +361,7 @@ final class Replica {
         || reads.hasSubscriptions()
         || (appends != null && appends.hasWaitingAppends())
         || log.getCommitOffset() < log.getEndOffset()
-        || !log.isComplete()
+        || !log.hasDeduplicationState()
         || !log.getMissingRanges().isEmpty();
   }
 

@@ -58,7 +58,7 @@ final class ReadAhead {
   private final LogStore log;
   private final int readBytes;
   private final ArrayDeque<DiskRead> reads = new ArrayDeque<>();
-  private final CatchUpAllowance allowance;
+  private final CatchUpRateLimiter catchUpLimiter;
 
   /** The first read takes one batch, which shows the size of entries and the lag. */
   private long entriesPerRead = 1;
@@ -80,7 +80,7 @@ final class ReadAhead {
     this.flushRequester = flushRequester;
     this.log = log;
     this.readBytes = readBytes;
-    this.allowance = new CatchUpAllowance(log.getCommitOffset());
+    this.catchUpLimiter = new CatchUpRateLimiter(log.getCommitOffset());
   }
 
   boolean isIdle() {
@@ -134,11 +134,12 @@ final class ReadAhead {
     }
   }
 
-  /** Starts a read when the allowance or the pacer permits it, whichever is first. */
+  /** Starts a read when {@code catchUpLimiter} or the pacer permits it, whichever is first. */
   private void startNextRead() {
     DiskRead read = findUnstartedRead();
     if (read != null
-        && allowance.tryAcquireEntries(read.toOffset - read.fromOffset, log.getCommitOffset())) {
+        && catchUpLimiter.tryAcquireEntries(
+            read.toOffset - read.fromOffset, log.getCommitOffset())) {
       read.startRead(_ -> {});
     }
     if (!waitsForPacer && findUnstartedRead() != null) {
@@ -178,7 +179,7 @@ final class ReadAhead {
                 batches.getLast().getEndOffset() - batches.getFirst().getFirstOffset();
             entriesPerRead = Math.max(1, entryCount * readBytes / RecordBatch.countBytes(batches));
             maxReadCount = MAX_READ_COUNT;
-            allowance.recordLag(log.getLastTimestampMs() - batches.getLast().getTimestampMs());
+            catchUpLimiter.recordLag(log.getLastTimestampMs() - batches.getLast().getTimestampMs());
           }
           read.batches = batches;
           flushRequester.run();

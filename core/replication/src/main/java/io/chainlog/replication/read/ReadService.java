@@ -70,7 +70,7 @@ public final class ReadService {
       refusals.refuseTemporarily(connection, request.correlationId(), ErrorCode.OVERLOADED);
       return;
     }
-    var subscription = new Subscription(services, barrier, refusals, connection, request);
+    var subscription = new ReplicaSubscription(services, barrier, refusals, connection, request);
     subscriptions.addSubscription(subscription);
     // The first heartbeat refuses an offset past the end.
     subscription.requestHeartbeat();

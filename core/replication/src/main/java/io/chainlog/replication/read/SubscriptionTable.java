@@ -30,13 +30,14 @@ final class SubscriptionTable {
   private final LogStore log;
   private final Scheduler scheduler;
   private final WorkScheduler work;
-  private final Map<ClientConnection, Map<Integer, Subscription>> byConnection = new HashMap<>();
+  private final Map<ClientConnection, Map<Integer, ReplicaSubscription>> byConnection =
+      new HashMap<>();
 
   /** All subscriptions in the order of their next visit. A closed one leaves at its visit. */
-  private final SequencedSet<Subscription> visitOrder = new LinkedHashSet<>();
+  private final SequencedSet<ReplicaSubscription> visitOrder = new LinkedHashSet<>();
 
-  private final Set<Subscription> tailing = new LinkedHashSet<>();
-  private final SequencedSet<Subscription> active = new LinkedHashSet<>();
+  private final Set<ReplicaSubscription> tailing = new LinkedHashSet<>();
+  private final SequencedSet<ReplicaSubscription> active = new LinkedHashSet<>();
 
   /** The commit offset at the last push. No tailing subscription is behind it. */
   private long pushedOffset;
@@ -59,7 +60,7 @@ final class SubscriptionTable {
     return visitOrder.size();
   }
 
-  void addSubscription(Subscription subscription) {
+  void addSubscription(ReplicaSubscription subscription) {
     byConnection
         .computeIfAbsent(subscription.getConnection(), _ -> new LinkedHashMap<>(2))
         .put(subscription.getCorrelationId(), subscription);
@@ -69,7 +70,8 @@ final class SubscriptionTable {
   }
 
   void grantCredit(ClientConnection connection, int correlationId, int creditBytes) {
-    Subscription subscription = byConnection.getOrDefault(connection, Map.of()).get(correlationId);
+    ReplicaSubscription subscription =
+        byConnection.getOrDefault(connection, Map.of()).get(correlationId);
     if (subscription != null) {
       subscription.addCredit(creditBytes);
       if (!tailing.contains(subscription)) {
@@ -79,8 +81,9 @@ final class SubscriptionTable {
   }
 
   void removeSubscription(ClientConnection connection, int correlationId) {
-    Map<Integer, Subscription> subscriptions = byConnection.get(connection);
-    Subscription subscription = subscriptions == null ? null : subscriptions.remove(correlationId);
+    Map<Integer, ReplicaSubscription> subscriptions = byConnection.get(connection);
+    ReplicaSubscription subscription =
+        subscriptions == null ? null : subscriptions.remove(correlationId);
     if (subscriptions == null || subscription == null) {
       return;
     }
@@ -94,7 +97,7 @@ final class SubscriptionTable {
     work.addSubscriptions(-1);
   }
 
-  private void removeSubscription(Subscription subscription) {
+  private void removeSubscription(ReplicaSubscription subscription) {
     removeSubscription(subscription.getConnection(), subscription.getCorrelationId());
   }
 
@@ -104,7 +107,7 @@ final class SubscriptionTable {
   }
 
   void failSubscriptions(ErrorCode code) {
-    for (Subscription subscription : List.copyOf(visitOrder)) {
+    for (ReplicaSubscription subscription : List.copyOf(visitOrder)) {
       subscription.failSubscription(code);
       removeSubscription(subscription);
     }
@@ -118,7 +121,7 @@ final class SubscriptionTable {
     for (long count = Math.ceilDiv(getCount() * Ticks.TICK_NANOS, intervalNanos);
         count > 0;
         count--) {
-      Subscription subscription = visitOrder.getFirst();
+      ReplicaSubscription subscription = visitOrder.getFirst();
       visitOrder.addLast(subscription);
       if (subscription.isClosed()) {
         removeSubscription(subscription);
@@ -137,7 +140,7 @@ final class SubscriptionTable {
     }
     long neededOffset = Long.MAX_VALUE;
     for (int count = active.size(); count > 0; count--) {
-      Subscription subscription = active.getFirst();
+      ReplicaSubscription subscription = active.getFirst();
       subscription.pushBatches();
       neededOffset = Math.min(neededOffset, subscription.findNeededCacheOffset());
       if (subscription.isTailing()) {
@@ -185,8 +188,8 @@ final class SubscriptionTable {
       recordDelivery();
     }
     pushedOffset = log.getCommitOffset();
-    for (Iterator<Subscription> iterator = tailing.iterator(); iterator.hasNext(); ) {
-      Subscription subscription = iterator.next();
+    for (Iterator<ReplicaSubscription> iterator = tailing.iterator(); iterator.hasNext(); ) {
+      ReplicaSubscription subscription = iterator.next();
       subscription.pushBatches();
       if (!subscription.isTailing()) {
         iterator.remove();

@@ -9,7 +9,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.RepairOrders;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.destruction.DataDestroyer.Alignment;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
@@ -17,20 +16,20 @@ import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ManualScheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** The replica has five entries of epoch 1, three of them committed, and epoch 2 is current. */
-final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
+final class DataDestroyerTest implements NodeStore.Listener {
   private static final NodeIdentity SELF = new NodeIdentity("self", 1, 1);
   private static final NodeIdentity HEAD = new NodeIdentity("head", 2, 1);
   private static final NodeIdentity FORMER_MEMBER = new NodeIdentity("former", 3, 1);
 
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ManualScheduler scheduler = new ManualScheduler();
   private final NodeStore store;
   private final LogStore log;
   private final DataDestroyer destroyer;
@@ -41,8 +40,11 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
         SharedFileStore.openStore(
             SELF.nodeId(),
             new MemoryDirectory(),
-            (_, task, completion) -> tasks.addAll(List.of(task, completion)),
-            this,
+            (_, task, completion) -> {
+              scheduler.schedule(0, task);
+              scheduler.schedule(0, completion);
+            },
+            scheduler,
             StorageOptions.DEFAULT,
             new Random(1));
     store.setListener(this);
@@ -108,9 +110,7 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
 
   private void trimLog() {
     destroyer.trimLog(log);
-    while (!tasks.isEmpty()) {
-      tasks.remove().run();
-    }
+    scheduler.advanceMillis(0);
   }
 
   private LogStore createLog(int entryCount) {
@@ -138,23 +138,6 @@ final class DataDestroyerTest implements Scheduler, NodeStore.Listener {
         /* requiresLeaseWait= */ false,
         /* trimOffset= */ 2,
         RepairOrders.NONE);
-  }
-
-  @Override
-  public long getMonotonicNanos() {
-    return 0;
-  }
-
-  @Override
-  public long getWallClockMillis() {
-    return 0;
-  }
-
-  @Override
-  public void schedule(long delayNanos, Runnable task) {
-    if (delayNanos == 0) {
-      tasks.add(task);
-    }
   }
 
   @Override

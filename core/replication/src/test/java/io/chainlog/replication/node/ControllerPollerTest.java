@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
-import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.Ticks;
+import io.chainlog.testkit.ManualScheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,25 +15,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ControllerPollerTest {
-  private static final class TestEnvironment implements Scheduler, NodeEnvironment {
+  private static final class TestEnvironment implements NodeEnvironment {
     final List<String> polledAddresses = new ArrayList<>();
-    final List<Runnable> scheduledTasks = new ArrayList<>();
-    long nowNanos;
-
-    @Override
-    public long getMonotonicNanos() {
-      return nowNanos;
-    }
-
-    @Override
-    public long getWallClockMillis() {
-      return 0;
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      scheduledTasks.add(task);
-    }
 
     @Override
     public void sendToPeer(NodeDescriptor target, PeerMessage message) {}
@@ -52,9 +35,10 @@ class ControllerPollerTest {
     public void stopWithError(String reason) {}
   }
 
+  private final ManualScheduler scheduler = new ManualScheduler();
   private final TestEnvironment environment = new TestEnvironment();
   private final ControllerPoller poller =
-      new ControllerPoller(List.of("a", "b", "c"), environment, environment, _ -> null);
+      new ControllerPoller(List.of("a", "b", "c"), scheduler, environment, _ -> null);
 
   private boolean idle;
 
@@ -119,7 +103,7 @@ class ControllerPollerTest {
     runTicks(50, _ -> {});
 
     poller.handleElection("c");
-    environment.scheduledTasks.forEach(Runnable::run);
+    scheduler.runNextTimer();
 
     assertThat(environment.polledAddresses).containsExactly("c");
   }
@@ -158,9 +142,9 @@ class ControllerPollerTest {
   /** Returns the address of each poll that was sent. */
   private List<String> runTicks(long durationMs, Consumer<String> pollHandler) {
     var addresses = new ArrayList<String>();
-    long endNanos = environment.nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMs);
-    while (environment.nowNanos < endNanos) {
-      environment.nowNanos += Ticks.TICK_NANOS;
+    long endNanos = scheduler.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(durationMs);
+    while (scheduler.getMonotonicNanos() < endNanos) {
+      scheduler.skipTime(TimeUnit.NANOSECONDS.toMillis(Ticks.TICK_NANOS));
       poller.handleTick(idle);
       environment.polledAddresses.forEach(pollHandler);
       addresses.addAll(environment.polledAddresses);

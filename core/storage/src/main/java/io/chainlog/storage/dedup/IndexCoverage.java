@@ -1,6 +1,7 @@
 package io.chainlog.storage.dedup;
 
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.storage.index.RangeSet;
 import java.util.List;
 
@@ -33,7 +34,7 @@ public final class IndexCoverage {
 
   /** Returns the parts of {@code ranges} that the runs cover without the ids in memory. */
   public List<OffsetRange> selectWrittenRanges(List<OffsetRange> ranges) {
-    return RangeSet.subtractRanges(ranges, unwrittenOffsets.listRanges());
+    return OffsetRanges.subtractRanges(ranges, unwrittenOffsets.listRanges());
   }
 
   /** Records ids that were added to memory. */

@@ -4,6 +4,7 @@ import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.storage.dedup.ClientPageCodec;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.dedup.IndexCoverage;
@@ -39,7 +40,8 @@ final class ClientExporter {
     IndexCoverage coverage = log.state.clients.getCoverage(request.exact());
     RangeSet unavailable = RangeSet.copyRanges(coverage.listUncoveredRanges());
     unavailable.addRange(log.getCommitOffset(), Long.MAX_VALUE);
-    List<OffsetRange> ranges = RangeSet.subtractRanges(request.ranges(), unavailable.listRanges());
+    List<OffsetRange> ranges =
+        OffsetRanges.subtractRanges(request.ranges(), unavailable.listRanges());
     if (waitingExports.size() == MAX_WAITING_EXPORT_COUNT
         || ranges.equals(coverage.selectWrittenRanges(ranges))) {
       readPage(log, request, callback);

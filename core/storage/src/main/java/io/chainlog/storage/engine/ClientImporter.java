@@ -3,6 +3,7 @@ package io.chainlog.storage.engine;
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.storage.RequestIndex.ClientImport;
 import io.chainlog.storage.dedup.ClientPageCodec;
 import io.chainlog.storage.dedup.ClientRun;
@@ -11,7 +12,6 @@ import io.chainlog.storage.dedup.ClientRunWriter;
 import io.chainlog.storage.dedup.LogClients;
 import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.StoreFile;
-import io.chainlog.storage.index.RangeSet;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +68,7 @@ final class ClientImporter {
   void abandonIds(OffsetRange range) {
     List<OffsetRange> ranges =
         state.selectRangesWithoutEntries(
-            RangeSet.intersectRanges(clients.exactIds.listUncoveredRanges(), List.of(range)));
+            OffsetRanges.intersectRanges(clients.exactIds.listUncoveredRanges(), List.of(range)));
     if (abandoning || ranges.isEmpty()) {
       return;
     }
@@ -92,7 +92,7 @@ final class ClientImporter {
               "logId={}: gave up the request ids of ranges={}; retries of ranges={} are not detected",
               state.logId,
               ranges,
-              RangeSet.intersectRanges(ranges, rangesWithoutHighestIds));
+              OffsetRanges.intersectRanges(ranges, rangesWithoutHighestIds));
           addRun(writer.getRun());
           coverRanges(/* exact= */ false, ranges);
           coverRanges(/* exact= */ true, ranges);
@@ -108,7 +108,8 @@ final class ClientImporter {
       return rangesWithoutHighestIds;
     }
     List<OffsetRange> ranges =
-        RangeSet.subtractRanges(clients.exactIds.listUncoveredRanges(), rangesWithoutHighestIds);
+        OffsetRanges.subtractRanges(
+            clients.exactIds.listUncoveredRanges(), rangesWithoutHighestIds);
     // The rebuild reads the ids of held entries, and lookups use their hints meanwhile.
     return state.selectRangesWithoutEntries(ranges).isEmpty() ? List.of() : ranges;
   }
@@ -150,14 +151,14 @@ final class ClientImporter {
       return nextRequest != null
           && (nextRequest.resumeKey().length == 0
               ? nextRequest.ranges().equals(neededRanges)
-              : !RangeSet.intersectRanges(nextRequest.ranges(), neededRanges).isEmpty());
+              : !OffsetRanges.intersectRanges(nextRequest.ranges(), neededRanges).isEmpty());
     }
 
     @Override
     public void importPage(ClientPage page, Consumer<Boolean> callback) {
       boolean exact = firstRequest.exact();
       List<OffsetRange> ranges =
-          RangeSet.intersectRanges(Objects.requireNonNull(nextRequest).ranges(), page.ranges());
+          OffsetRanges.intersectRanges(Objects.requireNonNull(nextRequest).ranges(), page.ranges());
       boolean mustWait =
           exact && (space.isDiskFull() || storeState.clients.getRuns().size() > MAX_RUN_COUNT);
       if (mustWait || ranges.isEmpty() || !log.containsPosition(page.endPosition())) {

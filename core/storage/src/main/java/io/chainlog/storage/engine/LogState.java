@@ -3,6 +3,7 @@ package io.chainlog.storage.engine;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
@@ -158,9 +159,9 @@ final class LogState {
 
   /** Returns the parts of committed {@code ranges} whose entries this replica cannot read. */
   List<OffsetRange> selectRangesWithoutEntries(List<OffsetRange> ranges) {
-    var unreadableRanges = new ArrayList<>(listRemovedRanges());
-    unreadableRanges.addAll(listMissingRanges());
-    return RangeSet.intersectRanges(ranges, unreadableRanges);
+    List<OffsetRange> unreadableRanges =
+        OffsetRanges.mergeRanges(listRemovedRanges(), listMissingRanges());
+    return OffsetRanges.intersectRanges(ranges, unreadableRanges);
   }
 
   /** Returns the first part of committed {@code ranges} whose entries this replica holds. */
@@ -168,7 +169,7 @@ final class LogState {
     List<OffsetRange> heldRanges =
         ranges.isEmpty()
             ? ranges
-            : RangeSet.subtractRanges(ranges, selectRangesWithoutEntries(ranges));
+            : OffsetRanges.subtractRanges(ranges, selectRangesWithoutEntries(ranges));
     return heldRanges.isEmpty() ? null : heldRanges.getFirst();
   }
 
@@ -186,7 +187,8 @@ final class LogState {
     return uncoveredOffsets.isEmpty()
         && clients.highestIds.isComplete()
         && (clients.exactIds.isComplete()
-            || RangeSet.intersectRanges(clients.exactIds.listUncoveredRanges(), listRemovedRanges())
+            || OffsetRanges.intersectRanges(
+                    clients.exactIds.listUncoveredRanges(), listRemovedRanges())
                 .isEmpty());
   }
 

@@ -1,6 +1,7 @@
 package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.storage.LookupResult;
@@ -163,7 +164,7 @@ final class RequestFinder {
       List<OffsetRange> removedRanges = log.state.listRemovedRanges();
       if (query.isCommitted()) {
         List<OffsetRange> ranges =
-            RangeSet.subtractRanges(unsearchedOffsets.listRanges(), removedRanges);
+            OffsetRanges.subtractRanges(unsearchedOffsets.listRanges(), removedRanges);
         return ranges.isEmpty()
             ? new LookupResult.Expired()
             : new LookupResult.Undetermined(/* committed= */ true, ranges);
@@ -172,7 +173,7 @@ final class RequestFinder {
           range -> unsearchedOffsets.addRange(range.fromOffset(), range.toOffset()));
       RangeSet possibleOffsets =
           RangeSet.copyRanges(
-              RangeSet.intersectRanges(
+              OffsetRanges.intersectRanges(
                   unsearchedOffsets.listRanges(), query.listUndecidedRanges()));
       if (possibleOffsets.isEmpty()) {
         return new LookupResult.Absent();

@@ -244,7 +244,7 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
-  public boolean isComplete() {
+  public boolean hasDeduplicationState() {
     return state.decidesAllRequests() && services.checkpoints().isDurable(fillCheckpointSequence);
   }
 

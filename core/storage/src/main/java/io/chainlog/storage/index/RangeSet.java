@@ -16,19 +16,6 @@ public final class RangeSet {
     return offsets;
   }
 
-  /** Returns the offsets of {@code ranges} that are not in {@code removed}, in ascending order. */
-  public static List<OffsetRange> subtractRanges(
-      List<OffsetRange> ranges, List<OffsetRange> removed) {
-    RangeSet offsets = copyRanges(ranges);
-    removed.forEach(range -> offsets.removeRange(range.fromOffset(), range.toOffset()));
-    return offsets.listRanges();
-  }
-
-  /** Returns the offsets that are in both lists, in ascending order. */
-  public static List<OffsetRange> intersectRanges(List<OffsetRange> left, List<OffsetRange> right) {
-    return subtractRanges(left, subtractRanges(left, right));
-  }
-
   public boolean isEmpty() {
     return endsByStart.isEmpty();
   }

@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Measures the store alone, under {@link AppendLoad}, with a percentage of the 8,000 data files of
- * a 2 TB log. It works in a new subdirectory of {@code directory}, which it deletes.
+ * Measures the store alone, under {@link BenchmarkLoad}, with a percentage of the 8,000 data files
+ * of a 2 TB log. It works in a new subdirectory of {@code directory}, which it deletes.
  *
  * <pre>directory percentage segmentsPerFile entriesPerSegment phaseSeconds</pre>
  */
@@ -86,7 +86,7 @@ final class ProductionSizeBenchmark {
     for (long delayNanos = 0; delayNanos < phaseNanos; delayNanos += TimeUnit.SECONDS.toNanos(1)) {
       node.schedule(delayNanos, action);
     }
-    return AppendLoad.runLoad(node, target, () -> System.nanoTime() - startNanos > phaseNanos);
+    return BenchmarkLoad.runLoad(node, target, () -> System.nanoTime() - startNanos > phaseNanos);
   }
 
   /** Stores the last gigabyte of a copy, without pacing, until it is durable. */
@@ -98,7 +98,7 @@ final class ProductionSizeBenchmark {
     for (long offset = fromOffset; offset < fromOffset + COPY_ENTRIES; offset += streamEntries) {
       fillRange(offset, offset + streamEntries);
     }
-    LatencySamples latencies = AppendLoad.runLoad(node, log, log::isComplete);
+    LatencySamples latencies = BenchmarkLoad.runLoad(node, log, log::hasDeduplicationState);
     printLatencies(
         "copy at %.0f MB/s".formatted(1e12 / (double) (System.nanoTime() - startNanos)), latencies);
   }

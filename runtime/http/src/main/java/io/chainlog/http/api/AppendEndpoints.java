@@ -6,8 +6,8 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
-import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.HttpExchange;
 import io.chainlog.http.server.Json;
 import io.chainlog.http.server.Parameters;
 import io.chainlog.http.server.Route;
@@ -49,7 +49,7 @@ public final class AppendEndpoints {
             this::appendBatch));
   }
 
-  private void appendEntry(Exchange exchange) {
+  private void appendEntry(HttpExchange exchange) {
     ChainlogClient client = authorizeClient(exchange);
     Destination destination = findDestination(exchange.getParameters());
     if (destination == null) {
@@ -70,7 +70,7 @@ public final class AppendEndpoints {
                 toHttpStatus(result), json -> writeResult(json, client.getClientId(), result)));
   }
 
-  private void appendBatch(Exchange exchange) {
+  private void appendBatch(HttpExchange exchange) {
     ChainlogClient client = authorizeClient(exchange);
     Parameters parameters = exchange.getParameters();
     List<NewEntry> entries =
@@ -108,7 +108,8 @@ public final class AppendEndpoints {
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
 
-  private static void sendResults(Exchange exchange, String clientId, List<AppendResult> results) {
+  private static void sendResults(
+      HttpExchange exchange, String clientId, List<AppendResult> results) {
     ByteBuf content = exchange.allocateBuffer();
     for (AppendResult result : results) {
       Json.writeLine(content, json -> writeResult(json, clientId, result));
@@ -122,7 +123,8 @@ public final class AppendEndpoints {
                     .thenComparing(AppendEndpoints::toHttpStatus))
             .map(AppendEndpoints::toHttpStatus)
             .orElse(HttpResponseStatus.OK);
-    exchange.sendResponse(Exchange.createResponse(status, Exchange.JSON_LINES_TYPE, content));
+    exchange.sendResponse(
+        HttpExchange.createResponse(status, HttpExchange.JSON_LINES_TYPE, content));
   }
 
   private static boolean hasOwnFailure(AppendResult result) {
@@ -130,7 +132,7 @@ public final class AppendEndpoints {
         || result.errorCode() != ErrorCode.PREDECESSOR_MISSING;
   }
 
-  private ChainlogClient authorizeClient(Exchange exchange) {
+  private ChainlogClient authorizeClient(HttpExchange exchange) {
     String topic = exchange.getParameters().getText("topic");
     String clientId = exchange.getParameters().getText("client_id");
     Permissions permissions = exchange.getPermissions();

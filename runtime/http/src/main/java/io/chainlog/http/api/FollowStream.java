@@ -8,8 +8,8 @@ import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
-import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.HttpExchange;
 import io.chainlog.http.server.Json;
 import io.chainlog.protocol.ErrorCode;
 import io.netty.buffer.ByteBuf;
@@ -36,7 +36,7 @@ final class FollowStream implements SubscriptionListener {
   /** Its lines share a generator, which costs more to create than a short line does to write. */
   private record Chunk(ByteBuf buffer, JsonGenerator generator) {}
 
-  private final Exchange exchange;
+  private final HttpExchange exchange;
   private final ChainlogClient client;
   private final LogName log;
   private final PayloadEncoding encoding;
@@ -46,12 +46,13 @@ final class FollowStream implements SubscriptionListener {
   private boolean flushScheduled;
 
   /** Sends the head of the response. */
-  FollowStream(Exchange exchange, ChainlogClient client, LogName log, PayloadEncoding encoding) {
+  FollowStream(
+      HttpExchange exchange, ChainlogClient client, LogName log, PayloadEncoding encoding) {
     this.exchange = exchange;
     this.client = client;
     this.log = log;
     this.encoding = encoding;
-    channel = exchange.beginStream(Exchange.JSON_LINES_TYPE);
+    channel = exchange.beginStream(HttpExchange.JSON_LINES_TYPE);
   }
 
   void startStream(ReadPosition from) {

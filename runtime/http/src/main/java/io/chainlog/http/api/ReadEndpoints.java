@@ -6,8 +6,8 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.ReadResult;
-import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.HttpExchange;
 import io.chainlog.http.server.Parameters;
 import io.chainlog.http.server.Route;
 import io.chainlog.protocol.ErrorCode;
@@ -49,7 +49,7 @@ public final class ReadEndpoints {
     }
   }
 
-  private void readEntries(Exchange exchange) {
+  private void readEntries(HttpExchange exchange) {
     LogName log = authorizeLog(exchange);
     Parameters parameters = exchange.getParameters();
     PayloadEncoding encoding = PayloadEncoding.getEncoding(parameters);
@@ -68,7 +68,7 @@ public final class ReadEndpoints {
                         HttpResponseStatus.OK, json -> writePage(json, from, result, encoding))));
   }
 
-  private void readPayload(Exchange exchange) {
+  private void readPayload(HttpExchange exchange) {
     LogName log = authorizeLog(exchange);
     long offset = exchange.getParameters().getNumber("offset", 0, Long.MAX_VALUE);
     exchange.respondWhenDone(
@@ -81,14 +81,14 @@ public final class ReadEndpoints {
           }
           byte[] payload = result.entries().getFirst().getPayload();
           exchange.sendResponse(
-              Exchange.createResponse(
+              HttpExchange.createResponse(
                   HttpResponseStatus.OK,
                   "application/octet-stream",
                   Unpooled.wrappedBuffer(payload)));
         });
   }
 
-  private void getLatestOffset(Exchange exchange) {
+  private void getLatestOffset(HttpExchange exchange) {
     LogName log = authorizeLog(exchange);
     exchange.respondWhenDone(
         gateway.getClient().getOffsetRange(log),
@@ -102,7 +102,7 @@ public final class ReadEndpoints {
   }
 
   /** Checks the start offset first, while an error can still be an HTTP status. */
-  private void followLog(Exchange exchange) {
+  private void followLog(HttpExchange exchange) {
     LogName log = authorizeLog(exchange);
     PayloadEncoding encoding = PayloadEncoding.getEncoding(exchange.getParameters());
     ChainlogClient client = gateway.getClient();
@@ -112,8 +112,8 @@ public final class ReadEndpoints {
         from -> {
           if (exchange.isHeadRequest()) {
             exchange.sendResponse(
-                Exchange.createResponse(
-                    HttpResponseStatus.OK, Exchange.JSON_LINES_TYPE, Unpooled.EMPTY_BUFFER));
+                HttpExchange.createResponse(
+                    HttpResponseStatus.OK, HttpExchange.JSON_LINES_TYPE, Unpooled.EMPTY_BUFFER));
           } else {
             new FollowStream(exchange, client, log, encoding).startStream(from);
           }
@@ -192,14 +192,15 @@ public final class ReadEndpoints {
     }
   }
 
-  private static LogName authorizeLog(Exchange exchange) {
+  private static LogName authorizeLog(HttpExchange exchange) {
     String topic = exchange.getParameters().getText("topic");
     checkReadPermission(exchange.getPermissions(), topic);
     return new LogName(
         topic, (int) exchange.getParameters().getNumber("log", 0, Integer.MAX_VALUE));
   }
 
-  private static Route createRoute(String path, Consumer<Exchange> handler, String... parameters) {
+  private static Route createRoute(
+      String path, Consumer<HttpExchange> handler, String... parameters) {
     return new Route(
         HttpMethod.GET,
         "/v1/topics/{topic}/logs/{log}/" + path,

@@ -1,6 +1,6 @@
 package io.chainlog.http.monitoring;
 
-import io.chainlog.transport.EventCounts;
+import io.chainlog.transport.metrics.EventCounts;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;

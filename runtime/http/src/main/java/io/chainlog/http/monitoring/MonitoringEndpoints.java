@@ -1,10 +1,10 @@
 package io.chainlog.http.monitoring;
 
-import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.HttpExchange;
 import io.chainlog.http.server.Route;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.transport.EventCounts;
+import io.chainlog.transport.metrics.EventCounts;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.Unpooled;
@@ -51,12 +51,12 @@ public final class MonitoringEndpoints {
         createRoute("/metrics", Route.Access.AUTHENTICATED, this::sendMetrics));
   }
 
-  static Route createRoute(String path, Route.Access access, Consumer<Exchange> handler) {
+  static Route createRoute(String path, Route.Access access, Consumer<HttpExchange> handler) {
     return new Route(HttpMethod.GET, path, List.of(), access, handler);
   }
 
   /** Metrics and status name every topic and node. */
-  static void checkMonitoringPermission(Exchange exchange) {
+  static void checkMonitoringPermission(HttpExchange exchange) {
     Permissions permissions = exchange.getPermissions();
     if (!permissions.allowsActionOnAllTopics(Permissions.Action.READ)
         && !permissions.allowsActionOnAllTopics(Permissions.Action.ADMIN)) {
@@ -65,7 +65,7 @@ public final class MonitoringEndpoints {
     }
   }
 
-  private void checkHealth(Exchange exchange) {
+  private void checkHealth(HttpExchange exchange) {
     exchange.respondWhenDone(
         limitWait(probe.findWaitReason()),
         _ ->
@@ -73,7 +73,7 @@ public final class MonitoringEndpoints {
                 HttpResponseStatus.OK, json -> json.writeBooleanProperty("healthy", true)));
   }
 
-  private void checkReadiness(Exchange exchange) {
+  private void checkReadiness(HttpExchange exchange) {
     exchange.respondWhenDone(
         limitWait(probe.findWaitReason()).thenApply(this::selectWaitReason),
         reason ->
@@ -91,13 +91,13 @@ public final class MonitoringEndpoints {
     return securityReason.isEmpty() ? processReason : securityReason;
   }
 
-  private void sendMetrics(Exchange exchange) {
+  private void sendMetrics(HttpExchange exchange) {
     checkMonitoringPermission(exchange);
     exchange.respondWhenDone(
         limitWait(probe.collectMetrics()),
         metrics ->
             exchange.sendResponse(
-                Exchange.createResponse(
+                HttpExchange.createResponse(
                     HttpResponseStatus.OK,
                     PrometheusTextFormatWriter.CONTENT_TYPE,
                     Unpooled.wrappedBuffer(formatMetrics(metrics)))));

@@ -3,8 +3,8 @@ package io.chainlog.http.monitoring;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.http.server.Exchange;
 import io.chainlog.http.server.HttpError;
+import io.chainlog.http.server.HttpExchange;
 import io.chainlog.http.server.Route;
 import io.chainlog.protocol.ErrorCode;
 import io.netty.buffer.Unpooled;
@@ -50,7 +50,7 @@ public final class StatusEndpoints {
             "/v1/status", Route.Access.AUTHENTICATED, this::sendStatus));
   }
 
-  private void sendStatus(Exchange exchange) {
+  private void sendStatus(HttpExchange exchange) {
     MonitoringEndpoints.checkMonitoringPermission(exchange);
     long nowNanos = System.nanoTime();
     if (cachedStatus == null
@@ -65,8 +65,8 @@ public final class StatusEndpoints {
         cachedStatus,
         json ->
             exchange.sendResponse(
-                Exchange.createResponse(
-                    HttpResponseStatus.OK, Exchange.JSON_TYPE, Unpooled.wrappedBuffer(json))));
+                HttpExchange.createResponse(
+                    HttpResponseStatus.OK, HttpExchange.JSON_TYPE, Unpooled.wrappedBuffer(json))));
   }
 
   private static byte[] extractStatus(String responseJson) {
@@ -85,7 +85,7 @@ public final class StatusEndpoints {
         Route.Access.PUBLIC,
         exchange -> {
           FullHttpResponse response =
-              Exchange.createResponse(
+              HttpExchange.createResponse(
                   HttpResponseStatus.OK,
                   mediaType + "; charset=utf-8",
                   Unpooled.wrappedBuffer(readResource(resourceName)));

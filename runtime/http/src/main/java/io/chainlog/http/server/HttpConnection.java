@@ -168,7 +168,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
               Json.writeErrorFields(json, error.getCode(), String.valueOf(error.getMessage()));
             });
     FullHttpResponse response =
-        Exchange.createResponse(error.getStatus(), Exchange.JSON_TYPE, content);
+        HttpExchange.createResponse(error.getStatus(), HttpExchange.JSON_TYPE, content);
     if (!error.getAllowedMethods().isEmpty()) {
       response.headers().set(HttpHeaderNames.ALLOW, error.getAllowedMethods());
     }
@@ -259,7 +259,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void dispatchRequest() {
     Router.Match matched = Objects.requireNonNull(match);
     var exchange =
-        new Exchange(this, matched, body == null ? new byte[0] : ByteBufUtil.getBytes(body));
+        new HttpExchange(this, matched, body == null ? new byte[0] : ByteBufUtil.getBytes(body));
     releaseInput();
     try {
       matched.route().handler().accept(exchange);

@@ -15,7 +15,7 @@ public record Route(
     String pathPattern,
     List<String> queryParameters,
     Access access,
-    Consumer<Exchange> handler) {
+    Consumer<HttpExchange> handler) {
 
   /** Who may call a route when security is on. */
   public enum Access {

@@ -3,7 +3,7 @@ package io.chainlog.kafka.admin;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ClusterView;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class MetadataApi {
   private MetadataApi() {}
 
   public static CompletableFuture<MetadataResponseData> describeCluster(
-      Exchange exchange, MetadataRequestData request) {
+      KafkaExchange exchange, MetadataRequestData request) {
     ClusterView view = exchange.getView();
     Broker localBroker = view.findLocalBroker();
     if (!view.isCurrent() || localBroker == null) {

@@ -2,7 +2,7 @@ package io.chainlog.kafka.admin;
 
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterView;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class TopicApis {
 
   /** Topics change one at a time, because a node relays only a few admin requests at once. */
   public CompletableFuture<CreateTopicsResponseData> createTopics(
-      Exchange exchange, CreateTopicsRequestData request) {
+      KafkaExchange exchange, CreateTopicsRequestData request) {
     var response = new CreateTopicsResponseData();
     CompletableFuture<?> previous = CompletableFuture.completedFuture(true);
     for (CreatableTopic topic : request.topics()) {
@@ -60,7 +60,7 @@ public final class TopicApis {
   }
 
   public CompletableFuture<DeleteTopicsResponseData> deleteTopics(
-      Exchange exchange, DeleteTopicsRequestData request) {
+      KafkaExchange exchange, DeleteTopicsRequestData request) {
     var response = new DeleteTopicsResponseData();
     CompletableFuture<?> previous = CompletableFuture.completedFuture(true);
     for (String name : request.topicNames()) {
@@ -83,7 +83,7 @@ public final class TopicApis {
   }
 
   public static CompletableFuture<DescribeConfigsResponseData> describeConfigs(
-      Exchange exchange, DescribeConfigsRequestData request) {
+      KafkaExchange exchange, DescribeConfigsRequestData request) {
     return CompletableFuture.completedFuture(
         new DescribeConfigsResponseData()
             .setResults(
@@ -94,7 +94,7 @@ public final class TopicApis {
   }
 
   private CompletableFuture<ClusterView> createTopic(
-      Exchange exchange, CreatableTopic topic, boolean validatesOnly) {
+      KafkaExchange exchange, CreatableTopic topic, boolean validatesOnly) {
     exchange.getPrincipal().checkAction(Permissions.Action.ADMIN, topic.name());
     if (exchange.getView().findTopic(topic.name()) != null) {
       throw Errors.TOPIC_ALREADY_EXISTS.exception();
@@ -135,7 +135,7 @@ public final class TopicApis {
 
   /** A broker has no configuration in Kafka's terms, so its list is empty. */
   private static DescribeConfigsResult describeResource(
-      Exchange exchange, DescribeConfigsResource resource) {
+      KafkaExchange exchange, DescribeConfigsResource resource) {
     var result =
         new DescribeConfigsResult()
             .setResourceType(resource.resourceType())

@@ -5,7 +5,7 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.Subscription;
 import io.chainlog.kafka.cluster.ClusterAccess;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Results;
 import java.util.ArrayList;
@@ -36,14 +36,14 @@ public final class Fetch {
 
   private final ClusterAccess cluster;
   private final MemoryGate memory;
-  private final Exchange exchange;
+  private final KafkaExchange exchange;
   private final int minBytes;
   private final int maxBytes;
   private final long deadlineNanos;
   private final List<PartitionFetch> partitions = new ArrayList<>();
 
   public Fetch(
-      ClusterAccess cluster, MemoryGate memory, Exchange exchange, FetchRequestData request) {
+      ClusterAccess cluster, MemoryGate memory, KafkaExchange exchange, FetchRequestData request) {
     this.cluster = cluster;
     this.memory = memory;
     this.exchange = exchange;

@@ -5,7 +5,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.kafka.cluster.ClusterAccess;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
@@ -30,13 +30,13 @@ public final class ListOffsetsApi {
   }
 
   public CompletableFuture<ListOffsetsResponseData> listOffsets(
-      Exchange exchange, ListOffsetsRequestData request) {
+      KafkaExchange exchange, ListOffsetsRequestData request) {
     return Results.mapAll(request.topics(), topic -> listTopicOffsets(exchange, topic))
         .thenApply(topics -> new ListOffsetsResponseData().setTopics(topics));
   }
 
   private CompletableFuture<ListOffsetsTopicResponse> listTopicOffsets(
-      Exchange exchange, ListOffsetsTopic topic) {
+      KafkaExchange exchange, ListOffsetsTopic topic) {
     return Results.mapAll(
             topic.partitions(), partition -> listPartitionOffset(exchange, topic.name(), partition))
         .thenApply(
@@ -45,7 +45,7 @@ public final class ListOffsetsApi {
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> listPartitionOffset(
-      Exchange exchange, String topic, ListOffsetsPartition partition) {
+      KafkaExchange exchange, String topic, ListOffsetsPartition partition) {
     var log = new LogName(topic, partition.partitionIndex());
     return Results.callAsync(() -> findOffset(exchange, log, partition.timestamp()))
         .exceptionally(
@@ -57,7 +57,7 @@ public final class ListOffsetsApi {
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> findOffset(
-      Exchange exchange, LogName log, long timestampMs) {
+      KafkaExchange exchange, LogName log, long timestampMs) {
     exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
     exchange.getView().checkLeadership(log);
     exchange.checkFirstMention(log);

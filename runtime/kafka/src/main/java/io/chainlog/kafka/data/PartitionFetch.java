@@ -8,7 +8,7 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
@@ -58,7 +58,7 @@ final class PartitionFetch {
   }
 
   /** Starts a new response with the log's range, which passes the read barrier. */
-  CompletableFuture<Void> queryRange(Exchange exchange) {
+  CompletableFuture<Void> queryRange(KafkaExchange exchange) {
     response =
         new PartitionData()
             .setPartitionIndex(log.index())

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Principal;
 import io.chainlog.kafka.server.Results;
@@ -71,7 +71,7 @@ public final class ProduceApi {
   }
 
   public CompletableFuture<ProduceResponseData> produceRecords(
-      Exchange exchange, ProduceRequestData request) {
+      KafkaExchange exchange, ProduceRequestData request) {
     requestBytes = 0;
     var topics =
         Results.mapAll(
@@ -86,7 +86,7 @@ public final class ProduceApi {
   }
 
   private CompletableFuture<TopicProduceResponse> produceToTopic(
-      Exchange exchange, TopicProduceData topic, short acks) {
+      KafkaExchange exchange, TopicProduceData topic, short acks) {
     return Results.mapAll(
             topic.partitionData(),
             partition -> produceToPartition(exchange, topic.name(), partition, acks))
@@ -96,7 +96,7 @@ public final class ProduceApi {
   }
 
   private CompletableFuture<PartitionProduceResponse> produceToPartition(
-      Exchange exchange, String topic, PartitionProduceData partition, short acks) {
+      KafkaExchange exchange, String topic, PartitionProduceData partition, short acks) {
     var response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
     if (acks < -1 || acks > 1) {
       return CompletableFuture.completedFuture(
@@ -121,7 +121,7 @@ public final class ProduceApi {
   }
 
   private CompletableFuture<Long> appendBatch(
-      Exchange exchange, LogName log, MemoryRecords records) {
+      KafkaExchange exchange, LogName log, MemoryRecords records) {
     Principal principal = exchange.getPrincipal();
     principal.checkAction(Permissions.Action.APPEND, log.topic());
     if (!principal.getPermissions().coversClientId(principal.userName())) {

@@ -10,7 +10,7 @@ import io.chainlog.kafka.admin.TopicAdmin;
 import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
@@ -88,7 +88,7 @@ public final class GroupCoordinator {
   }
 
   public CompletableFuture<FindCoordinatorResponseData> findCoordinator(
-      Exchange exchange, FindCoordinatorRequestData request) {
+      KafkaExchange exchange, FindCoordinatorRequestData request) {
     return Results.callAsync(
             () -> {
               if (request.keyType() != GROUP_KEY_TYPE) {
@@ -120,7 +120,7 @@ public final class GroupCoordinator {
 
   /** Also lists native readers, whose checkpoints lag tools can then show. */
   public CompletableFuture<ListGroupsResponseData> listGroups(
-      Exchange exchange, ListGroupsRequestData request) {
+      KafkaExchange exchange, ListGroupsRequestData request) {
     ClusterView view = exchange.getView();
     TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
     if (topic == null
@@ -148,7 +148,9 @@ public final class GroupCoordinator {
 
   /** Runs {@code operation} on the loop, once the group is loaded. */
   <T> CompletableFuture<T> callGroup(
-      Exchange exchange, String groupId, Function<LoadedGroup, CompletableFuture<T>> operation) {
+      KafkaExchange exchange,
+      String groupId,
+      Function<LoadedGroup, CompletableFuture<T>> operation) {
     return Results.callAsync(
         () -> {
           checkAccess(exchange, groupId);
@@ -174,7 +176,7 @@ public final class GroupCoordinator {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  private static void checkAccess(Exchange exchange, String groupId) {
+  private static void checkAccess(KafkaExchange exchange, String groupId) {
     if (groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH) {
       throw Errors.INVALID_GROUP_ID.exception();
     }
@@ -184,7 +186,7 @@ public final class GroupCoordinator {
   }
 
   /** A credential that may save the group's checkpoints natively needs no further grant. */
-  private static boolean isAllowed(Exchange exchange, String groupId) {
+  private static boolean isAllowed(KafkaExchange exchange, String groupId) {
     Permissions permissions = exchange.getPrincipal().getPermissions();
     return permissions.coversGroup(groupId)
         || (permissions.allowsAction(Permissions.Action.APPEND, TopicNames.CHECKPOINTS)

@@ -1,6 +1,6 @@
 package io.chainlog.kafka.group;
 
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -39,7 +39,7 @@ public final class MembershipApis {
   }
 
   public CompletableFuture<JoinGroupResponseData> joinGroup(
-      Exchange exchange, JoinGroupRequestData request) {
+      KafkaExchange exchange, JoinGroupRequestData request) {
     String clientId = exchange.getClientId();
     var identity =
         new GroupMember.Identity(
@@ -73,7 +73,7 @@ public final class MembershipApis {
   }
 
   public CompletableFuture<SyncGroupResponseData> syncGroup(
-      Exchange exchange, SyncGroupRequestData request) {
+      KafkaExchange exchange, SyncGroupRequestData request) {
     return coordinator
         .callGroup(
             exchange,
@@ -88,14 +88,14 @@ public final class MembershipApis {
   }
 
   public CompletableFuture<HeartbeatResponseData> handleHeartbeat(
-      Exchange exchange, HeartbeatRequestData request) {
+      KafkaExchange exchange, HeartbeatRequestData request) {
     return queryGroup(exchange, request.groupId(), group -> group.handleHeartbeat(request).code())
         .exceptionally(GroupCoordinator::convertFailure)
         .thenApply(new HeartbeatResponseData()::setErrorCode);
   }
 
   public CompletableFuture<LeaveGroupResponseData> leaveGroup(
-      Exchange exchange, LeaveGroupRequestData request) {
+      KafkaExchange exchange, LeaveGroupRequestData request) {
     return queryGroup(
             exchange,
             request.groupId(),
@@ -116,7 +116,7 @@ public final class MembershipApis {
   }
 
   public CompletableFuture<DescribeGroupsResponseData> describeGroups(
-      Exchange exchange, DescribeGroupsRequestData request) {
+      KafkaExchange exchange, DescribeGroupsRequestData request) {
     return Results.mapAll(
             new LinkedHashSet<>(request.groups()),
             groupId ->
@@ -129,12 +129,12 @@ public final class MembershipApis {
         .thenApply(new DescribeGroupsResponseData()::setGroups);
   }
 
-  private void reserveRequestBytes(Exchange exchange, ApiMessage request) {
+  private void reserveRequestBytes(KafkaExchange exchange, ApiMessage request) {
     coordinator.reserveBytes(request.size(new ObjectSerializationCache(), exchange.getVersion()));
   }
 
   private <T> CompletableFuture<T> queryGroup(
-      Exchange exchange, String groupId, Function<ConsumerGroup, T> query) {
+      KafkaExchange exchange, String groupId, Function<ConsumerGroup, T> query) {
     return coordinator.callGroup(
         exchange,
         groupId,

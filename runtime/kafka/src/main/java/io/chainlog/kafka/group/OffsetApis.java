@@ -4,7 +4,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.kafka.server.Exchange;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
@@ -41,7 +41,7 @@ public final class OffsetApis {
   }
 
   public CompletableFuture<OffsetCommitResponseData> commitOffsets(
-      Exchange exchange, OffsetCommitRequestData request) {
+      KafkaExchange exchange, OffsetCommitRequestData request) {
     int generation = request.generationIdOrMemberEpoch();
     CompletableFuture<GroupStore> store =
         coordinator.callGroup(
@@ -59,7 +59,7 @@ public final class OffsetApis {
   }
 
   public CompletableFuture<OffsetFetchResponseData> fetchOffsets(
-      Exchange exchange, OffsetFetchRequestData request) {
+      KafkaExchange exchange, OffsetFetchRequestData request) {
     return coordinator
         .callGroup(
             exchange,
@@ -77,7 +77,7 @@ public final class OffsetApis {
   }
 
   private static CompletableFuture<OffsetCommitResponseTopic> commitTopic(
-      Exchange exchange,
+      KafkaExchange exchange,
       CompletableFuture<GroupStore> store,
       OffsetCommitRequestTopic topic,
       boolean isMember) {
@@ -102,7 +102,7 @@ public final class OffsetApis {
   }
 
   private static CompletableFuture<Void> commitPartition(
-      Exchange exchange,
+      KafkaExchange exchange,
       GroupStore store,
       String topic,
       OffsetCommitRequestPartition partition,
@@ -126,7 +126,7 @@ public final class OffsetApis {
         : Errors.COORDINATOR_NOT_AVAILABLE;
   }
 
-  private static Errors findPartitionError(Exchange exchange, LogName log) {
+  private static Errors findPartitionError(KafkaExchange exchange, LogName log) {
     if (!exchange
         .getPrincipal()
         .getPermissions()
@@ -152,7 +152,7 @@ public final class OffsetApis {
   }
 
   private static CompletableFuture<OffsetFetchResponsePartition> fetchPartition(
-      Exchange exchange, GroupStore store, LogName log) {
+      KafkaExchange exchange, GroupStore store, LogName log) {
     Errors error = findPartitionError(exchange, log);
     if (error != Errors.NONE) {
       // Kafka reports a partition that does not exist as one without an offset.
@@ -182,7 +182,7 @@ public final class OffsetApis {
   }
 
   private static CompletableFuture<List<OffsetFetchResponseTopic>> listOffsets(
-      Exchange exchange, GroupStore store) {
+      KafkaExchange exchange, GroupStore store) {
     return store
         .listOffsets()
         .thenApply(
@@ -204,7 +204,7 @@ public final class OffsetApis {
   }
 
   private static CompletableFuture<OffsetFetchResponseData> createFailure(
-      Exchange exchange, OffsetFetchRequestData request, short errorCode) {
+      KafkaExchange exchange, OffsetFetchRequestData request, short errorCode) {
     if (exchange.getVersion() >= FIRST_VERSION_WITH_GROUP_ERROR) {
       return CompletableFuture.completedFuture(
           new OffsetFetchResponseData().setErrorCode(errorCode));

@@ -15,7 +15,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 public final class ApiTable {
   /** Called on the gateway's loop. A failed future closes the connection. */
   public interface Handler<T> {
-    CompletableFuture<? extends ApiMessage> handleRequest(Exchange exchange, T request);
+    CompletableFuture<? extends ApiMessage> handleRequest(KafkaExchange exchange, T request);
   }
 
   private final Map<Short, ApiVersion> versions = new TreeMap<>();
@@ -48,7 +48,7 @@ public final class ApiTable {
     return response;
   }
 
-  CompletableFuture<ApiMessage> handleRequest(Exchange exchange, ApiMessage request) {
+  CompletableFuture<ApiMessage> handleRequest(KafkaExchange exchange, ApiMessage request) {
     return Results.callAsync(
         () ->
             requireNonNull(handlers.get(request.apiKey()))

@@ -224,7 +224,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
             : new KafkaCodec.DecodedRequest(
                 new RequestHeaderData().setRequestApiKey(apiKey).setCorrelationId(frame.getInt(4)),
                 new ApiVersionsRequestData());
-    var exchange = new Exchange(channel, request.header(), authenticator.getPrincipal(), view);
+    var exchange = new KafkaExchange(channel, request.header(), authenticator.getPrincipal(), view);
     CompletableFuture<ApiMessage> response =
         switch (request.body()) {
           case ApiVersionsRequestData _ ->

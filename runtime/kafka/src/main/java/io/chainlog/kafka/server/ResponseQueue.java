@@ -20,12 +20,14 @@ final class ResponseQueue {
   private static final long WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private record PendingResponse(
-      Exchange exchange, KafkaCodec.DecodedRequest request, CompletableFuture<ApiMessage> body) {}
+      KafkaExchange exchange,
+      KafkaCodec.DecodedRequest request,
+      CompletableFuture<ApiMessage> body) {}
 
   private final Channel channel;
   private final Runnable progressListener;
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>();
-  private final ArrayDeque<Exchange> writingExchanges = new ArrayDeque<>();
+  private final ArrayDeque<KafkaExchange> writingExchanges = new ArrayDeque<>();
   private long writeProgressNanos;
 
   ResponseQueue(Channel channel, Runnable progressListener) {
@@ -40,11 +42,13 @@ final class ResponseQueue {
 
   boolean isStalled(long nowNanos) {
     return nowNanos - writeProgressNanos > WRITE_TIMEOUT_NANOS
-        && writingExchanges.stream().anyMatch(Exchange::isBlockingOthers);
+        && writingExchanges.stream().anyMatch(KafkaExchange::isBlockingOthers);
   }
 
   void addResponse(
-      Exchange exchange, KafkaCodec.DecodedRequest request, CompletableFuture<ApiMessage> body) {
+      KafkaExchange exchange,
+      KafkaCodec.DecodedRequest request,
+      CompletableFuture<ApiMessage> body) {
     pendingResponses.add(new PendingResponse(exchange, request, body));
     var _ = body.whenCompleteAsync((_, _) -> writeCompletedResponses(), channel.eventLoop());
   }
@@ -77,7 +81,7 @@ final class ResponseQueue {
     }
   }
 
-  private void finishWrite(Exchange exchange) {
+  private void finishWrite(KafkaExchange exchange) {
     writingExchanges.remove(exchange);
     exchange.releaseMemory();
     progressListener.run();

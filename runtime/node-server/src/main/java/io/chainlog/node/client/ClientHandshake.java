@@ -1,6 +1,6 @@
 package io.chainlog.node.client;
 
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;

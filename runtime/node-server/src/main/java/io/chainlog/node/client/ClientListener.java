@@ -2,9 +2,9 @@ package io.chainlog.node.client;
 
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
-import io.chainlog.node.NodeInstrumentation;
-import io.chainlog.node.NodeLoop;
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeInstrumentation;
+import io.chainlog.node.runtime.NodeLoop;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.transport.InputBudget;

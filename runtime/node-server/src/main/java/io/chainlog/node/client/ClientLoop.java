@@ -1,15 +1,15 @@
 package io.chainlog.node.client;
 
 import io.chainlog.cluster.memory.MemoryBudget;
-import io.chainlog.node.NodeLoop;
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeLoop;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.DroppedAppends;
-import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.metrics.EventCounts;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;

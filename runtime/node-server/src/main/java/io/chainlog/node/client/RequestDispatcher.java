@@ -1,8 +1,8 @@
 package io.chainlog.node.client;
 
 import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.node.NodeRuntime;
 import io.chainlog.node.control.AdminRelay;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.Request;

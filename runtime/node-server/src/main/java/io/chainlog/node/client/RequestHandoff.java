@@ -1,6 +1,6 @@
 package io.chainlog.node.client;
 
-import io.chainlog.node.NodeLoop;
+import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.replication.AppendView;
 import java.util.Deque;
 import java.util.Objects;

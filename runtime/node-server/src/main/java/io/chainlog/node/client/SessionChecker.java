@@ -1,7 +1,7 @@
 package io.chainlog.node.client;
 
-import io.chainlog.node.NodeLoop;
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeLoop;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.SecurityContext;

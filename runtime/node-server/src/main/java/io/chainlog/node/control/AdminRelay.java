@@ -5,7 +5,7 @@ import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.control.ControlMessage;
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.Request;

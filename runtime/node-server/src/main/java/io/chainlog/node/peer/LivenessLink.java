@@ -2,7 +2,7 @@ package io.chainlog.node.peer;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.transport.HostPort;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -5,9 +5,9 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
 import io.chainlog.cluster.peer.PeerHandshake;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
-import io.chainlog.node.NodeInstrumentation.RemoteKind;
-import io.chainlog.node.NodeLoop;
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeInstrumentation.RemoteKind;
+import io.chainlog.node.runtime.NodeLoop;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.Sockets;
@@ -34,7 +34,13 @@ public final class PeerAcceptor {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final int MIN_READ_BYTES = 32 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
-  private static final List<SocketHolder> HOLDERS = SocketHolder.startHolders();
+
+  /** Initialized on first use, so that no holder starts with {@code liveness-connections=false}. */
+  private static final class ProcessHolders {
+    static final List<SocketHolder> INSTANCES = SocketHolder.startHolders();
+  }
+
+  private final List<SocketHolder> holders;
 
   private final NodeRuntime runtime;
   private final NodeLoop coreLoop;
@@ -50,6 +56,7 @@ public final class PeerAcceptor {
       BiConsumer<NodeIdentity, PeerMessage> messageHandler,
       Consumer<NodeIdentity> disconnectHandler) {
     this.runtime = runtime;
+    this.holders = runtime.config().livenessConnections() ? ProcessHolders.INSTANCES : List.of();
     this.coreLoop = runtime.coreLoop();
     this.messageHandler = messageHandler;
     this.disconnectHandler = disconnectHandler;
@@ -124,8 +131,8 @@ public final class PeerAcceptor {
   }
 
   private void holdConnection(Channel channel, int holderIndex) {
-    if (HOLDERS.isEmpty()) {
-      refuseConnection(channel, "this platform does not support liveness connections");
+    if (holders.isEmpty()) {
+      refuseConnection(channel, "liveness connections are disabled or unsupported");
       return;
     }
     var _ =
@@ -136,7 +143,7 @@ public final class PeerAcceptor {
                     // The handlers of the channel are on the call stack until the task runs.
                     channel
                         .eventLoop()
-                        .execute(() -> HOLDERS.get(holderIndex).adoptSocket(channel));
+                        .execute(() -> holders.get(holderIndex).adoptSocket(channel));
                   }
                 });
   }

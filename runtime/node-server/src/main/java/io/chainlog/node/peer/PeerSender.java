@@ -3,7 +3,7 @@ package io.chainlog.node.peer;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
-import io.chainlog.node.NodeRuntime;
+import io.chainlog.node.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,17 +2,17 @@ package io.chainlog.node.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.node.NodeLoop;
-import io.chainlog.node.NodeRuntime;
 import io.chainlog.node.TestLoops;
+import io.chainlog.node.runtime.NodeLoop;
+import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
-import io.chainlog.transport.EventCounts;
 import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.metrics.EventCounts;
 import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -54,11 +54,11 @@ final class NodeWarmUp implements SubscriptionListener {
   }
 
   /** Returns the number of entries that the subscriptions delivered. */
-  static long runWarmUp(boolean secure)
+  static long runWarmUp(boolean secure, boolean livenessConnections)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     Path directory =
         WarmUpDirectories.createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
-    try (var cluster = new WarmUpCluster(directory, secure, TOPIC)) {
+    try (var cluster = new WarmUpCluster(directory, secure, livenessConnections, TOPIC)) {
       return new NodeWarmUp(cluster).runCycles();
     } finally {
       FileTrees.deleteTree(directory);

@@ -12,8 +12,8 @@ public final class WarmUp {
 
   private WarmUp() {}
 
-  public static Thread startNodeWarmUp(boolean secure) {
-    return startTask(() -> NodeWarmUp.runWarmUp(secure));
+  public static Thread startNodeWarmUp(boolean secure, boolean livenessConnections) {
+    return startTask(() -> NodeWarmUp.runWarmUp(secure, livenessConnections));
   }
 
   public static Thread startControllerWarmUp() {

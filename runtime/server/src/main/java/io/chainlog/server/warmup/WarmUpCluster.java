@@ -2,9 +2,9 @@ package io.chainlog.server.warmup;
 
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.node.NodeConfig;
-import io.chainlog.node.NodeInstrumentation;
 import io.chainlog.node.NodeServer;
+import io.chainlog.node.runtime.NodeConfig;
+import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.warmup.ScriptedController;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.storage.StorageOptions;
@@ -46,6 +46,7 @@ final class WarmUpCluster implements AutoCloseable {
       };
 
   private final Path directory;
+  private final boolean livenessConnections;
   private final @Nullable ClusterAuthority authority;
   private final SecurityConfig securityConfig;
   private final SecurityContext security;
@@ -53,8 +54,10 @@ final class WarmUpCluster implements AutoCloseable {
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<String> clientAddresses = new ArrayList<>();
 
-  WarmUpCluster(Path directory, boolean secure, TopicDescriptor topic) throws IOException {
+  WarmUpCluster(Path directory, boolean secure, boolean livenessConnections, TopicDescriptor topic)
+      throws IOException {
     this.directory = directory;
+    this.livenessConnections = livenessConnections;
     if (secure) {
       Path memberDirectory = directory.resolve("member");
       authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
@@ -91,6 +94,7 @@ final class WarmUpCluster implements AutoCloseable {
             NodeConfig.DEFAULT_ROUND_INTERVAL,
             NodeConfig.DEFAULT_FAILURE_TIMEOUT,
             /* oversubscribed= */ false,
+            livenessConnections,
             /* kafka= */ null);
     servers.add(NodeServer.startServer(config, IN_MEMORY));
     clientAddresses.add(clientAddress.advertised().toString());

@@ -12,6 +12,7 @@ class NodeWarmUpTest {
     long expectedCount =
         3L * NodeWarmUp.CYCLE_COUNT * NodeWarmUp.CLIENT_COUNT * NodeWarmUp.APPENDS_PER_CLIENT;
 
-    assertThat(NodeWarmUp.runWarmUp(secure)).isEqualTo(expectedCount);
+    assertThat(NodeWarmUp.runWarmUp(secure, /* livenessConnections= */ true))
+        .isEqualTo(expectedCount);
   }
 }

@@ -1,6 +1,6 @@
 package io.chainlog.transport.security;
 
-import io.chainlog.transport.EventCounts;
+import io.chainlog.transport.metrics.EventCounts;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;

@@ -1,6 +1,6 @@
 package io.chainlog.transport.security;
 
-import io.chainlog.transport.EventCounts;
+import io.chainlog.transport.metrics.EventCounts;
 import java.time.Instant;
 import java.util.Optional;
 

@@ -1,6 +1,6 @@
 package io.chainlog.bench.kafka;
 
-import io.chainlog.bench.system.ClusterState;
+import io.chainlog.bench.system.ObservedTopic;
 import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.system.Failures;
 import io.chainlog.bench.system.TargetCluster;
@@ -36,7 +36,7 @@ final class KafkaCluster implements TargetCluster {
   private final Endpoint endpoint;
   private final List<TargetProcess> processes;
   private final Admin admin;
-  private final Map<Integer, ClusterState.Chain> lastChains = new HashMap<>();
+  private final Map<Integer, ObservedTopic.Chain> lastChains = new HashMap<>();
 
   KafkaCluster(String description, Endpoint endpoint, List<TargetProcess> processes) {
     this.description = description;
@@ -69,7 +69,7 @@ final class KafkaCluster implements TargetCluster {
               .toList());
     }
     admin.createTopics(List.of(new NewTopic(endpoint.topic(), assignment).configs(topicSettings)));
-    waitUntil("the topic is whole", () -> fetchState().isWhole());
+    waitUntil("the topic is whole", () -> fetchState().isFullyReplicated());
   }
 
   @Override
@@ -88,15 +88,15 @@ final class KafkaCluster implements TargetCluster {
   }
 
   @Override
-  public ClusterState fetchState() {
+  public ObservedTopic fetchState() {
     var topic = admin.describeTopics(List.of(endpoint.topic())).allTopicNames();
     int leaderId = awaitResult(admin.describeMetadataQuorum().quorumInfo()).leaderId();
-    var changes = new ArrayList<ClusterState.Change>();
-    List<ClusterState.Chain> chains =
+    var changes = new ArrayList<ObservedTopic.Change>();
+    List<ObservedTopic.Chain> chains =
         Objects.requireNonNull(awaitResult(topic).get(endpoint.topic())).partitions().stream()
             .map(partition -> convertPartition(partition, changes))
             .toList();
-    return new ClusterState(chains, processes.get(leaderId).getId(), 0, changes);
+    return new ObservedTopic(chains, processes.get(leaderId).getId(), 0, changes);
   }
 
   @Override
@@ -106,20 +106,20 @@ final class KafkaCluster implements TargetCluster {
   }
 
   /** The admin API shows no epochs, so each observed change of the members counts as one. */
-  private ClusterState.Chain convertPartition(
-      TopicPartitionInfo partition, List<ClusterState.Change> changes) {
+  private ObservedTopic.Chain convertPartition(
+      TopicPartitionInfo partition, List<ObservedTopic.Change> changes) {
     List<String> members =
         partition.replicas().stream()
             .filter(partition.isr()::contains)
             .sorted(Comparator.comparing((Node node) -> !node.equals(partition.leader())))
             .map(node -> processes.get(node.id()).getId())
             .toList();
-    ClusterState.Chain last = lastChains.get(partition.partition());
+    ObservedTopic.Chain last = lastChains.get(partition.partition());
     long epoch = last == null ? 0 : last.epoch();
     if (last != null && !last.members().equals(members)) {
       epoch++;
       changes.add(
-          new ClusterState.Change(
+          new ObservedTopic.Change(
               System.currentTimeMillis(),
               partition.partition(),
               members.size(),
@@ -128,7 +128,7 @@ final class KafkaCluster implements TargetCluster {
                   .formatted(partition.partition(), members)));
     }
     boolean whole = partition.leader() != null && members.size() == partition.replicas().size();
-    var chain = new ClusterState.Chain(epoch, members, List.of(), whole, whole, Map.of());
+    var chain = new ObservedTopic.Chain(epoch, members, List.of(), whole, whole, Map.of());
     lastChains.put(partition.partition(), chain);
     return chain;
   }

@@ -1,6 +1,6 @@
 package io.chainlog.bench.kafka;
 
-import io.chainlog.bench.system.DiskSpace;
+import io.chainlog.bench.system.FreeSpaceCheck;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.system.TargetCluster;
@@ -67,7 +67,7 @@ record KafkaSystem(
   public TargetCluster startCluster(Workload workload, Shard shard, Path directory)
       throws IOException, InterruptedException {
     checkFaults(workload);
-    DiskSpace.checkFreeSpace(directory, workload);
+    FreeSpaceCheck.checkFreeSpace(directory, workload);
     Workload.ClusterSize size = workload.cluster();
     int processCount = size.controllers() + size.nodes();
     String clusterId = Uuid.randomUuid().toString();

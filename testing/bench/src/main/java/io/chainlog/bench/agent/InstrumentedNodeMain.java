@@ -1,8 +1,8 @@
 package io.chainlog.bench.agent;
 
 import io.chainlog.bench.workload.Fault;
-import io.chainlog.node.NodeConfig;
-import io.chainlog.node.NodeInstrumentation;
+import io.chainlog.node.runtime.NodeConfig;
+import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.server.NodeMain;
 import io.chainlog.server.NodeSettings;
 import io.chainlog.storage.io.StorageDirectory;

@@ -1,7 +1,7 @@
 package io.chainlog.bench.chainlog;
 
-import io.chainlog.bench.system.ClusterState;
 import io.chainlog.bench.system.Endpoint;
+import io.chainlog.bench.system.ObservedTopic;
 import io.chainlog.bench.system.TargetCluster;
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.traffic.Shard;
@@ -81,7 +81,7 @@ final class ChainlogCluster implements TargetCluster {
         AdminResponse.Result.class);
     long deadlineNanos = System.nanoTime() + SETUP_TIMEOUT.toNanos();
     ClusterStatus status = admin.fetchStatus();
-    while (!convertStatus(status).isWhole()) {
+    while (!convertStatus(status).isFullyReplicated()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IllegalStateException(
             "topic %s is not whole after %d s"
@@ -117,7 +117,7 @@ final class ChainlogCluster implements TargetCluster {
   }
 
   @Override
-  public ClusterState fetchState() {
+  public ObservedTopic fetchState() {
     // The first request and every third after a failure get the long timeout, for a busy machine.
     ChainlogClient client =
         statusRequestCount++ == 0 || failureCount % 3 == 2 ? setupClient : statusClient;
@@ -153,8 +153,8 @@ final class ChainlogCluster implements TargetCluster {
         .toList();
   }
 
-  private ClusterState convertStatus(ClusterStatus status) {
-    List<ClusterState.Change> changes =
+  private ObservedTopic convertStatus(ClusterStatus status) {
+    List<ObservedTopic.Change> changes =
         status.changes().stream()
             .filter(
                 change ->
@@ -165,7 +165,7 @@ final class ChainlogCluster implements TargetCluster {
     status
         .changes()
         .forEach(change -> lastChangeSequence = Math.max(lastChangeSequence, change.sequence()));
-    return new ClusterState(
+    return new ObservedTopic(
         listLogs(status).stream().map(ChainlogCluster::convertLog).toList(),
         status.controllers().stream()
             .filter(ControllerStatus::leader)
@@ -176,8 +176,8 @@ final class ChainlogCluster implements TargetCluster {
         changes);
   }
 
-  private static ClusterState.Chain convertLog(LogStatus log) {
-    return new ClusterState.Chain(
+  private static ObservedTopic.Chain convertLog(LogStatus log) {
+    return new ObservedTopic.Chain(
         log.epoch(),
         listMembers(log, state -> state != LogStatus.ReplicaState.DOWN),
         listMembers(log, state -> state == LogStatus.ReplicaState.SYNCING),
@@ -196,8 +196,8 @@ final class ChainlogCluster implements TargetCluster {
         .toList();
   }
 
-  private static ClusterState.Change convertChange(Reconfiguration change) {
-    return new ClusterState.Change(
+  private static ObservedTopic.Change convertChange(Reconfiguration change) {
+    return new ObservedTopic.Change(
         change.timeMs(),
         change.log(),
         change.members().size(),

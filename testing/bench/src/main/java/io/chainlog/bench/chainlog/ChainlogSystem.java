@@ -2,9 +2,9 @@ package io.chainlog.bench.chainlog;
 
 import io.chainlog.bench.agent.InstrumentedControllerMain;
 import io.chainlog.bench.agent.InstrumentedNodeMain;
-import io.chainlog.bench.system.DiskSpace;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
+import io.chainlog.bench.system.FreeSpaceCheck;
 import io.chainlog.bench.system.TargetCluster;
 import io.chainlog.bench.system.TargetSystem;
 import io.chainlog.bench.traffic.Shard;
@@ -81,7 +81,7 @@ public final class ChainlogSystem implements TargetSystem {
   }
 
   private ChainlogCluster startLocalCluster(Workload workload, Path directory) throws IOException {
-    DiskSpace.checkFreeSpace(directory, workload);
+    FreeSpaceCheck.checkFreeSpace(directory, workload);
     Workload.ClusterSize size = workload.cluster();
     LocalClusterOptions.Builder options =
         LocalClusterOptions.createBuilder(directory.resolve("cluster"))

@@ -1,6 +1,6 @@
 package io.chainlog.bench.fault;
 
-import io.chainlog.bench.system.ClusterState;
+import io.chainlog.bench.system.ObservedTopic;
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.workload.FaultTarget;
 import java.util.LinkedHashSet;
@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 /** Turns selectors into running processes, by the controller's current view. */
 final class TargetResolver {
   private final List<TargetProcess> processes;
-  private final ClusterState state;
+  private final ObservedTopic state;
   private final RandomGenerator random;
   private final Set<TargetProcess> chosen = new LinkedHashSet<>();
 
-  private TargetResolver(List<TargetProcess> running, ClusterState state, RandomGenerator random) {
+  private TargetResolver(List<TargetProcess> running, ObservedTopic state, RandomGenerator random) {
     this.processes = running;
     this.state = state;
     this.random = random;
@@ -26,7 +26,7 @@ final class TargetResolver {
   static List<TargetProcess> resolveTargets(
       List<FaultTarget> targets,
       List<TargetProcess> processes,
-      ClusterState state,
+      ObservedTopic state,
       RandomGenerator random) {
     var resolver =
         new TargetResolver(
@@ -64,7 +64,7 @@ final class TargetResolver {
   }
 
   private List<TargetProcess> resolveTarget(FaultTarget target, long majorityCount) {
-    ClusterState.Chain chain =
+    ObservedTopic.Chain chain =
         state
             .chains()
             .get(

@@ -24,9 +24,9 @@ final class ReadGenerator implements Generator {
   private final TrafficPlan plan;
   private final Driver driver;
   private final int[] logs;
-  private final List<LogReader> tailingReaders = new ArrayList<>();
-  private final List<LogReader> replayingReaders = new ArrayList<>();
-  private final List<LogReader> allReaders = new ArrayList<>();
+  private final List<BenchmarkReader> tailingReaders = new ArrayList<>();
+  private final List<BenchmarkReader> replayingReaders = new ArrayList<>();
+  private final List<BenchmarkReader> allReaders = new ArrayList<>();
   private final int threadCount;
 
   ReadGenerator(TrafficPlan plan, Driver driver, int threadCount) {
@@ -64,7 +64,7 @@ final class ReadGenerator implements Generator {
 
   @Override
   public void dropConnections() {
-    callReaders(allReaders, LogReader::dropConnections);
+    callReaders(allReaders, BenchmarkReader::dropConnections);
   }
 
   @Override
@@ -77,11 +77,11 @@ final class ReadGenerator implements Generator {
       missingCount = countMissingEntries(endOffsets);
       progressNanos = missingCount < previousCount ? System.nanoTime() : progressNanos;
     }
-    callReaders(allReaders, LogReader::closeReader);
+    callReaders(allReaders, BenchmarkReader::closeReader);
     var images = new ArrayList<LogImage>();
     var measurements = new Measurements();
     var errors = new ArrayList<String>();
-    for (LogReader reader : allReaders) {
+    for (BenchmarkReader reader : allReaders) {
       images.addAll(reader.getImages());
       measurements.addMeasurements(reader.getMeasurements());
       errors.addAll(reader.getErrors());
@@ -122,13 +122,13 @@ final class ReadGenerator implements Generator {
     return logs.length == 0 ? 0 : Math.ceilDiv(totalCount - shard.index(), ownerCount);
   }
 
-  private LogReader createReader(String name) {
-    var reader = new LogReader(name, plan, driver, allReaders.size() % threadCount);
+  private BenchmarkReader createReader(String name) {
+    var reader = new BenchmarkReader(name, plan, driver, allReaders.size() % threadCount);
     allReaders.add(reader);
     return reader;
   }
 
-  private static void callReaders(List<LogReader> readers, Consumer<LogReader> action) {
+  private static void callReaders(List<BenchmarkReader> readers, Consumer<BenchmarkReader> action) {
     CompletableFuture.allOf(
             readers.stream()
                 .map(

@@ -8,9 +8,9 @@ public final class WorkerHistory implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final AppendHistory appends = new AppendHistory();
-  private final RowTable duplicates = new RowTable(2);
-  private final RowTable latestAnswers = new RowTable(3);
-  private final RowTable pointReads = new RowTable(4);
+  private final LongTable duplicates = new LongTable(2);
+  private final LongTable latestAnswers = new LongTable(3);
+  private final LongTable pointReads = new LongTable(4);
 
   /**
    * An acknowledged append that was sent again.

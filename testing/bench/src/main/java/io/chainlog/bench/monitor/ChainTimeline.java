@@ -1,7 +1,6 @@
 package io.chainlog.bench.monitor;
 
-import io.chainlog.bench.fault.FiredFault;
-import io.chainlog.bench.system.ClusterState;
+import io.chainlog.bench.system.ObservedTopic;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,10 +16,10 @@ public final class ChainTimeline {
   private final List<Sample> samples = new ArrayList<>();
 
   /** {@code copiedBytes} is the total over all members since the first sample. */
-  private record Sample(long timeNanos, ClusterState.Chain chain, long copiedBytes) {}
+  private record Sample(long timeNanos, ObservedTopic.Chain chain, long copiedBytes) {}
 
   /** Returns whether the chain differs from the previous sample. */
-  public boolean addSample(long timeNanos, ClusterState.Chain chain) {
+  public boolean addSample(long timeNanos, ObservedTopic.Chain chain) {
 
     if (samples.isEmpty()) {
       samples.add(new Sample(timeNanos, chain, 0));
@@ -54,11 +53,11 @@ public final class ChainTimeline {
    * faulty processes while their fault lasts, because the controller learns of a fault with a
    * delay.
    */
-  public long findRecoveryNanos(FiredFault fault, Predicate<ClusterState.Chain> recovered) {
+  public long findRecoveryNanos(FiredFault fault, Predicate<ObservedTopic.Chain> recovered) {
     long epoch = findSample(fault.firedNanos()).chain().epoch();
     // A process that has exited returns only in a new epoch.
     if (!fault.exited() && fault.endNanos() != FiredFault.NEVER) {
-      ClusterState.Chain later = findSample(fault.endNanos() + DETECTION_NANOS).chain();
+      ObservedTopic.Chain later = findSample(fault.endNanos() + DETECTION_NANOS).chain();
       if (later.epoch() == epoch && recovered.test(later)) {
         return fault.endNanos();
       }

@@ -1,11 +1,10 @@
 package io.chainlog.bench.monitor;
 
-import io.chainlog.bench.fault.FiredFault;
 import io.chainlog.bench.generator.RunClock;
 import io.chainlog.bench.report.ClusterEvent;
 import io.chainlog.bench.report.FaultOutcome;
-import io.chainlog.bench.system.ClusterState;
 import io.chainlog.bench.system.Failures;
+import io.chainlog.bench.system.ObservedTopic;
 import io.chainlog.bench.system.TargetCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,12 +39,12 @@ public final class ClusterMonitor implements AutoCloseable {
   private final AtomicLong fastUntilNanos = new AtomicLong(Long.MIN_VALUE);
   private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::runPolls);
 
-  private ClusterState state;
+  private ObservedTopic state;
   private long stateNanos;
   private long lastChangeNanos;
   private long requestCount;
 
-  private record TimedChange(long timeNanos, ClusterState.Change change) {}
+  private record TimedChange(long timeNanos, ObservedTopic.Change change) {}
 
   /** Takes the first state at once, and throws if that fails. */
   public ClusterMonitor(TargetCluster cluster, RunClock clock, Consumer<String> progress) {
@@ -66,7 +65,7 @@ public final class ClusterMonitor implements AutoCloseable {
     return clock;
   }
 
-  public synchronized ClusterState getState() {
+  public synchronized ObservedTopic getState() {
     return state;
   }
 
@@ -75,8 +74,8 @@ public final class ClusterMonitor implements AutoCloseable {
     return requestCount;
   }
 
-  public synchronized boolean isWholeSince(long timeNanos) {
-    return stateNanos >= timeNanos && state.isWhole();
+  public synchronized boolean isFullyReplicatedSince(long timeNanos) {
+    return stateNanos >= timeNanos && state.isFullyReplicated();
   }
 
   public void pollOftenUntil(long timeNanos) {
@@ -88,7 +87,7 @@ public final class ClusterMonitor implements AutoCloseable {
       throws InterruptedException {
     long startNanos = clock.getTimeNanos();
     pollOftenUntil(startNanos + SLOW_INTERVAL_NANOS);
-    while (!isWholeSince(startNanos)) {
+    while (!isFullyReplicatedSince(startNanos)) {
       long nowNanos = clock.getTimeNanos();
       if (nowNanos - Math.max(startNanos, getLastChangeNanos()) > idleTimeout.toNanos()
           || nowNanos - startNanos > timeout.toNanos()) {
@@ -125,10 +124,11 @@ public final class ClusterMonitor implements AutoCloseable {
       ChainTimeline timeline = timelines.get(log);
       if (timeline.holdsAny(fault.firedNanos(), fault.processIds())) {
         affectedLogs.add(log);
-        long logWholeNanos = timeline.findRecoveryNanos(fault, ClusterState.Chain::whole);
+        long logWholeNanos = timeline.findRecoveryNanos(fault, ObservedTopic.Chain::whole);
         fullLengthNanos =
             Math.max(
-                fullLengthNanos, timeline.findRecoveryNanos(fault, ClusterState.Chain::fullLength));
+                fullLengthNanos,
+                timeline.findRecoveryNanos(fault, ObservedTopic.Chain::fullLength));
         wholeNanos = Math.max(wholeNanos, logWholeNanos);
         copiedBytes += timeline.getCopiedBytes(fault.firedNanos(), logWholeNanos);
       }
@@ -162,7 +162,7 @@ public final class ClusterMonitor implements AutoCloseable {
       if (failureCount > 0
           || nowNanos < fastUntilNanos.get()
           || nowNanos - pollNanos >= SLOW_INTERVAL_NANOS
-          || !getState().isWhole()) {
+          || !getState().isFullyReplicated()) {
         pollNanos = nowNanos;
         try {
           recordState(cluster.fetchState());
@@ -176,9 +176,9 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
-  private synchronized void recordState(ClusterState newState) {
+  private synchronized void recordState(ObservedTopic newState) {
     long nowNanos = clock.getTimeNanos();
-    for (ClusterState.Change change : newState.changes()) {
+    for (ObservedTopic.Change change : newState.changes()) {
       // The controller's clock only places a change between the two polls that enclose it.
       long timeNanos = nowNanos - (System.currentTimeMillis() - change.timeMs()) * 1_000_000;
       changes.add(new TimedChange(Math.clamp(timeNanos, stateNanos, nowNanos), change));

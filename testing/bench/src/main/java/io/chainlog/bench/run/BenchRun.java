@@ -1,11 +1,11 @@
 package io.chainlog.bench.run;
 
-import io.chainlog.bench.fault.FaultInjector;
-import io.chainlog.bench.fault.FiredFault;
+import io.chainlog.bench.fault.ProcessFaultInjector;
 import io.chainlog.bench.generator.GeneratorGroup;
 import io.chainlog.bench.generator.GeneratorResult;
 import io.chainlog.bench.generator.RunClock;
 import io.chainlog.bench.monitor.ClusterMonitor;
+import io.chainlog.bench.monitor.FiredFault;
 import io.chainlog.bench.monitor.ResourceSampler;
 import io.chainlog.bench.report.AppendStatistics;
 import io.chainlog.bench.report.FaultOutcome;
@@ -97,7 +97,7 @@ public final class BenchRun {
     generators.startRun(clock);
     try (var monitor = new ClusterMonitor(cluster, clock, progress);
         var injector =
-            new FaultInjector(
+            new ProcessFaultInjector(
                 workload,
                 cluster.getProcesses(),
                 monitor,
@@ -246,7 +246,7 @@ public final class BenchRun {
     }
   }
 
-  private void findUnexpectedExits(TargetCluster cluster, FaultInjector injector) {
+  private void findUnexpectedExits(TargetCluster cluster, ProcessFaultInjector injector) {
     for (TargetProcess process : cluster.getProcesses()) {
       // The process is looked up on both sides, because a fault may start or end in between.
       if (process.findPid().isEmpty()

@@ -13,7 +13,7 @@ public interface TargetCluster extends AutoCloseable {
   List<TargetProcess> getProcesses();
 
   /** Blocks for a bounded time, and throws if no controller answers. */
-  ClusterState fetchState();
+  ObservedTopic fetchState();
 
   /** Kills the processes that the run started. */
   @Override

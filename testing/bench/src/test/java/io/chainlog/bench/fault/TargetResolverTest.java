@@ -2,7 +2,7 @@ package io.chainlog.bench.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.bench.system.ClusterState;
+import io.chainlog.bench.system.ObservedTopic;
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.workload.FaultTarget;
 import java.nio.file.Path;
@@ -16,12 +16,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TargetResolverTest {
-  private static final ClusterState STATE =
-      new ClusterState(
+  private static final ObservedTopic STATE =
+      new ObservedTopic(
           List.of(
-              new ClusterState.Chain(
+              new ObservedTopic.Chain(
                   1, List.of("n2", "n0", "n1"), List.of("n1"), true, false, Map.of()),
-              new ClusterState.Chain(1, List.of("dead", "n0"), List.of(), false, false, Map.of())),
+              new ObservedTopic.Chain(1, List.of("dead", "n0"), List.of(), false, false, Map.of())),
           "c1",
           0,
           List.of());

@@ -2,8 +2,7 @@ package io.chainlog.bench.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.bench.fault.FiredFault;
-import io.chainlog.bench.system.ClusterState;
+import io.chainlog.bench.system.ObservedTopic;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,9 +27,9 @@ class ChainTimelineTest {
     addSample(5, 3, true, false, Map.of("d", 20L), "a", "c", "d");
     addSample(6, 3, true, true, Map.of("d", 30L), "a", "c", "d");
 
-    assertThat(timeline.findRecoveryNanos(fault, ClusterState.Chain::fullLength))
+    assertThat(timeline.findRecoveryNanos(fault, ObservedTopic.Chain::fullLength))
         .isEqualTo(4 * SECOND);
-    assertThat(timeline.findRecoveryNanos(fault, ClusterState.Chain::whole)).isEqualTo(6 * SECOND);
+    assertThat(timeline.findRecoveryNanos(fault, ObservedTopic.Chain::whole)).isEqualTo(6 * SECOND);
     assertThat(timeline.getCopiedBytes(SECOND, 6 * SECOND)).isEqualTo(80);
   }
 
@@ -39,8 +38,8 @@ class ChainTimelineTest {
     var pause = new FiredFault(0, SECOND, 2 * SECOND, List.of("b"), false);
     var kill = new FiredFault(0, SECOND, 2 * SECOND, List.of("b"), true);
 
-    assertThat(timeline.findRecoveryNanos(pause, ClusterState.Chain::whole)).isEqualTo(2 * SECOND);
-    assertThat(timeline.findRecoveryNanos(kill, ClusterState.Chain::whole))
+    assertThat(timeline.findRecoveryNanos(pause, ObservedTopic.Chain::whole)).isEqualTo(2 * SECOND);
+    assertThat(timeline.findRecoveryNanos(kill, ObservedTopic.Chain::whole))
         .isEqualTo(FiredFault.NEVER);
   }
 
@@ -53,6 +52,7 @@ class ChainTimelineTest {
       String... members) {
     timeline.addSample(
         second * SECOND,
-        new ClusterState.Chain(epoch, List.of(members), List.of(), fullLength, whole, copiedBytes));
+        new ObservedTopic.Chain(
+            epoch, List.of(members), List.of(), fullLength, whole, copiedBytes));
   }
 }

@@ -79,7 +79,7 @@ public final class Operator {
     return chains.size() == status.logs().size()
         && status.logs().stream()
             .allMatch(log -> chains.get(log.log()).epoch() == log.epoch() && log.active())
-        && chains.stream().allMatch(cluster::isWhole);
+        && chains.stream().allMatch(cluster::isFullyReplicated);
   }
 
   public void sendRequest(AdminRequest request) {

@@ -152,9 +152,9 @@ public final class SimulatedCluster {
   }
 
   /** Returns whether {@code chain} has its full length in live members that hold the whole log. */
-  public boolean isWhole(ChainConfiguration chain) {
+  public boolean isFullyReplicated(ChainConfiguration chain) {
     return chain.members().size() >= shape.chainLength()
-        && chain.members().stream().allMatch(member -> isWholeMember(chain, member));
+        && chain.members().stream().allMatch(member -> isFullyReplicatedMember(chain, member));
   }
 
   public boolean areAllNodesReady() {
@@ -215,13 +215,13 @@ public final class SimulatedCluster {
     }
   }
 
-  private boolean isWholeMember(ChainConfiguration chain, ChainMember member) {
+  private boolean isFullyReplicatedMember(ChainConfiguration chain, ChainMember member) {
     if (member.state() != ChainMember.State.SERVING || !isAlive(member.identity())) {
       return false;
     }
     var replica = getNode(member.identity().nodeId()).getProcess().findReplica(chain.logId());
     return replica != null
-        && replica.isComplete()
+        && replica.hasDeduplicationState()
         && replica.getMissingRanges().isEmpty()
         && replica.getDurablePosition().epoch() == chain.epoch();
   }

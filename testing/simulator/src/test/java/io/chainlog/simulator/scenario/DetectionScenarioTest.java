@@ -95,7 +95,7 @@ class DetectionScenarioTest extends LoadScenario {
       stalled.restoreDisk();
       runLoad(200);
     }
-    waitUntil("the chain is whole", () -> cluster.isWhole(getChain()));
+    waitUntil("the chain is whole", () -> cluster.isFullyReplicated(getChain()));
     List<SimulatedNode> members = getMembers();
     network.blockMessages(Network.matchLink(members.get(0).getName(), members.get(1).getName()));
     network.blockMessages(Network.matchLink(members.get(1).getName(), members.get(0).getName()));

@@ -71,7 +71,7 @@ class EpochHistoryScenarioTest extends Scenario {
 
   private void restartMember(SimulatedNode member) {
     restartNode(member);
-    waitUntil("the chain is whole", () -> cluster.isWhole(getChain()));
+    waitUntil("the chain is whole", () -> cluster.isFullyReplicated(getChain()));
     appendEntries(1);
   }
 }

@@ -51,7 +51,7 @@ class ExtensionScenarioTest extends Scenario {
             (_, _, message) ->
                 message instanceof Poll poll && poll.node().identity().equals(earlier));
     network.removeRule(copyBlocker);
-    waitUntil("D has copied the log", () -> getReplica(nodeD).isComplete());
+    waitUntil("D has copied the log", () -> getReplica(nodeD).hasDeduplicationState());
     runFor(100);
     nodeD.wipeDisk();
     dropMessagesTo(nodeD, PeerMessage.FetchReply.class);
@@ -124,7 +124,7 @@ class ExtensionScenarioTest extends Scenario {
 
     restartNode(nodeD);
 
-    assertThat(getReplica(nodeD).isComplete()).isFalse();
+    assertThat(getReplica(nodeD).hasDeduplicationState()).isFalse();
     assertThat(getReplica(nodeD).getStoredBytes()).isGreaterThan(500_000);
     assertRecovery();
   }

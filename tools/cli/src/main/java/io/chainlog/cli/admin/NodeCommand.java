@@ -8,7 +8,7 @@ import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.node.NodeInstrumentation;
+import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.server.NodeMain;
 import io.chainlog.server.NodeSettings;
 import io.chainlog.server.Settings;

@@ -86,14 +86,14 @@ public final class AppendCommand implements Callable<Integer> {
         ChainlogClient.connect(
             connection
                 .createClientOptions()
-                .setBufferBytes(AppendPipeline.CLIENT_BUFFER_BYTES)
+                .setBufferBytes(LineAppender.CLIENT_BUFFER_BYTES)
                 .build(),
             id);
     LogName log = resolveLog(client, requireNonNull(target));
     var output = new StandardOutput();
     Consumer<AppendResult> printer = format.isJson() ? createJsonPrinter(output, id) : _ -> {};
     var pipeline =
-        new AppendPipeline(
+        new LineAppender(
             client, log, chooseFirstRequestId(client, log), createExtension(), printer);
     var lines =
         new LineReader(

@@ -2,7 +2,7 @@ package io.chainlog.cli.data;
 
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.StandardOutput;
-import io.chainlog.storage.DirectoryRebuilder;
+import io.chainlog.storage.engine.DirectoryRebuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

@@ -1,0 +1,41 @@
+package io.chainlog.replication.read;
+
+/**
+ * The entries that a subscription may read from disk without waiting for the pacer. A loaded node's
+ * paced rate is below the rate of its appends, so a reader that fell out of the cache would never
+ * return to it. Near the end of the log, a reader therefore gets a multiple of the log's own rate.
+ */
+final class CatchUpRateLimiter {
+  private static final long MAX_LAG_MS = 60_000;
+  private static final int ENTRIES_PER_COMMITTED_ENTRY = 3;
+
+  private long commitOffset;
+
+  /**
+   * One token is one entry. Unused tokens do not accumulate, so a reader that resumes causes no
+   * burst.
+   */
+  private long tokenDeficit;
+
+  private long lagMs;
+
+  CatchUpRateLimiter(long commitOffset) {
+    this.commitOffset = commitOffset;
+  }
+
+  /** Records by how much the last batch that was read is older than the log's last one. */
+  void recordLag(long lagMs) {
+    this.lagMs = lagMs;
+  }
+
+  boolean tryAcquireEntries(long entryCount, long newCommitOffset) {
+    long newTokenCount = ENTRIES_PER_COMMITTED_ENTRY * (newCommitOffset - commitOffset);
+    tokenDeficit = Math.max(0, tokenDeficit - newTokenCount);
+    commitOffset = newCommitOffset;
+    if (tokenDeficit > 0 || lagMs > MAX_LAG_MS) {
+      return false;
+    }
+    tokenDeficit = entryCount;
+    return true;
+  }
+}

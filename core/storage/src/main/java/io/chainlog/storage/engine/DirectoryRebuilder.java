@@ -1,0 +1,87 @@
+package io.chainlog.storage.engine;
+
+import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.io.DiskDirectory;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a new data directory from the data files of a store whose checkpoint is lost. */
+public final class DirectoryRebuilder {
+  private DirectoryRebuilder() {}
+
+  /**
+   * Links or copies the data files into {@code outputDirectory}, and writes their checkpoint there.
+   * {@code sourceDirectory} is unchanged, so it keeps every batch that the rebuild omits.
+   *
+   * @param storageId the prefix of the files' names, or null if all have the same
+   */
+  public static List<CheckpointRebuilder.RebuiltLog> rebuildDirectory(
+      Path sourceDirectory,
+      @Nullable String storageId,
+      Set<Integer> logIds,
+      boolean assumesComplete,
+      Path outputDirectory)
+      throws IOException {
+    List<StoreFile> dataFiles = selectDataFiles(sourceDirectory, storageId);
+    if (Files.exists(outputDirectory)) {
+      throw new IOException("outputDirectory=" + outputDirectory + " already exists");
+    }
+    try (var output = DiskDirectory.openDirectory(outputDirectory)) {
+      for (StoreFile file : dataFiles) {
+        linkOrCopyFile(sourceDirectory.resolve(file.name()), outputDirectory.resolve(file.name()));
+      }
+      return CheckpointRebuilder.rebuildCheckpoint(
+          output, dataFiles, logIds, assumesComplete, new SecureRandom());
+    }
+  }
+
+  /** A link is safe, because a store neither writes an indexed file nor truncates a linked one. */
+  private static void linkOrCopyFile(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException _) {
+      Files.copy(source, target);
+    }
+  }
+
+  private static List<StoreFile> selectDataFiles(Path directory, @Nullable String storageId)
+      throws IOException {
+    TreeMap<String, List<StoreFile>> filesByStorageId;
+    try (Stream<Path> paths = Files.list(directory)) {
+      filesByStorageId =
+          paths
+              .sorted()
+              .map(path -> StoreFile.parseName(path.getFileName().toString()))
+              .filter(Objects::nonNull)
+              .filter(StoreFile::isDataFile)
+              .collect(
+                  Collectors.groupingBy(
+                      file -> HexFormat.of().toHexDigits(file.storageId()),
+                      TreeMap::new,
+                      Collectors.toList()));
+    }
+    if (storageId == null && filesByStorageId.size() == 1) {
+      return filesByStorageId.firstEntry().getValue();
+    }
+    List<StoreFile> files = storageId == null ? null : filesByStorageId.get(storageId);
+    if (files == null) {
+      throw new IOException(
+          filesByStorageId.isEmpty()
+              ? "directory=%s has no data files".formatted(directory)
+              : "directory=%s has data files of storageIds=%s; select one with --storage-id"
+                  .formatted(directory, filesByStorageId.keySet()));
+    }
+    return files;
+  }
+}

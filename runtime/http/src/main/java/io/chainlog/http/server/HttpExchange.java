@@ -1,0 +1,117 @@
+package io.chainlog.http.server;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.Permissions;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonGenerator;
+
+/** One complete request, to which exactly one response is sent, from any thread. */
+public final class HttpExchange {
+  public static final String JSON_TYPE = "application/json";
+  public static final String JSON_LINES_TYPE = "application/x-ndjson";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpExchange.class);
+
+  private final HttpConnection connection;
+  private final Router.Match match;
+  private final byte[] body;
+
+  HttpExchange(HttpConnection connection, Router.Match match, byte[] body) {
+    this.connection = connection;
+    this.match = match;
+    this.body = body;
+  }
+
+  public Parameters getParameters() {
+    return match.parameters();
+  }
+
+  public byte[] getBody() {
+    return body;
+  }
+
+  /** Verifies the credential now, so that a long response can notice a revocation. */
+  public Permissions authenticateCaller() {
+    return match.authenticator().get();
+  }
+
+  /** Returns the permissions that the credential had when the request began. */
+  public Permissions getPermissions() {
+    return Objects.requireNonNull(match.permissions(), "the route is public");
+  }
+
+  public ByteBuf allocateBuffer() {
+    return connection.getChannel().alloc().buffer();
+  }
+
+  public void sendJson(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
+    sendResponse(createResponse(status, JSON_TYPE, Json.writeLine(allocateBuffer(), fieldWriter)));
+  }
+
+  public void sendResponse(FullHttpResponse response) {
+    connection.sendResponse(response);
+  }
+
+  /** Runs {@code responder} on the connection's thread, or sends the future's failure. */
+  public <T> void respondWhenDone(CompletableFuture<T> future, Consumer<T> responder) {
+    var _ =
+        future
+            .thenAcceptAsync(responder, connection.getChannel().eventLoop())
+            .exceptionally(
+                failure -> {
+                  sendFailure(failure);
+                  return null;
+                });
+  }
+
+  /** Sends the head of a chunked response. The caller writes to the channel, and closes it. */
+  public Channel beginStream(String contentType) {
+    connection.beginStream(contentType);
+    return connection.getChannel();
+  }
+
+  public static FullHttpResponse createResponse(
+      HttpResponseStatus status, String contentType, ByteBuf content) {
+    var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    return response;
+  }
+
+  void sendFailure(Throwable failure) {
+    switch (failure) {
+      case CompletionException wrapper when wrapper.getCause() != null ->
+          sendFailure(wrapper.getCause());
+      case HttpError error -> connection.sendError(error);
+      case ChainlogException error ->
+          connection.sendError(new HttpError(error.getErrorCode(), error.getMessage()));
+      default -> {
+        // An append may have begun, so a refusal could be false.
+        LOGGER.error("Cannot answer a request for {}", match.route().pathPattern(), failure);
+        sendJson(
+            HttpResponseStatus.INTERNAL_SERVER_ERROR,
+            json -> {
+              json.writeStringProperty("status", "unknown");
+              Json.writeErrorFields(json, ErrorCode.UNAVAILABLE, "internal error; see the log");
+            });
+      }
+    }
+  }
+
+  /** Returns whether the response's body is omitted. */
+  public boolean isHeadRequest() {
+    return connection.isHeadRequest();
+  }
+}

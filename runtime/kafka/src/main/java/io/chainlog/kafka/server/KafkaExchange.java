@@ -1,0 +1,80 @@
+package io.chainlog.kafka.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainlog.client.LogName;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.netty.channel.Channel;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The context of one request, until its response is written. Confined to the gateway's loop. */
+public final class KafkaExchange {
+  private final Channel channel;
+  private final RequestHeaderData header;
+  private final @Nullable Principal principal;
+  private final ClusterView view;
+  private @Nullable MemoryGate gate;
+  private long heldBytes;
+  private final Set<LogName> namedLogs = ConcurrentHashMap.newKeySet();
+
+  KafkaExchange(
+      Channel channel, RequestHeaderData header, @Nullable Principal principal, ClusterView view) {
+    this.channel = channel;
+    this.header = header;
+    this.principal = principal;
+    this.view = view;
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  public short getVersion() {
+    return header.requestApiVersion();
+  }
+
+  public String getClientId() {
+    return Objects.requireNonNullElse(header.clientId(), "");
+  }
+
+  /** Only authenticated requests reach a handler. */
+  public Principal getPrincipal() {
+    return requireNonNull(principal);
+  }
+
+  /** Returns the cluster as it was when the request started. */
+  public ClusterView getView() {
+    return view;
+  }
+
+  /** Refuses a repeated partition, so that the cluster's size bounds the work of a request. */
+  public void checkFirstMention(LogName log) {
+    if (!namedLogs.add(log)) {
+      throw Errors.INVALID_REQUEST.exception();
+    }
+  }
+
+  /** Sets the bytes that this request holds of {@code memoryGate}, which is its only gate. */
+  public void holdMemory(MemoryGate memoryGate, long byteCount) {
+    long addedBytes = byteCount - heldBytes;
+    gate = memoryGate;
+    heldBytes = byteCount;
+    memoryGate.addBytes(addedBytes);
+  }
+
+  /** Returns whether this request holds memory for which others wait. */
+  boolean isBlockingOthers() {
+    return gate != null && heldBytes > 0 && !gate.isOpen();
+  }
+
+  void releaseMemory() {
+    if (gate != null) {
+      holdMemory(gate, 0);
+    }
+  }
+}
