@@ -33,7 +33,7 @@ public final class RecoveryPlanner {
         view.replicas().values().stream()
             .filter(this::hasReported)
             .sorted(
-                Comparator.comparing(ReplicaView::avoided)
+                Comparator.comparingInt(this::rankAvoidance)
                     .thenComparing(replica -> replica.node().isStopping())
                     .thenComparing(replica -> !lastOrder.contains(replica.getId()))
                     .thenComparingInt(replica -> lastOrder.indexOf(replica.getId())))
@@ -53,6 +53,10 @@ public final class RecoveryPlanner {
     // The node that caused the fence may have the longest log and yet reach no other node.
     CoverageRule.Result result = evaluateReports(replica -> !replica.avoided());
     if (!(result instanceof CoverageRule.Covered)) {
+      // After repeated fences, every holder may be avoided.
+      result = evaluateReports(replica -> !isFailedHead(replica));
+    }
+    if (!(result instanceof CoverageRule.Covered)) {
       result = evaluateAllReports();
     }
     if (!(result instanceof CoverageRule.Covered(LogPosition position))) {
@@ -66,10 +70,20 @@ public final class RecoveryPlanner {
         reporters.stream()
             .filter(replica -> getPosition(replica).equals(position))
             .min(
-                Comparator.comparing(ReplicaView::avoided).thenComparingInt(this::rankCompleteness))
+                Comparator.comparingInt(this::rankAvoidance)
+                    .thenComparingInt(this::rankCompleteness))
             .orElseThrow();
     return new Change.PutLog(
         view.log().editLog().setReference(createMember(reference), position).buildLog(), null);
+  }
+
+  private int rankAvoidance(ReplicaView replica) {
+    return isFailedHead(replica) ? 2 : replica.avoided() ? 1 : 0;
+  }
+
+  private boolean isFailedHead(ReplicaView replica) {
+    return replica.avoided()
+        && view.log().epochs().getLast().members().indexOf(replica.getIdentity()) == 0;
   }
 
   public CoverageRule.Result evaluateAllReports() {
@@ -95,7 +109,7 @@ public final class RecoveryPlanner {
     return reporters.stream()
         .filter(replica -> canBeHead(replica) && !getPosition(replica).isBefore(position))
         .min(
-            Comparator.comparing(ReplicaView::avoided)
+            Comparator.comparingInt(this::rankAvoidance)
                 .thenComparing(replica -> replica.node().isStopping())
                 .thenComparingInt(this::rankCompleteness))
         .orElse(null);

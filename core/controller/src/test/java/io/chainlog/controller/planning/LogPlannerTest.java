@@ -158,6 +158,25 @@ class LogPlannerTest {
     }
   }
 
+  @Test
+  void recoversWithAnotherHeadIfEveryHolderHasCausedFence() {
+    var replicas = new TreeMap<String, ReplicaView>();
+    for (String nodeId : MEMBER_IDS) {
+      ReplicaView replica = createReplica(nodeId, Condition.HEALTHY, Status.IDLE, List.of());
+      replicas.put(
+          nodeId,
+          new ReplicaView(replica.node(), replica.report(), replica.durations(), true, false));
+    }
+    List<NodeIdentity> members = MEMBER_IDS.stream().map(LogPlannerTest::createIdentity).toList();
+    LogRecord log = LogRecord.createLog("t", 0, 0, 1, members).editLog().fenceEpoch().buildLog();
+
+    Change.PutLog change =
+        new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, 5000, false, 0, 5000, replicas))
+            .planRecovery();
+
+    assertThat(change.log().getMemberIds()).startsWith("B");
+  }
+
   private static NodeIdentity createIdentity(String nodeId) {
     return new NodeIdentity(nodeId, nodeId.hashCode(), 1);
   }

@@ -28,6 +28,7 @@ public final class SimulatedNode {
   private long wallClockStepMs;
   private boolean holdsStore;
   private boolean corrupted;
+  private boolean hasDamagedEntry;
   private boolean syncFailureInjected;
   private boolean diskStalled;
   private long diskLatencyNanos;
@@ -292,8 +293,12 @@ public final class SimulatedNode {
     return powered;
   }
 
+  public void recordEntryDamage() {
+    hasDamagedEntry = true;
+  }
+
   boolean isCorrupted() {
-    return corrupted;
+    return corrupted || hasDamagedEntry;
   }
 
   boolean isDiskStalled() {

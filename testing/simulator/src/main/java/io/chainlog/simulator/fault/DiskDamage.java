@@ -104,6 +104,7 @@ final class DiskDamage {
       loop.writeTrace(
           () -> "FAULT %s damage logId=%d offset=%d".formatted(member, chain.logId(), offset));
       RecordDamage.damageEntry(member.getDirectory(), chain.logId(), offset, random);
+      member.recordEntryDamage();
     }
   }
 
