@@ -227,7 +227,6 @@ Left open: a resumed cluster or an explicit `--base-port` reserves nothing. Remo
 - If no replica is complete and every live node is a holder, `accept-data-loss` needs a new node, and the fenced log may
   recruit the first ones as learners. The refusal now says to add a node.
 - `NodeServer` and `ControllerServer` each close a stack of resources in a few similar lines.
-  Tests and warm-ups have several virtual clocks.
 - The rebuild of deduplication state after the loss of a whole hint file reports no progress.
 
 ## Tests on two cores
@@ -237,3 +236,27 @@ ran the optimizing compiler, so restarts took over 20 s, and a run took 225 s or
 `few-processors.options` a run takes about 100 s. One seed then still fired 9 faults in its minute where the test required 10,
 so the test now runs further seeds until 10 have fired. A model that did not write this change found it as strict: the same
 seeds run first, and every assertion stays.
+
+## The review of 1.0.0, and what 1.1 keeps
+
+The sections above use the class names of their time. A later review of the release asked for typed Ratis delegates, one failure detector,
+fewer optimizations, no context objects, acyclic packages, standard names and a shorter manual. A model that did not write the code
+compared 1.1 with that list. These items remain.
+
+| Kept | Reason |
+| --- | --- |
+| `io.chainlog.client` and its `core` and `netty` packages import each other | The released package has both the facade, which creates the core, and the value types that the core returns. Neither can move. A `ServiceLoader` would only hide the dependency, a second set of value types would add a conversion to each entry, and merging the core into the package would publish the classes that the simulator uses. `PackageStructureTest` treats the facade's six classes as their own slice, so the core cannot call them. |
+| `bench-kafka` is outside that test | The default build omits the module. |
+| JSON in unknown protobuf fields (`RpcExtensions`) | A status query must use the connections and the TLS that an election will need. |
+| `LocalVoter` takes Ratis's monitor | Ratis changes the term and writes its file under that lock. Without it, the term could change between the sync and the read. The compiler does not check this assumption, so an upgrade of Ratis must. |
+| No single `failure` package | Nodes measure (`replication.health`) and the controller decides (`controller.planning`), in different modules. The nodes' thresholds derive from `failure-timeout`. The controller's poll timeouts are still constants. |
+| The pacer's pauses follow the wall clock | Sources and targets must pause together, and this needs no message. Skew raises the baseline latency and affects only speed. |
+| The batch cache grows eightfold for late readers | Delivery p99 was 7 to 13 s without it and 0.2 to 3.0 s with it ([node-threads.md](node-threads.md)). Those runs were not alternated, and have not been repeated. `MemoryBudget` now accounts for the grown size. |
+| The warm-up has a log filter, not an injected logger | The filter applies to every appender, and the classes keep their static loggers. |
+| `ScriptedController` is in `node-server` | That module's tests use it too, and cannot depend on `server`. |
+| `SocketHolder` | It saved about 50 ms of crash detection in 1.0 ([failover.md](failover.md)). `liveness-connections=false` starts no holder, also in the warm-up. |
+| `LogStore.getUncommittedBytes` | It is no longer test-only: the node's limit on uncommitted batches reads it. |
+| `RangeSet` beside `OffsetRanges` | It is a mutable set with updates in logarithmic time. Its list operations are gone. |
+| Three `Scheduler` implementations in tests | `BulkPacerTest` fires timers early, and `RouteWatchersTest` fires them out of order and asserts on their delays. `BenchmarkNode` uses real time. Six others became `ManualScheduler`. |
+| Four `chainlog.*` properties | They pass paths, a token and a default log level between the scripts, the launcher and its processes. `docs/contributing.md` lists them. |
+| `WHOLE`, `log_whole`, and the names of test helpers that wait for that state | The state and the metric are released. |
