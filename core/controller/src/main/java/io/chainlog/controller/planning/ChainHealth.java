@@ -132,7 +132,12 @@ public final class ChainHealth {
     int reporterCount = 0;
     for (ReplicaView reporter : view.replicas().values()) {
       Suspicion suspicion = reporter.node().findSuspicion(member.getIdentity());
-      reporterCount += suspicion != null && suspicion.slowness().isAtLeast(slowness) ? 1 : 0;
+      reporterCount +=
+          suspicion != null
+                  && suspicion.slowness().isAtLeast(slowness)
+                  && suspicion.meanDelayMs() >= ChangeCost.estimateTolerableMeanMs(member)
+              ? 1
+              : 0;
     }
     return reporterCount >= 2 && view.isBusy();
   }

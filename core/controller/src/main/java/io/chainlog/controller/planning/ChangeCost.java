@@ -23,4 +23,9 @@ final class ChangeCost {
   static long estimateSwapMs(ReplicaView member) {
     return Math.max(0, estimateHeadChangeMs(member) - SWAP_DISCOUNT_MS);
   }
+
+  /** A mean delay affects every append, so a fraction of the one-time cost outweighs it. */
+  static long estimateTolerableMeanMs(ReplicaView member) {
+    return estimateHeadChangeMs(member) / 6;
+  }
 }
