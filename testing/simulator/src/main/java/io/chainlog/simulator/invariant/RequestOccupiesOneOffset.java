@@ -34,12 +34,18 @@ final class RequestOccupiesOneOffset extends Invariant {
           original);
     } else if (refused.code() == ErrorCode.REQUEST_EXPIRED) {
       requireThat(
-          original != null && log.isRemoved(original),
+          original == null ? isUndecidable(log, key) : log.isRemoved(original),
           "%s refused %s as expired with trimOffset=%d and original=%s",
           node,
           key,
           log.getTrimOffset(),
           original);
     }
+  }
+
+  /** Without the ids of a lost range, any id below its client's highest may have been in it. */
+  private static boolean isUndecidable(ReferenceLog log, RequestKey key) {
+    return !log.getLostRanges().isEmpty()
+        && key.requestId() < log.findHighestRequestId(key.clientId(), log.getCommitOffset());
   }
 }
