@@ -153,7 +153,7 @@ public final class ChainMonitor {
     if (isChainDelayed) {
       lateClients.clearEvidence();
     }
-    lateClients.handleTick(nowNanos);
+    lateClients.handleTick(peerMonitor.getReconnects().isStormActive(), nowNanos);
     if (complaint != lateClients.getComplaint()) {
       complaint = lateClients.getComplaint();
       pollRequester.run();

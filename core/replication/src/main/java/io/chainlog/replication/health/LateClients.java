@@ -77,10 +77,11 @@ final class LateClients {
     watcherCount = count;
   }
 
-  void handleTick(long nowNanos) {
+  void handleTick(boolean isReconnectStorm, long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       int requiredCount = Math.max(MIN_CLIENT_COUNT, watcherCount / WATCHERS_PER_LATE_CLIENT);
-      crowdedWindowCount = windowClients.size() >= requiredCount ? crowdedWindowCount + 1 : 0;
+      crowdedWindowCount =
+          !isReconnectStorm && windowClients.size() >= requiredCount ? crowdedWindowCount + 1 : 0;
       windowClients.clear();
       windowStartNanos = nowNanos;
     }

@@ -48,6 +48,7 @@ public final class PeerHealthMonitor {
   private final FailureTimeouts timeouts;
   private final LocalDelays local;
   private final DelayMeter delays;
+  private final ReconnectDetector reconnects;
   private final ReplaceableTimer timer;
 
   /** By node id. */
@@ -62,6 +63,7 @@ public final class PeerHealthMonitor {
     this.timeouts = new FailureTimeouts(minimumTimeoutNanos, scheduler.getMonotonicNanos());
     this.local = new LocalDelays(scheduler, environment::getSyncDelayNanos);
     this.delays = new DelayMeter(scheduler.getMonotonicNanos());
+    this.reconnects = new ReconnectDetector(scheduler);
     this.timer = new ReplaceableTimer(scheduler, this::handleTick);
   }
 
@@ -71,6 +73,10 @@ public final class PeerHealthMonitor {
 
   public FailureTimeouts getTimeouts() {
     return timeouts;
+  }
+
+  public ReconnectDetector getReconnects() {
+    return reconnects;
   }
 
   public DelayMeter getDelays() {

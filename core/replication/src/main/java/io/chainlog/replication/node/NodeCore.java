@@ -130,6 +130,7 @@ public final class NodeCore {
   }
 
   public void handleClientClose(ClientConnection connection) {
+    components.getHealth().getReconnects().recordClientClose();
     router.handleClientClose(connection);
   }
 

@@ -190,6 +190,21 @@ class DetectionScenarioTest extends LoadScenario {
     assertRecovery();
   }
 
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadWhoseClientsAreLateBecauseTheyAllReconnect() {
+    startBusyChain();
+    for (int index = 0; index < 400; index++) {
+      var reconnecting = new WireClient(cluster, "reconnecting-client");
+      reconnecting.sendRequest(nodeB, id -> new Request.GetRoute(id, LOG_ID));
+      runLoad(2);
+      reconnecting.closeConnection(nodeB);
+    }
+
+    runLoad(3_000, createLateClients(10));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
   private void startBusyChain() {
     startChain(3);
     warmUp();
