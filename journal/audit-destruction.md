@@ -52,6 +52,7 @@ Again the runs under load found nothing, and the defects came from reading.
 | --- | --- | --- |
 | After the loss of a client run, the rebuild adds ids that are still in memory. A range then grew over its successor in the search tree, and later ids were not found. | In the store: a committed request was reported absent, which admits its retry | A range grows only up to its successor. |
 | One accepted lost range in a checkpoint log blocked listing, lag metrics and compaction permanently. A checkpoint whose last value was in it could not be reset. | Real processes: `checkpoint list` failed with `OFFSET_LOST` | Readers of the topic skip the range, and a reset replaces a lost value. |
+| The trim that ends a checkpoint compaction still applied after an operator had given up the copies or recreated the topic. | From reading | The trim is conditional on the revision at which the compaction began. |
 
 ### A sole survivor without a checkpoint
 
@@ -69,5 +70,4 @@ new node id, under the old one, and after a trim had deleted files. In the last 
 
 ### Not covered
 
-Power loss and TLS on real processes, and a rebuild of a full-size directory or of one that 1.0.0 wrote. From reading: the trim that
-ends a checkpoint compaction names its log by index, so it is not bound to the history that the compactor checked just before.
+Power loss and TLS on real processes, and a rebuild of a full-size directory or of one that 1.0.0 wrote.

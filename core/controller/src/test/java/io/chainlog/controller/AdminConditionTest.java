@@ -7,6 +7,8 @@ import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.KeyHashType;
+import io.chainlog.protocol.TopicNames;
 import org.junit.jupiter.api.Test;
 
 /** Delayed, repeated and concurrent admin requests, and their record. */
@@ -65,6 +67,19 @@ class AdminConditionTest {
         .allMatch(change -> change.credentialId().equals("operator"))
         .extracting(AdminChange::subject)
         .containsExactly("topic/events/", "SetCopyLimit/", "topic/events/");
+  }
+
+  @Test
+  void refusesCompactionTrimAfterCheckpointTopicWasRecreated() {
+    AdminRequest create = new AdminRequest.CreateTopic(TopicNames.CHECKPOINTS, 1, 3, 2, 0, 0, KeyHashType.CRC32C);
+    var trim = new AdminRequest.TrimCheckpoints(0, 0);
+    cluster.sendAdmin(create);
+    var compactionStart = new AdminCondition(0, base.revision() + 1, 0);
+    assertThat(cluster.sendAdmin(trim, compactionStart)).isInstanceOf(AdminResponse.Result.class);
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(TopicNames.CHECKPOINTS, false));
+    cluster.sendAdmin(create);
+
+    cluster.assertRefusal(cluster.sendAdmin(trim, compactionStart), "DeleteTopic");
   }
 
   @Test

@@ -47,10 +47,6 @@ public final class AdminHistory {
               "the request was not applied, because its deadline passed %d ms ago"
                   .formatted(timeMs - condition.deadlineMs())));
     }
-    // Nodes send these, and they would displace the changes by operators.
-    if (call.request() instanceof AdminRequest.TrimCheckpoints) {
-      return outcome;
-    }
     String subject = AdminJson.formatSubject(call.request());
     String conflict = findConflict(history, condition.baseRevision(), subject, json);
     if (conflict != null) {
@@ -59,6 +55,10 @@ public final class AdminHistory {
                   "the request is based on revision %d, but %s; check the state and repeat it"
                       .formatted(condition.baseRevision(), conflict))
               .toResponse());
+    }
+    // Nodes send these, and they would displace the changes by operators.
+    if (call.request() instanceof AdminRequest.TrimCheckpoints) {
+      return outcome;
     }
     List<String> effects =
         outcome.response() instanceof AdminResponse.Result result

@@ -2,6 +2,7 @@ package io.chainlog.cluster.admin;
 
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.protocol.TopicNames;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -85,6 +86,9 @@ public final class AdminJson {
   /** Returns the {@link AdminChange#subject} of a request. */
   public static String formatSubject(AdminRequest request) {
     ObjectNode object = MAPPER.valueToTree(request);
+    if (request instanceof AdminRequest.TrimCheckpoints) {
+      object.put("topic", TopicNames.CHECKPOINTS);
+    }
     if (object.has("topic")) {
       return "topic/%s/%s"
           .formatted(

@@ -9,6 +9,7 @@ import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointCopier;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -108,6 +109,8 @@ public final class CheckpointCompactor implements AutoCloseable {
         < 2 * copiedCounts.getOrDefault(log.index(), 0L) + MIN_OBSOLETE_COUNT) {
       return;
     }
+    // The trim must fail if an operator gives up the copies or recreates the topic meanwhile.
+    var base = (AdminResponse.Revision) sendAdminRequest(client, new AdminRequest.GetRevision(), AdminCondition.NONE);
     ReadPosition copiedEnd = awaitResult(client.findPosition(log, endOffset));
     var copier = new CheckpointCopier(client, log);
     long copiedCount = 0;
@@ -120,13 +123,17 @@ public final class CheckpointCompactor implements AutoCloseable {
     // A client of release 1.0.0 does not repeat a load whose entry is trimmed between its queries.
     Thread.sleep(INTERVAL);
     awaitResult(client.checkPosition(log, copiedEnd));
-    String request = AdminJson.encodeJson(new AdminRequest.TrimCheckpoints(log.index(), endOffset));
-    if (AdminJson.decodeResponse(awaitResult(client.sendAdminRequest(request)))
-        instanceof AdminResponse.Failure failure) {
-      throw new ChainlogException(ErrorCode.UNAVAILABLE, failure.message());
-    }
+    sendAdminRequest(client, new AdminRequest.TrimCheckpoints(log.index(), endOffset), new AdminCondition(0, base.revision(), 0));
     copiedCounts.put(log.index(), copiedCount);
     LOGGER.info("Compacted log {} below offset={}, copiedCount={}", log, endOffset, copiedCount);
+  }
+
+  private static AdminResponse sendAdminRequest(ChainlogClient client, AdminRequest request, AdminCondition condition) throws InterruptedException {
+    AdminResponse response = AdminJson.decodeResponse(awaitResult(client.sendAdminRequest(AdminJson.encodeRequest(request, condition))));
+    if (response instanceof AdminResponse.Failure failure) {
+      throw new ChainlogException(ErrorCode.UNAVAILABLE, failure.message());
+    }
+    return response;
   }
 
   /** Returns the log's end, and fails if an accepted data loss has removed earlier copies. */
