@@ -27,9 +27,9 @@ The runs under load found no new defect. All three came from reading, and were t
 ### Open
 
 - A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
-- From reading: the holder of the third defect can rejoin, and then serves entries for which other members answer `OFFSET_LOST`.
-- From reading: a table of 1.0.0 has no recorded time, so restoring an old backup of it does not suspend retention by age.
-- From reading: with only two hosts polling, every process votes on the time, so one host's clock can win.
+
+Three more findings from reading were fixed later: a holder that missed an accepted loss could rejoin, a restored backup of 1.0.0 did not
+suspend retention by age, and one of two hosts could win the vote on the time.
 
 ## Second pass
 
@@ -71,3 +71,5 @@ new node id, under the old one, and after a trim had deleted files. In the last 
 ### Not covered
 
 Power loss and TLS on real processes, and a rebuild of a full-size directory or of one that 1.0.0 wrote.
+
+One simulator seed in 400 showed that accepting the loss of a range without exact ids also expires unused ids below a client's highest.

@@ -71,7 +71,8 @@ class AdminConditionTest {
 
   @Test
   void refusesCompactionTrimAfterCheckpointTopicWasRecreated() {
-    AdminRequest create = new AdminRequest.CreateTopic(TopicNames.CHECKPOINTS, 1, 3, 2, 0, 0, KeyHashType.CRC32C);
+    AdminRequest create =
+        new AdminRequest.CreateTopic(TopicNames.CHECKPOINTS, 1, 3, 2, 0, 0, KeyHashType.CRC32C);
     var trim = new AdminRequest.TrimCheckpoints(0, 0);
     cluster.sendAdmin(create);
     var compactionStart = new AdminCondition(0, base.revision() + 1, 0);

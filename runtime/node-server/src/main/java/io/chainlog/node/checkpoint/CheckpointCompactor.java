@@ -110,7 +110,9 @@ public final class CheckpointCompactor implements AutoCloseable {
       return;
     }
     // The trim must fail if an operator gives up the copies or recreates the topic meanwhile.
-    var base = (AdminResponse.Revision) sendAdminRequest(client, new AdminRequest.GetRevision(), AdminCondition.NONE);
+    var base =
+        (AdminResponse.Revision)
+            sendAdminRequest(client, new AdminRequest.GetRevision(), AdminCondition.NONE);
     ReadPosition copiedEnd = awaitResult(client.findPosition(log, endOffset));
     var copier = new CheckpointCopier(client, log);
     long copiedCount = 0;
@@ -123,13 +125,20 @@ public final class CheckpointCompactor implements AutoCloseable {
     // A client of release 1.0.0 does not repeat a load whose entry is trimmed between its queries.
     Thread.sleep(INTERVAL);
     awaitResult(client.checkPosition(log, copiedEnd));
-    sendAdminRequest(client, new AdminRequest.TrimCheckpoints(log.index(), endOffset), new AdminCondition(0, base.revision(), 0));
+    sendAdminRequest(
+        client,
+        new AdminRequest.TrimCheckpoints(log.index(), endOffset),
+        new AdminCondition(0, base.revision(), 0));
     copiedCounts.put(log.index(), copiedCount);
     LOGGER.info("Compacted log {} below offset={}, copiedCount={}", log, endOffset, copiedCount);
   }
 
-  private static AdminResponse sendAdminRequest(ChainlogClient client, AdminRequest request, AdminCondition condition) throws InterruptedException {
-    AdminResponse response = AdminJson.decodeResponse(awaitResult(client.sendAdminRequest(AdminJson.encodeRequest(request, condition))));
+  private static AdminResponse sendAdminRequest(
+      ChainlogClient client, AdminRequest request, AdminCondition condition)
+      throws InterruptedException {
+    AdminResponse response =
+        AdminJson.decodeResponse(
+            awaitResult(client.sendAdminRequest(AdminJson.encodeRequest(request, condition))));
     if (response instanceof AdminResponse.Failure failure) {
       throw new ChainlogException(ErrorCode.UNAVAILABLE, failure.message());
     }
