@@ -1,9 +1,9 @@
 package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.engine.CheckpointRequests.Priority;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -63,8 +63,9 @@ final class LogSweeper {
         || checkpoints.isMemoryFull()) {
       return;
     }
-    var ranges = new ArrayList<>(state.uncoveredOffsets.listRanges());
-    ranges.addAll(state.clients.exactIds.listUncoveredRanges());
+    List<OffsetRange> ranges =
+        OffsetRanges.mergeRanges(
+            state.uncoveredOffsets.listRanges(), state.clients.exactIds.listUncoveredRanges());
     OffsetRange range = state.findFirstHeldRange(ranges);
     if (range != null) {
       rebuilding = true;
