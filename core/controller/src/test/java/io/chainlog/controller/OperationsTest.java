@@ -304,7 +304,7 @@ class OperationsTest {
   }
 
   @Test
-  void distrustsMassSilence() {
+  void ignoresCorrelatedPollTimeouts() {
     var cluster = ModelCluster.startCluster(12, 24, 0);
     cluster.nodes.subList(0, 6).forEach(node -> node.cutOffFromController = true);
     cluster.runFor(4000);

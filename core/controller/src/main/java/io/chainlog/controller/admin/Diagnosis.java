@@ -34,13 +34,13 @@ record Diagnosis(State state, String reason, String resolution) {
       return diagnosis;
     }
     SpaceLedger space = placement.getSpace();
-    List<String> stayingIds = selectIds(health.getStayingMembers(), _ -> true);
+    List<String> retainedIds = selectIds(health.getRetainedMembers(), _ -> true);
     ReplicaView best =
         placement
             .listCandidates(view)
             .filter(
                 candidate ->
-                    !stayingIds.contains(candidate.getId())
+                    !retainedIds.contains(candidate.getId())
                         && !candidate.isDiverged()
                         && !view.isServing(candidate)
                         && !candidate.node().node().draining())
@@ -65,7 +65,7 @@ record Diagnosis(State state, String reason, String resolution) {
       return diagnoseRecovery(view);
     }
     List<ReplicaView> members = health.getWorkingMembers();
-    List<String> silentIds = selectIds(members, member -> !member.node().isLive());
+    List<String> unreachableIds = selectIds(members, member -> !member.node().isLive());
     List<String> fullIds = selectIds(members, member -> member.node().isDiskFull());
     if (!health.getFailures().isEmpty()) {
       String reason =
@@ -75,13 +75,15 @@ record Diagnosis(State state, String reason, String resolution) {
       return new Diagnosis(
           State.WAITING,
           reason,
-          silentIds.size() == members.size()
+          unreachableIds.size() == members.size()
               ? formatRestartAdvice(view, view.log().getMemberIds())
               : findRepairAdvice(view));
     }
-    if (silentIds.size() == members.size()) {
+    if (unreachableIds.size() == members.size()) {
       return new Diagnosis(
-          State.WAITING, "no member polls the controller", formatRestartAdvice(view, silentIds));
+          State.WAITING,
+          "no member polls the controller",
+          formatRestartAdvice(view, unreachableIds));
     }
     if (!view.log().isActive()) {
       return new Diagnosis(
@@ -110,7 +112,7 @@ record Diagnosis(State state, String reason, String resolution) {
     if (view.isFullyReplicated()) {
       return new Diagnosis(State.WHOLE, "", "");
     }
-    int liveCount = members.size() - silentIds.size();
+    int liveCount = members.size() - unreachableIds.size();
     LostRanges lost = LostRanges.findLostRanges(view);
     if (!lost.isEmpty()) {
       return new Diagnosis(

@@ -55,7 +55,7 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
       }
       if (!holder.isDiverged()) {
         ranges = OffsetRanges.subtractRanges(ranges, report.listCommittedRanges());
-        if (holder.isComplete()) {
+        if (holder.hasDeduplicationState()) {
           idRanges =
               OffsetRanges.subtractRanges(
                   idRanges, OffsetRanges.createRanges(0, report.commitOffset()));

@@ -72,7 +72,7 @@ final class NodeOperations {
   }
 
   static boolean mayBeRunning(NodeView node) {
-    return !node.isLost() && node.silenceMs() < Timeouts.UNREACHABLE_MS;
+    return !node.isLost() && node.timeSinceLastPollMs() < Timeouts.UNREACHABLE_MS;
   }
 
   static Change planLoss(NodeView node) {

@@ -60,7 +60,7 @@ public final class Balancer {
     int chainLength = view.topic().chainLength();
     return view.isFullyReplicated()
         && view.getChain().members().size() == chainLength
-        && new ChainHealth(view).getStayingMembers().size() == chainLength;
+        && new ChainHealth(view).getRetainedMembers().size() == chainLength;
   }
 
   private static Change.@Nullable PutLog planHandover(ChainView view, NodeLoads loads) {

@@ -10,7 +10,7 @@ import java.util.SortedMap;
 /** The members of a running chain that have not failed, and which of them are due to leave. */
 public final class ChainHealth {
   /** How soon a member should leave, in ascending order. */
-  public enum Departure {
+  public enum RemovalPriority {
     NONE,
     /** Once another member has taken its place. */
     AFTER_REPLACEMENT,
@@ -19,7 +19,7 @@ public final class ChainHealth {
   }
 
   /** Whether a replica should leave, and why. */
-  public record Intent(Departure departure, String reason) {}
+  public record RemovalPlan(RemovalPriority priority, String reason) {}
 
   private final ChainView view;
   private final SortedMap<String, String> failures;
@@ -51,57 +51,59 @@ public final class ChainHealth {
     return workingMembers;
   }
 
-  public List<ReplicaView> getStayingMembers() {
+  public List<ReplicaView> getRetainedMembers() {
     return workingMembers.stream()
-        .filter(member -> getDeparture(member) == Departure.NONE)
+        .filter(member -> getRemovalPriority(member) == RemovalPriority.NONE)
         .toList();
   }
 
-  public Departure getDeparture(ReplicaView replica) {
-    return getIntent(replica).departure();
+  public RemovalPriority getRemovalPriority(ReplicaView replica) {
+    return getRemovalPlan(replica).priority();
   }
 
-  public Intent getIntent(ReplicaView replica) {
+  public RemovalPlan getRemovalPlan(ReplicaView replica) {
     NodeView node = replica.node();
     ReplicaMove move = view.log().move();
     if (node.isStopping()) {
-      return new Intent(Departure.IMMEDIATE, "is stopping");
+      return new RemovalPlan(RemovalPriority.IMMEDIATE, "is stopping");
     }
     if (node.isDiskFull()) {
-      return new Intent(Departure.IMMEDIATE, "has a full disk");
+      return new RemovalPlan(RemovalPriority.IMMEDIATE, "has a full disk");
     }
     CopyTarget target = view.log().findCopyTarget(replica.getIdentity());
     if (target != null && !target.hasSpace()) {
-      return new Intent(
+      return new RemovalPlan(
           CopyPlanner.isExhausted(target, replica)
-              ? Departure.IMMEDIATE
-              : Departure.AFTER_REPLACEMENT,
+              ? RemovalPriority.IMMEDIATE
+              : RemovalPriority.AFTER_REPLACEMENT,
           "has no space for the log");
     }
     if (node.node().draining()) {
-      return new Intent(Departure.AFTER_REPLACEMENT, "is draining");
+      return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, "is draining");
     }
     if (move != null && move.sourceNode().equals(replica.getId())) {
-      return new Intent(Departure.AFTER_REPLACEMENT, "passes its replica to " + move.targetNode());
+      return new RemovalPlan(
+          RemovalPriority.AFTER_REPLACEMENT, "passes its replica to " + move.targetNode());
     }
-    if (!view.massSilence() && node.silenceMs() >= Timeouts.SILENT_MEMBER_MS) {
-      return new Intent(Departure.AFTER_REPLACEMENT, "does not reach the controllers");
+    if (!view.correlatedPollTimeout()
+        && node.timeSinceLastPollMs() >= Timeouts.MEMBER_POLL_TIMEOUT_MS) {
+      return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, "does not reach the controllers");
     }
     if (isDueForSlownessRemoval(replica)) {
-      return new Intent(Departure.AFTER_REPLACEMENT, node.formatSlowness());
+      return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, node.formatSlowness());
     }
     // If no member has the whole log, another node's copy would stall at the same range.
     if (replica.isCopyStalled() && workingMembers.stream().anyMatch(ReplicaView::hasAllEntries)) {
-      return new Intent(Departure.AFTER_REPLACEMENT, "makes no progress with its copy");
+      return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, "makes no progress with its copy");
     }
-    return new Intent(Departure.NONE, "");
+    return new RemovalPlan(RemovalPriority.NONE, "");
   }
 
   /** Returns the number of working members that need not leave at once. */
-  public int countLastingMembers() {
+  public int countWritableMembers() {
     return (int)
         workingMembers.stream()
-            .filter(member -> getDeparture(member) != Departure.IMMEDIATE)
+            .filter(member -> getRemovalPriority(member) != RemovalPriority.IMMEDIATE)
             .count();
   }
 
@@ -111,18 +113,18 @@ public final class ChainHealth {
     return Math.max(
         0,
         Math.min(
-            chainLength - getStayingMembers().size(), chainLength + 1 - countLastingMembers()));
+            chainLength - getRetainedMembers().size(), chainLength + 1 - countWritableMembers()));
   }
 
   /** Returns whether too few members are left to commit. */
   public boolean isBelowMinimum() {
-    return countLastingMembers() < view.topic().minChainLength();
+    return countWritableMembers() < view.topic().minChainLength();
   }
 
   /** Returns whether {@code candidate} would have much less to copy than a present member. */
   public boolean savesCopying(ReplicaView candidate) {
 
-    return getStayingMembers().stream()
+    return getRetainedMembers().stream()
         .filter(member -> !view.isServing(member))
         .anyMatch(member -> view.hasLessToCopy(candidate, member));
   }

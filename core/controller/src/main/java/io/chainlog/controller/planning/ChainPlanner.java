@@ -5,7 +5,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.cluster.admin.Reconfiguration;
-import io.chainlog.controller.planning.ChainHealth.Departure;
+import io.chainlog.controller.planning.ChainHealth.RemovalPriority;
 import io.chainlog.controller.state.Change;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,9 +38,10 @@ final class ChainPlanner {
     // A member that does not reach the controllers works on in its epoch, but learns no new one.
     var failures = new TreeMap<>(health.getFailures());
     for (ReplicaView member : health.getWorkingMembers()) {
-      long silenceMs = member.node().silenceMs();
-      if (silenceMs >= Timeouts.UNREACHABLE_MS && !health.getView().massSilence()) {
-        failures.put(member.getId(), "it has not polled for %d ms".formatted(silenceMs));
+      long timeSinceLastPollMs = member.node().timeSinceLastPollMs();
+      if (timeSinceLastPollMs >= Timeouts.UNREACHABLE_MS
+          && !health.getView().correlatedPollTimeout()) {
+        failures.put(member.getId(), "it has not polled for %d ms".formatted(timeSinceLastPollMs));
       } else if (!member.node().isLive() && health.getFailures().isEmpty()) {
         return null;
       }
@@ -48,7 +49,8 @@ final class ChainPlanner {
     if (failures.size() > health.getFailures().size()) {
       return planEpoch(new ChainHealth(health.getView(), failures), loads);
     }
-    // An epoch of silent members commits nothing, and if their disks are gone, nothing covers it.
+    // An epoch of unreachable members commits nothing, and if their disks are gone, nothing covers
+    // it.
     return health.getWorkingMembers().stream()
             .map(ReplicaView::node)
             .anyMatch(node -> node.isLive() && node.getPollAgeMs() < Timeouts.OVERDUE_POLL_MS)
@@ -121,7 +123,7 @@ final class ChainPlanner {
             .mapToInt(member -> loads.countHeads(member.getId()))
             .min()
             .orElse(0);
-    return Comparator.comparing(health::getDeparture)
+    return Comparator.comparing(health::getRemovalPriority)
         .thenComparing(member -> !member.node().acceptsHeadRole())
         .thenComparing(member -> !member.hasAllEntries())
         // The clients of a stopping head have already moved to the second member.
@@ -146,14 +148,14 @@ final class ChainPlanner {
       return head;
     }
     if (head.durations().incompleteMs() >= Timeouts.INCOMPLETE_HEAD_MS
-        && (successor.isComplete() || !head.canBeHead())) {
+        && (successor.hasDeduplicationState() || !head.canBeHead())) {
       reasons.add("head %s lacks deduplication state".formatted(head.getId()));
       return successor;
     }
-    Departure departure = health.getDeparture(head);
-    if (health.getDeparture(successor).compareTo(departure) < 0
-        && (departure == Departure.IMMEDIATE || isReplaced(head))) {
-      reasons.add("head %s %s".formatted(head.getId(), health.getIntent(head).reason()));
+    RemovalPriority priority = health.getRemovalPriority(head);
+    if (health.getRemovalPriority(successor).compareTo(priority) < 0
+        && (priority == RemovalPriority.IMMEDIATE || isReplaced(head))) {
+      reasons.add("head %s %s".formatted(head.getId(), health.getRemovalPlan(head).reason()));
       return successor;
     }
     return head;
@@ -161,7 +163,7 @@ final class ChainPlanner {
 
   private void admitLearners() {
     int missingMemberCount = health.countMissingMembers();
-    List<ReplicaView> retainedMembers = health.getStayingMembers();
+    List<ReplicaView> retainedMembers = health.getRetainedMembers();
     List<ReplicaView> readyLearners =
         Admission.listLearners(view, retainedMembers, getAdmissionLimit()).stream()
             .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
@@ -184,7 +186,7 @@ final class ChainPlanner {
     if (health.isBelowMinimum()) {
       return Severity.FAILED;
     }
-    return health.countLastingMembers() < view.topic().chainLength()
+    return health.countWritableMembers() < view.topic().chainLength()
         ? Severity.STALLED
         : Severity.LATE;
   }
@@ -192,7 +194,7 @@ final class ChainPlanner {
   private void removeMembers() {
     for (ReplicaView member : List.copyOf(members.subList(1, members.size())).reversed()) {
       boolean canLeave =
-          switch (health.getDeparture(member)) {
+          switch (health.getRemovalPriority(member)) {
             case NONE -> false;
             case AFTER_REPLACEMENT -> isReplaced(member);
             case IMMEDIATE -> members.size() > view.topic().minChainLength();
@@ -200,14 +202,14 @@ final class ChainPlanner {
       if (canLeave) {
         members.remove(member);
         if (!view.isHead(member)) {
-          reasons.add(member.getId() + " " + health.getIntent(member).reason());
+          reasons.add(member.getId() + " " + health.getRemovalPlan(member).reason());
         }
       }
     }
-    while (countMembers(this::isStaying) > view.topic().chainLength()) {
+    while (countMembers(this::isRetained) > view.topic().chainLength()) {
       ReplicaView surplus =
           members.subList(1, members.size()).reversed().stream()
-              .filter(this::isStaying)
+              .filter(this::isRetained)
               .max(
                   Comparator.comparingLong(
                       m -> m.hasAllEntries() ? -1 : view.estimateBytesToCopy(m)))
@@ -222,7 +224,7 @@ final class ChainPlanner {
     Predicate<ReplicaView> remains =
         member ->
             !member.getId().equals(leaving.getId())
-                && health.getDeparture(member) != Departure.IMMEDIATE;
+                && health.getRemovalPriority(member) != RemovalPriority.IMMEDIATE;
     return countMembers(remains) >= view.topic().chainLength()
         && countMembers(remains.and(view::isServing).and(ReplicaView::hasAllEntries))
             >= countRequiredCopies(leaving);
@@ -239,8 +241,8 @@ final class ChainPlanner {
         : view.topic().chainLength();
   }
 
-  private boolean isStaying(ReplicaView member) {
-    return health.getDeparture(member) == Departure.NONE;
+  private boolean isRetained(ReplicaView member) {
+    return health.getRemovalPriority(member) == RemovalPriority.NONE;
   }
 
   private long countMembers(Predicate<ReplicaView> condition) {

@@ -19,8 +19,8 @@ import java.util.SortedMap;
  * @param version the table version at which the chain configuration last changed
  * @param recordedCommitOffset the highest commit offset that the controllers have recorded
  * @param epochAgeMs the time for which this leader has known the present epoch
- * @param massSilence whether the polls of many nodes are overdue together, in which case a poll
- *     timeout alone removes no member
+ * @param correlatedPollTimeout whether the polls of many nodes are overdue together, in which case
+ *     a poll timeout alone removes no member
  * @param headAgeMs the time since this leader saw the head change, or {@link Long#MAX_VALUE}
  * @param shortMs for how long the chain has had fewer than {@code chainLength} members, or 0
  * @param replicas every holder, by node id
@@ -31,7 +31,7 @@ public record ChainView(
     long version,
     long recordedCommitOffset,
     long epochAgeMs,
-    boolean massSilence,
+    boolean correlatedPollTimeout,
     long headAgeMs,
     long shortMs,
     SortedMap<String, ReplicaView> replicas) {
@@ -46,7 +46,7 @@ public record ChainView(
         version,
         recordedCommitOffset,
         epochAgeMs,
-        massSilence,
+        correlatedPollTimeout,
         headAgeMs,
         shortMs,
         replicas);

@@ -64,13 +64,15 @@ public final class FailureDetector {
     if (member.isDiverged()) {
       return "its replica diverged";
     }
-    long silenceMs = view.massSilence() ? 0 : member.node().silenceMs();
-    if (view.isHead(member) && silenceMs >= Timeouts.SILENT_HEAD_MS) {
-      return "the head has not polled for %d ms".formatted(silenceMs);
+    long timeSinceLastPollMs =
+        view.correlatedPollTimeout() ? 0 : member.node().timeSinceLastPollMs();
+    if (view.isHead(member) && timeSinceLastPollMs >= Timeouts.HEAD_POLL_TIMEOUT_MS) {
+      return "the head has not polled for %d ms".formatted(timeSinceLastPollMs);
     }
     if (!view.log().isActive()
-        && Math.min(silenceMs, view.epochAgeMs()) >= Timeouts.UNREACHABLE_MS) {
-      return "it has not polled for %d ms and the epoch is not active".formatted(silenceMs);
+        && Math.min(timeSinceLastPollMs, view.epochAgeMs()) >= Timeouts.UNREACHABLE_MS) {
+      return "it has not polled for %d ms and the epoch is not active"
+          .formatted(timeSinceLastPollMs);
     }
     return null;
   }

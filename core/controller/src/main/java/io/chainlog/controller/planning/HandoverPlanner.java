@@ -40,7 +40,7 @@ final class HandoverPlanner {
     // Any head is better than one that no client reaches.
     boolean acceptsAnyTarget =
         complaint == HeadComplaint.UNREACHABLE && view.headAgeMs() >= Timeouts.NEW_HEAD_MS;
-    return health.getStayingMembers().stream()
+    return health.getRetainedMembers().stream()
         .filter(member -> !view.isHead(member) && ChainPlanner.canBecomeHead(view, member))
         .filter(
             member ->

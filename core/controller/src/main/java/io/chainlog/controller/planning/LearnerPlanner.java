@@ -84,18 +84,18 @@ final class LearnerPlanner {
   private @Nullable ReplicaView findCandidate(List<ReplicaView> learners) {
     var peers = new ArrayList<NodeView>();
     learners.forEach(learner -> peers.add(learner.node()));
-    health.getStayingMembers().forEach(member -> peers.add(member.node()));
+    health.getRetainedMembers().forEach(member -> peers.add(member.node()));
     long joiningCount =
         learners.stream().filter(learner -> !view.isStalledLearner(learner)).count();
     boolean isRequiredToCommit =
-        health.countLastingMembers() + joiningCount < view.topic().minChainLength();
+        health.countWritableMembers() + joiningCount < view.topic().minChainLength();
     boolean allowsSpare = isRequiredToCommit || (isSpareDue() && hasUnreservedVacancy(learners));
     boolean allowsIdleNode =
         !view.log().isFenced()
             && view.isBusy()
             && view.shortMs() >= Timeouts.BUSY_SPARE_DELAY_MS
             && hasUnreservedVacancy(learners);
-    boolean isPlanned = !isUrgent && health.countLastingMembers() >= view.topic().chainLength();
+    boolean isPlanned = !isUrgent && health.countWritableMembers() >= view.topic().chainLength();
     List<ReplicaView> candidates =
         (allowsSpare || allowsIdleNode
                 ? placement.listCandidates(view)
@@ -162,7 +162,7 @@ final class LearnerPlanner {
             .filter(holder -> holder.node().isInMaintenanceFor(view.getChain().logId()))
             .filter(
                 holder ->
-                    health.getStayingMembers().stream()
+                    health.getRetainedMembers().stream()
                         .noneMatch(member -> member.getId().equals(holder.getId())))
             .count();
     long otherLearnerCount =
@@ -201,7 +201,7 @@ final class LearnerPlanner {
   private boolean isFormerMember(ReplicaView holder) {
     return holder.report() != null
         && (view.log().isFenced()
-            || holder.isComplete()
+            || holder.hasDeduplicationState()
             || view.log().findCopyTarget(holder.getIdentity()) != null
             || holder.getStoredBytes() >= logBytes / 2);
   }
@@ -222,7 +222,7 @@ final class LearnerPlanner {
     return !node.isLost()
         && !node.isStopping()
         && !node.disconnected()
-        && node.silenceMs() < Timeouts.LIVE_MS
+        && node.timeSinceLastPollMs() < Timeouts.LIVE_MS
         && !replica.isDiverged()
         && (!isLeaving || (isUrgent && replica.report() != null));
   }

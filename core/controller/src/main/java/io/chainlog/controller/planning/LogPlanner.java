@@ -75,7 +75,7 @@ public final class LogPlanner {
             .filter(node -> node.getId().equals(move.targetNode()))
             .anyMatch(
                 node ->
-                    node.silenceMs() < Timeouts.UNREACHABLE_MS
+                    node.timeSinceLastPollMs() < Timeouts.UNREACHABLE_MS
                         && !node.isDiskFull()
                         && !node.isSlow()
                         && !node.node().draining());
@@ -86,7 +86,7 @@ public final class LogPlanner {
     var suspicions = new SuspicionGraph(view, health.getWorkingMembers());
     return view.log().isActive()
         && health.getFailures().isEmpty()
-        && health.countLastingMembers() >= view.topic().chainLength()
+        && health.countWritableMembers() >= view.topic().chainLength()
         && (view.getChain().learners().isEmpty() || health.countMissingMembers() == 0)
         && health.getWorkingMembers().stream()
             .allMatch(
@@ -94,6 +94,6 @@ public final class LogPlanner {
                     member.node().isLive()
                         && member.report() != null
                         && !suspicions.isImplicated(member)
-                        && (member.isComplete() || !view.isHead(member)));
+                        && (member.hasDeduplicationState() || !view.isHead(member)));
   }
 }

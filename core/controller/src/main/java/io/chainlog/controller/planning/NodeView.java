@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param poll the latest poll of the registered incarnation, or null if this leader has had none
  * @param disconnected whether the connection of that poll has closed
- * @param silenceMs the time without a poll during which the leader itself was running, minus the
- *     extra delay that an idle node announced
+ * @param timeSinceLastPollMs the time without a poll during which the leader itself was running,
+ *     minus the extra delay that an idle node announced
  * @param uptimeMs for how long it has polled this leader without an interruption
  */
 public record NodeView(
     NodeRecord node,
     @Nullable Poll poll,
     boolean disconnected,
-    long silenceMs,
+    long timeSinceLastPollMs,
     long uptimeMs,
     NodeHealth health) {
 
@@ -33,12 +33,15 @@ public record NodeView(
   }
 
   public boolean isLive() {
-    return poll != null && !disconnected && silenceMs < Timeouts.LIVE_MS && !isLost();
+    return poll != null && !disconnected && timeSinceLastPollMs < Timeouts.LIVE_MS && !isLost();
   }
 
-  /** Returns the age of what {@code poll} says, which {@code silenceMs} understates if idle. */
+  /**
+   * Returns the age of what {@code poll} says, which {@code timeSinceLastPollMs} understates if
+   * idle.
+   */
   public long getPollAgeMs() {
-    return poll == null ? silenceMs : silenceMs + poll.extraDelayMs();
+    return poll == null ? timeSinceLastPollMs : timeSinceLastPollMs + poll.extraDelayMs();
   }
 
   public boolean isLost() {

@@ -130,7 +130,7 @@ public final class RecoveryPlanner {
     }
     var members = new ArrayList<ChainMember>();
     members.add(
-        isComplete(head)
+        hasDeduplicationState(head)
             ? new ChainMember(head.getIdentity(), ChainMember.State.SERVING)
             : createMember(head));
     reporters.stream()
@@ -168,7 +168,7 @@ public final class RecoveryPlanner {
     String fault;
     if (!view.isRegistered(identity)
         || reference.node().isLost()
-        || reference.node().silenceMs() >= Timeouts.UNREACHABLE_MS) {
+        || reference.node().timeSinceLastPollMs() >= Timeouts.UNREACHABLE_MS) {
       fault = "restarted or stopped polling";
     } else if (learners.stream().anyMatch(view::isStalledLearner)
         && learners.stream().noneMatch(view::isReadyToJoin)
@@ -208,15 +208,15 @@ public final class RecoveryPlanner {
 
   /** Lower is better. */
   private int rankCompleteness(ReplicaView reporter) {
-    return (isComplete(reporter) ? 0 : 1) + (canBeHead(reporter) ? 0 : 1);
+    return (hasDeduplicationState(reporter) ? 0 : 1) + (canBeHead(reporter) ? 0 : 1);
   }
 
   private boolean canBeHead(ReplicaView reporter) {
     return reporter.report() == null || reporter.canBeHead();
   }
 
-  private boolean isComplete(ReplicaView reporter) {
-    return reporter.report() == null || reporter.isComplete();
+  private boolean hasDeduplicationState(ReplicaView reporter) {
+    return reporter.report() == null || reporter.hasDeduplicationState();
   }
 
   private CoverageRule.Report createReport(ReplicaView reporter) {

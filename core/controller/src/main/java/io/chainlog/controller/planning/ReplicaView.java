@@ -56,7 +56,7 @@ public record ReplicaView(
   }
 
   /** Returns whether it can deduplicate every append alone. */
-  public boolean isComplete() {
+  public boolean hasDeduplicationState() {
     return report != null && report.complete();
   }
 

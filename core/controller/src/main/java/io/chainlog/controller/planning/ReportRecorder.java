@@ -48,7 +48,7 @@ final class ReportRecorder {
               || CoverageRule.isMemberOfAllEpochs(view.log().epochs(), member.getIdentity());
       if (member.hasAllEntries() && isAligned) {
         editor.setMemberState(member.getIdentity(), ChainMember.State.SERVING);
-      } else if (!member.isComplete()) {
+      } else if (!member.hasDeduplicationState()) {
         editor.setMemberState(member.getIdentity(), ChainMember.State.SYNCING);
       }
     }

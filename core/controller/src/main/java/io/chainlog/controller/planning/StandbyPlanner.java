@@ -117,7 +117,7 @@ public final class StandbyPlanner {
                 node ->
                     (!node.isUsable() || node.health().inBackoff())
                         && !node.isLost()
-                        && node.silenceMs() < REPLACEMENT_DELAY_MS);
+                        && node.timeSinceLastPollMs() < REPLACEMENT_DELAY_MS);
     if (awaitsFormerMember || getAppendRate(view) == 0) {
       return null;
     }

@@ -67,7 +67,7 @@ final class SuspicionGraph {
   /** Returns whether {@code member} is suspected, and the controller does not hear it either. */
   boolean isSilentSuspect(ReplicaView member) {
     NodeView node = member.node();
-    return (node.disconnected() || node.silenceMs() >= Timeouts.OVERDUE_POLL_MS)
+    return (node.disconnected() || node.timeSinceLastPollMs() >= Timeouts.OVERDUE_POLL_MS)
         && !listSuspicionsOf(member).isEmpty();
   }
 

@@ -24,13 +24,13 @@ public final class Timeouts {
    * The time since the last poll after which a head is replaced. It stops admitting appends after 3
    * s.
    */
-  public static final long SILENT_HEAD_MS = 1500;
+  public static final long HEAD_POLL_TIMEOUT_MS = 1500;
 
   /** The time since the last poll after which a working middle or tail is replaced. */
-  public static final long SILENT_MEMBER_MS = 10_000;
+  public static final long MEMBER_POLL_TIMEOUT_MS = 10_000;
 
   /** How long a poll timeout alone removes no member after a correlated poll timeout. */
-  public static final long MASS_SILENCE_MS = 5000;
+  public static final long CORRELATED_POLL_TIMEOUT_MS = 5000;
 
   /** How long a head may report incomplete deduplication state before it is replaced. */
   public static final long INCOMPLETE_HEAD_MS = 200;

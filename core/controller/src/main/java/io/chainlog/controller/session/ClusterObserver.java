@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
 
 /** Combines the replicated state, the polls and the leader's timers into views for decisions. */
 public final class ClusterObserver {
-  private static final int MIN_MASS_SILENCE_COUNT = 3;
+  private static final int MIN_CORRELATED_TIMEOUT_COUNT = 3;
 
   private final ClusterState state;
   private final NodeRegistry registry;
@@ -32,7 +32,7 @@ public final class ClusterObserver {
   private final NodeLoads loads;
   private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of());
 
-  private boolean massSilence;
+  private boolean correlatedPollTimeout;
 
   public ClusterObserver(ClusterState state, NodeRegistry registry, long nowMs) {
     this.state = state;
@@ -55,7 +55,9 @@ public final class ClusterObserver {
         .recordChange(change, state.getTopicOfLog(change.log()).value().chainLength(), nowMs);
   }
 
-  /** Updates the cluster-wide conditions, and lists the logs of nodes that have fallen silent. */
+  /**
+   * Updates the cluster-wide conditions, and lists the logs of nodes whose polls have timed out.
+   */
   public void handleTick(long nowMs, IntConsumer affectedLogs) {
     healthIndex =
         new NodeHealthIndex(
@@ -63,7 +65,7 @@ public final class ClusterObserver {
                 .filter(
                     session ->
                         !session.isDisconnected()
-                            && session.measureSilenceMs(nowMs) < Timeouts.LIVE_MS)
+                            && session.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS)
                 .map(NodeSession::getPoll)
                 .toList());
     detectSilence(nowMs, affectedLogs);
@@ -71,22 +73,23 @@ public final class ClusterObserver {
 
   /** Checks whether a third of the nodes have recently stopped polling. */
   private void detectSilence(long nowMs, IntConsumer affectedLogs) {
-    int silentCount = 0;
+    int timedOutCount = 0;
     int pollingCount = 0;
     for (NodeRecord node : state.getNodes()) {
       NodeSession session = registry.findSession(node.getIdentity().nodeId());
-      long silenceMs = registry.measureSilenceMs(session, nowMs);
-      if (silenceMs < Timeouts.LIVE_MS) {
+      long timeSinceLastPollMs = registry.measureTimeSinceLastPollMs(session, nowMs);
+      if (timeSinceLastPollMs < Timeouts.LIVE_MS) {
         pollingCount++;
-      } else if (silenceMs < Timeouts.MASS_SILENCE_MS
+      } else if (timeSinceLastPollMs < Timeouts.CORRELATED_POLL_TIMEOUT_MS
           && node.presence() == NodeRecord.Presence.EXPECTED) {
-        silentCount++;
+        timedOutCount++;
         if (session != null) {
           session.listLogs(affectedLogs);
         }
       }
     }
-    massSilence = silentCount >= MIN_MASS_SILENCE_COUNT && 2 * silentCount >= pollingCount;
+    correlatedPollTimeout =
+        timedOutCount >= MIN_CORRELATED_TIMEOUT_COUNT && 2 * timedOutCount >= pollingCount;
   }
 
   /** Returns the ids of the nodes that report a replica but are not its holders, by log id. */
@@ -115,7 +118,7 @@ public final class ClusterObserver {
         node,
         session == null ? null : session.getPoll(),
         session != null && session.isDisconnected(),
-        registry.measureSilenceMs(session, nowMs),
+        registry.measureTimeSinceLastPollMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),
         healthIndex.getHealth(nodeId));
   }
@@ -157,7 +160,7 @@ public final class ClusterObserver {
         state.getLogVersion(logId),
         state.getCommitOffset(logId),
         timers.measureEpochAgeMs(nowMs),
-        massSilence,
+        correlatedPollTimeout,
         timers.measureHeadAgeMs(nowMs),
         timers.measureShortMs(state.getTopicOfLog(log).value().chainLength(), nowMs),
         replicas);

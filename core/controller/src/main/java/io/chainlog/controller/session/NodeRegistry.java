@@ -91,7 +91,7 @@ public final class NodeRegistry {
     NodeSession owner = sessions.get(nodeId);
     if (unregistered != null
         && owner != null
-        && owner.measureSilenceMs(nowMs) < Timeouts.LIVE_MS
+        && owner.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS
         && owner.getPollArrivalMs()
                 - Math.max(unregistered.getFirstPollTimeMs(), owner.getLiveSinceMs())
             >= DUPLICATE_POLLING_MS) {
@@ -123,7 +123,7 @@ public final class NodeRegistry {
     return owner != null
         && !owner.getIdentity().equals(identity)
         && !owner.isDisconnected()
-        && owner.measureSilenceMs(nowMs) < Timeouts.LIVE_MS;
+        && owner.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS;
   }
 
   /**
@@ -184,7 +184,7 @@ public final class NodeRegistry {
   private boolean canTakeOver(NodeSession unregistered, NodeRecord node, long nowMs) {
     NodeSession owner = sessions.get(node.getIdentity().nodeId());
     long pollingMs = unregistered.getPollTimeMs() - unregistered.getLiveSinceMs();
-    boolean isOwnerSilent = measureSilenceMs(owner, nowMs) >= Timeouts.LIVE_MS;
+    boolean isOwnerSilent = measureTimeSinceLastPollMs(owner, nowMs) >= Timeouts.LIVE_MS;
     if (node.retiredIncarnations().contains(unregistered.getIdentity().incarnation())) {
       return isOwnerSilent && pollingMs >= RETIRED_POLLING_MS;
     }
@@ -292,8 +292,8 @@ public final class NodeRegistry {
         .removeIf(session -> nowMs - session.getPollTimeMs() > DUPLICATE_POLLING_MS);
   }
 
-  long measureSilenceMs(@Nullable NodeSession session, long nowMs) {
-    return session == null ? nowMs - observationStartMs : session.measureSilenceMs(nowMs);
+  long measureTimeSinceLastPollMs(@Nullable NodeSession session, long nowMs) {
+    return session == null ? nowMs - observationStartMs : session.measureTimeSinceLastPollMs(nowMs);
   }
 
   @Nullable NodeSession findSession(String nodeId) {

@@ -45,7 +45,7 @@ final class NodeSession {
 
   /** Records a poll, and passes each log that may need a decision to {@code changedLogs}. */
   void recordPoll(PollConnection source, Poll next, long nowMs, IntConsumer changedLogs) {
-    boolean wasSilent = connection == null || measureSilenceMs(nowMs) >= Timeouts.LIVE_MS;
+    boolean wasSilent = connection == null || measureTimeSinceLastPollMs(nowMs) >= Timeouts.LIVE_MS;
     boolean hasChanged =
         wasSilent || next.stopping() != poll.stopping() || next.diskFull() != poll.diskFull();
     liveSinceMs = wasSilent ? nowMs : liveSinceMs;
@@ -123,7 +123,7 @@ final class NodeSession {
   }
 
   /** Returns the time since the last poll, minus the extra delay that this poll announced. */
-  long measureSilenceMs(long nowMs) {
+  long measureTimeSinceLastPollMs(long nowMs) {
     return nowMs - pollTimeMs - poll.extraDelayMs();
   }
 

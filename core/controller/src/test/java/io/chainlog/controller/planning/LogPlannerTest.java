@@ -130,7 +130,8 @@ class LogPlannerTest {
         scenario,
         "a new head is complete and polls",
         head.nodeId().equals("A")
-            || (view.getReplica(head).isComplete() && view.getReplica(head).node().isLive()));
+            || (view.getReplica(head).hasDeduplicationState()
+                && view.getReplica(head).node().isLive()));
     checkRule(
         scenario,
         "the epoch is recorded",
@@ -224,7 +225,7 @@ class LogPlannerTest {
     var identity =
         new NodeIdentity(nodeId, nodeId.hashCode(), condition == Condition.RESTARTED ? 2 : 1);
     var descriptor = new NodeDescriptor(identity, "", "", "", "", "");
-    boolean isComplete = condition != Condition.SYNCING;
+    boolean hasDeduplicationState = condition != Condition.SYNCING;
     var report =
         new ReplicaReport(
             0,
@@ -233,9 +234,9 @@ class LogPlannerTest {
             new LogPosition(2, 10),
             0,
             10,
-            isComplete ? List.of() : List.of(new OffsetRange(0, 5)),
-            isComplete,
-            isComplete,
+            hasDeduplicationState ? List.of() : List.of(new OffsetRange(0, 5)),
+            hasDeduplicationState,
+            hasDeduplicationState,
             false,
             false,
             0,
@@ -270,6 +271,10 @@ class LogPlannerTest {
             5000,
             NodeHealth.HEALTHY);
     return new ReplicaView(
-        node, report, new ReplicaView.Durations(isComplete ? 0 : 1000, 0, 0, 0), false, false);
+        node,
+        report,
+        new ReplicaView.Durations(hasDeduplicationState ? 0 : 1000, 0, 0, 0),
+        false,
+        false);
   }
 }
