@@ -47,6 +47,21 @@ final class HintSpaceTest {
     assertThat(sumHintBytes()).isLessThan(HINT_BYTES * TABLE_ENTRIES);
   }
 
+  @Test
+  void delaysSyncsUntilALateCheckpointFreesTheHintTable() {
+    commitBatch();
+    fixture.runFor(3000);
+    fixture.checkpointDurationMs = 10_000;
+
+    while (log.getEndOffset() < 8 * TABLE_ENTRIES) {
+      commitBatch();
+    }
+
+    assertThat(log.getDurablePosition().offset()).isLessThanOrEqualTo(4 * TABLE_ENTRIES);
+    fixture.runFor(3 * fixture.checkpointDurationMs);
+    assertThat(log.getDurablePosition()).isEqualTo(log.getEndPosition());
+  }
+
   private void commitBatch() {
     fixture.appendUpTo(log, 0);
     long offset = log.getEndOffset();

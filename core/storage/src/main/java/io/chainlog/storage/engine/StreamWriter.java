@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * queued. One round at a time writes and syncs all queued records, file by file.
  */
 final class StreamWriter {
+  /** Fewer hints take too little memory to justify a delay of syncs. */
+  private static final int MIN_HINT_LIMIT = 1024;
+
   private static final int MIN_ALLOCATION_BYTES = 1 << 20;
   private static final int MAX_ALLOCATION_BYTES = 16 << 20;
 
@@ -129,6 +132,13 @@ final class StreamWriter {
     checkpointWriting = value;
   }
 
+  /** Returns whether the deduplication state has outgrown its limit during a checkpoint. */
+  private boolean isMemoryExhausted() {
+    return storeState.clients.isMemoryExhausted()
+        || storeState.hints.getActiveHintCount()
+            >= Math.max(MIN_HINT_LIMIT, 2 * runtime.options().hintTableEntries());
+  }
+
   boolean isBusy() {
     return !started || runningRound != null;
   }
@@ -206,7 +216,7 @@ final class StreamWriter {
       return;
     }
     // Without a sync nothing commits, whichever role this node has in a chain.
-    if (checkpointWriting && storeState.clients.isMemoryExhausted()) {
+    if (checkpointWriting && isMemoryExhausted()) {
       return;
     }
     queuedRound = null;
