@@ -313,6 +313,9 @@ public final class ChainlogClient implements AutoCloseable {
     ClientCore core = handle.core();
     // Before the wait for space, which a failure of earlier appends ends.
     StreamFailure lastSeenFailure = handle.findLastSeenFailure(isOnLoop);
+    if (handle.refuseIfCallbackIsOverdue(lastSeenFailure, clientId, newEntry, callback)) {
+      return;
+    }
     LogName log = core.findLog(destination);
     byte[] entry;
     Consumer<AppendResult> completion;

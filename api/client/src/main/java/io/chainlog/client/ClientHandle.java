@@ -6,8 +6,10 @@ import io.chainlog.client.netty.NettyScheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Passes calls from any thread to a {@link ClientCore} on its event loop. */
@@ -19,8 +21,12 @@ record ClientHandle(
     AppendBuffer buffer,
     AtomicInteger queuedCallCount) {
   private static final long CALLBACK_POLL_NANOS = 100_000;
-  private static final int MAX_POLL_COUNT = 50_000;
-  private static final int MAX_BLOCKED_POLL_COUNT = 20;
+  private static final long CALLBACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * Set in the callback of a synchronous refusal, where a repeat must not recurse without delay.
+   */
+  private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
 
   ClientHandle(
       ClientRuntime runtime,
@@ -68,22 +74,56 @@ record ClientHandle(
   /**
    * Returns the last failure that the calling thread could have seen. A running callback may
    * already have told this thread of its failure. Refusing only the appends that precede its return
-   * would let the later ones pass them (P7), so the thread waits for it. A callback that is blocked
-   * is taken to wait for a lock of this thread, which then cannot have seen the failure.
+   * would let the later ones pass them (P7), so the thread waits for it, up to a timeout. If the
+   * callback waits for a lock of this thread, the thread counts as not having seen the failure.
    */
   StreamFailure findLastSeenFailure(boolean isOnLoop) {
     StreamFailure seen = core.getLastSeenFailure(isOnLoop);
-    for (int pollCount = 0;
-        seen.hasNextCallbackStarted() && pollCount < MAX_POLL_COUNT;
-        pollCount++) {
-      // The count belongs to the failure, so that only the first of many appends waits.
-      if (watchdog.isLoopBlocked() && seen.recordBlockedCallback() > MAX_BLOCKED_POLL_COUNT) {
-        return core.getLastSeenFailure(isOnLoop);
-      }
-      LockSupport.parkNanos(CALLBACK_POLL_NANOS);
+    while (seen.hasNextCallbackStarted() && waitForNextCallback(seen, isOnLoop)) {
       seen = core.getLastSeenFailure(isOnLoop);
     }
     return seen;
+  }
+
+  /**
+   * Refuses the successor of a failure whose callback is overdue, and returns whether it did. The
+   * calling thread may know of that failure, so it must see this one before its next append.
+   */
+  boolean refuseIfCallbackIsOverdue(
+      StreamFailure seen, String clientId, NewEntry entry, Consumer<AppendResult> callback) {
+    ChainlogException failure =
+        seen.isNextCallbackOverdue() && !watchdog.isLoopBlockedByCaller()
+            ? core.findUnseenFailure(seen, clientId, entry.destination())
+            : null;
+    if (failure == null) {
+      return false;
+    }
+    boolean wasRefusing = IS_REFUSING.get();
+    IS_REFUSING.set(true);
+    try {
+      callback.accept(AppendResult.createRefusal(entry.requestId(), failure));
+    } finally {
+      IS_REFUSING.set(wasRefusing);
+    }
+    return true;
+  }
+
+  /** Returns whether the failure after {@code seen} has become visible. */
+  private boolean waitForNextCallback(StreamFailure seen, boolean isOnLoop) {
+    long startNanos = System.nanoTime();
+    while (core.getLastSeenFailure(isOnLoop).equals(seen)) {
+      if (System.nanoTime() - startNanos >= CALLBACK_TIMEOUT_NANOS) {
+        seen.markNextCallbackOverdue();
+        return false;
+      }
+      if (watchdog.isLoopBlockedByCaller()
+          || (seen.isNextCallbackOverdue() && !IS_REFUSING.get())) {
+        // The blocked callback may be a later one.
+        return !core.getLastSeenFailure(isOnLoop).equals(seen);
+      }
+      LockSupport.parkNanos(CALLBACK_POLL_NANOS);
+    }
+    return true;
   }
 
   <T> CompletableFuture<T> callCore(Function<ClientCore, CompletableFuture<T>> operation) {

@@ -4,6 +4,9 @@ import io.chainlog.client.netty.NettyScheduler;
 import io.chainlog.protocol.ErrorCode;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,8 +61,25 @@ final class EventLoopWatchdog {
         });
   }
 
+  /**
+   * Returns whether the loop waits for a lock of the calling thread, also through other threads.
+   */
+  boolean isLoopBlockedByCaller() {
+    Thread loopThread = startedThread;
+    if (loopThread == null || !isLoopBlocked()) {
+      return false;
+    }
+    var visitedIds = new HashSet<Long>();
+    long threadId = loopThread.getId();
+    while (threadId > 0 && visitedIds.add(threadId)) {
+      ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(threadId);
+      threadId = info == null ? -1 : info.getLockOwnerId();
+    }
+    return visitedIds.contains(Thread.currentThread().getId());
+  }
+
   /** Returns whether the loop's thread waits for a lock or a condition at this instant. */
-  boolean isLoopBlocked() {
+  private boolean isLoopBlocked() {
     Thread loopThread = startedThread;
     // An idle loop waits in a system call, and so counts as runnable like a busy one.
     return loopThread != null && loopThread.getState() != Thread.State.RUNNABLE;

@@ -9,6 +9,7 @@ import io.chainlog.client.testing.LoopbackServer;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -101,6 +102,57 @@ class SubmissionOrderTest {
     second.set(client.append(LOG, 2, new byte[1]));
 
     assertThat(second.get().join().offset()).isZero();
+  }
+
+  /** A later result would let the notified thread submit an append that passes the refused one. */
+  @Test
+  void refusesSynchronouslyWhileACallbackThatHasNotifiedTheCallerIsBlocked() {
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+    var failure = new CompletableFuture<AppendResult>();
+    var release = new CompletableFuture<Boolean>();
+    client.append(
+        LOG,
+        1,
+        new byte[1],
+        result -> {
+          failure.complete(result);
+          release.join();
+        });
+    failure.join();
+
+    var second = client.append(LOG, 2, new byte[1]);
+    boolean wasDone = second.isDone();
+    release.complete(true);
+
+    assertThat(wasDone).isTrue();
+    assertThat(second.join().errorCode()).isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+  }
+
+  @Test
+  void reportsRefusalsInOrderIfTheCallbackWaitsForALockOfTheCaller() {
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+    var started = new CompletableFuture<Boolean>();
+    var results = new ArrayList<AppendResult>();
+    CompletableFuture<Void> second;
+    synchronized (results) {
+      client.append(
+          LOG,
+          1,
+          new byte[1],
+          result -> {
+            started.complete(true);
+            synchronized (results) {
+              results.add(result);
+            }
+          });
+      started.join();
+      second = client.append(LOG, 2, new byte[1]).thenAccept(results::add);
+    }
+    second.join();
+
+    assertThat(results)
+        .extracting(AppendResult::errorCode)
+        .containsExactly(ErrorCode.REQUEST_ID_REUSED, ErrorCode.PREDECESSOR_MISSING);
   }
 
   @Test

@@ -78,6 +78,13 @@ public final class ClientCore {
     return failures.getLastSeenFailure(isOnClientThread);
   }
 
+  /** Returns the failure after {@code seen} that ends an append, or null. Safe on any thread. */
+  public @Nullable ChainlogException findUnseenFailure(
+      StreamFailure seen, String appendClientId, Destination destination) {
+    return seen.findUnseenFailure(
+        appendClientId, destination, routes.findLayout(destination.topic()));
+  }
+
   /**
    * Returns the destination's log, with index -1 for a key of an unresolved topic. Safe on any
    * thread.

@@ -30,7 +30,24 @@ final class FailureReporter {
       ChainlogException successorFailure,
       @Nullable Future<?> future,
       Runnable callback) {
-    StreamFailure failure = lastFailure.addFailure(clientId, log, successorFailure);
+    scheduleDelivery(
+        lastFailure.addFailure(clientId, log, successorFailure, null), future, callback);
+  }
+
+  /** Like {@link #reportFailure}, for the latest candidate of {@code topicFailure}. */
+  void reportCandidate(
+      TopicFailure topicFailure,
+      AppendSubmission append,
+      ChainlogException cause,
+      Runnable callback) {
+    scheduleDelivery(
+        lastFailure.addFailure(append.clientId(), append.destination(), cause, topicFailure),
+        append.future(),
+        callback);
+  }
+
+  private void scheduleDelivery(
+      StreamFailure failure, @Nullable Future<?> future, Runnable callback) {
     lastFailure = failure;
     context.scheduler.schedule(
         0,

@@ -3,13 +3,12 @@ package io.chainlog.client.core;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
-import io.chainlog.client.LogName;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,11 +81,7 @@ final class Producer {
     List<CachedRoute> logs = routes.findTopic(destination.topic());
     if (logs != null && !topicQueues.containsKey(destination.topic())) {
       routeAppend(append, logs, nowNanos);
-    } else if (!refuseIfAfterUnseenFailure(
-        append,
-        destination instanceof LogName log
-            ? log
-            : new LogName(destination.topic(), StreamFailure.ALL_LOGS))) {
+    } else if (!refuseIfAfterUnseenFailure(append, routes.findLayout(destination.topic()))) {
       TopicQueue queue = topicQueues.computeIfAbsent(destination.topic(), TopicQueue::new);
       queue.appends.add(append);
       context.operations.runOperation(queue, nowNanos);
@@ -120,15 +115,15 @@ final class Producer {
   private void routeAppend(UnroutedAppend append, List<CachedRoute> logs, long nowNanos) {
     AppendSubmission submission = append.submission();
     Destination destination = submission.destination();
-    int logIndex =
-        Objects.requireNonNull(routes.findLayout(destination.topic())).selectLogIndex(destination);
+    TopicLayout layout = Objects.requireNonNull(routes.findLayout(destination.topic()));
+    int logIndex = layout.selectLogIndex(destination);
     if (logIndex < 0 || logIndex >= logs.size()) {
       refuseAppend(
           append, RouteCache.createUnknownLogFailure(destination.topic(), logIndex, logs.size()));
       return;
     }
     CachedRoute log = logs.get(logIndex);
-    if (refuseIfAfterUnseenFailure(append, log.getName())) {
+    if (refuseIfAfterUnseenFailure(append, layout)) {
       return;
     }
     AppendStream stream = streamsByLogId.get(log.getLogId());
@@ -141,9 +136,10 @@ final class Producer {
   }
 
   /** Such an append must wait nowhere, because its timeout would end later, valid appends. */
-  private boolean refuseIfAfterUnseenFailure(UnroutedAppend append, LogName log) {
+  private boolean refuseIfAfterUnseenFailure(UnroutedAppend append, @Nullable TopicLayout layout) {
+    AppendSubmission submission = append.submission();
     ChainlogException failure =
-        append.submission().lastSeenFailure().findUnseenFailure(clientId, log);
+        submission.lastSeenFailure().findUnseenFailure(clientId, submission.destination(), layout);
     if (failure != null) {
       refuseAppend(append, failure);
     }
@@ -197,30 +193,24 @@ final class Producer {
 
     /** Without the log count, any later append may belong to the log of the first. */
     private void refuseAppends(ChainlogException cause) {
-      AppendSubmission first = appends.remove().submission();
-      reportFailure(first, new LogName(topic, StreamFailure.ALL_LOGS), cause);
-      var failedDestinations = new HashSet<>(List.of(first.destination()));
+      var failure = new TopicFailure();
       while (!appends.isEmpty()) {
         UnroutedAppend append = appends.remove();
-        // The failure of one log does not show the application that another has failed too.
-        if (first.destination() instanceof LogName
-            && append.submission().destination() instanceof LogName log
-            && failedDestinations.add(log)) {
-          reportFailure(append.submission(), log, cause);
+        AppendSubmission submission = append.submission();
+        Destination destination = submission.destination();
+        if (failure.addCandidate(
+            destination,
+            submission.lastSeenFailure().listPossibleCauses(clientId, destination, failure))) {
+          failures.reportCandidate(
+              failure,
+              submission,
+              cause,
+              () -> context.runCallback(submission.callback(), createRefusal(submission, cause)));
+          handleAppendEnd();
         } else {
           refuseAppend(append, cause);
         }
       }
-    }
-
-    private void reportFailure(AppendSubmission first, LogName log, ChainlogException cause) {
-      failures.reportFailure(
-          clientId,
-          log,
-          cause,
-          first.future(),
-          () -> context.runCallback(first.callback(), createRefusal(first, cause)));
-      handleAppendEnd();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.

@@ -1,11 +1,17 @@
 package io.chainlog.client.core;
 
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
+import io.chainlog.client.TopicLayout;
+import io.chainlog.client.core.TopicFailure.UnseenSuffix;
 import io.chainlog.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * when it reaches its stream. Nodes that no submission needs are unreachable.
  */
 public final class StreamFailure {
-  /** In place of a log index: the append failed before its topic was resolved. */
-  static final int ALL_LOGS = -1;
-
   /** Causes that concern one entry, and would be false of the appends behind it. */
   private static final Set<ErrorCode> ENTRY_ERROR_CODES =
       Set.of(
@@ -37,22 +40,35 @@ public final class StreamFailure {
   }
 
   private final String clientId;
-  private final LogName log;
+  private final Destination destination;
   private final @Nullable ChainlogException successorFailure;
-  private final AtomicInteger blockedCount = new AtomicInteger();
+
+  /** Not null if the append failed before its topic was resolved. */
+  private final @Nullable UnseenSuffix topicSuffix;
+
+  /** The last of the consecutive nodes of one {@link TopicFailure}, or this node. */
+  private final AtomicReference<StreamFailure> groupEnd;
+
+  private volatile boolean isNextCallbackOverdue;
   private volatile Delivery delivery = Delivery.PENDING;
   private volatile @Nullable Future<?> future;
   private volatile @Nullable StreamFailure next;
 
   private StreamFailure(
-      String clientId, LogName log, @Nullable ChainlogException successorFailure) {
+      String clientId,
+      Destination destination,
+      @Nullable ChainlogException successorFailure,
+      @Nullable UnseenSuffix topicSuffix,
+      AtomicReference<StreamFailure> groupEnd) {
     this.clientId = clientId;
-    this.log = log;
+    this.destination = destination;
     this.successorFailure = successorFailure;
+    this.topicSuffix = topicSuffix;
+    this.groupEnd = groupEnd;
   }
 
   static StreamFailure createSentinel() {
-    return new StreamFailure("", new LogName("", ALL_LOGS), null);
+    return new StreamFailure("", new LogName("", 0), null, null, new AtomicReference<>());
   }
 
   /**
@@ -68,8 +84,19 @@ public final class StreamFailure {
   }
 
   /** Links a node after this one, which is the last, and returns it. */
-  StreamFailure addFailure(String failedClientId, LogName failedLog, ChainlogException failure) {
-    var added = new StreamFailure(failedClientId, failedLog, failure);
+  StreamFailure addFailure(
+      String failedClientId,
+      Destination failedDestination,
+      ChainlogException failure,
+      @Nullable TopicFailure topicFailure) {
+    UnseenSuffix suffix = topicFailure == null ? null : new UnseenSuffix(topicFailure, 0);
+    var end = new AtomicReference<StreamFailure>();
+    if (topicSuffix != null && topicSuffix.failure().equals(topicFailure)) {
+      suffix = new UnseenSuffix(topicSuffix.failure(), topicSuffix.startIndex() + 1);
+      end = groupEnd;
+    }
+    var added = new StreamFailure(failedClientId, failedDestination, failure, suffix, end);
+    end.set(added);
     next = added;
     return added;
   }
@@ -99,21 +126,57 @@ public final class StreamFailure {
     return later != null && later.delivery != Delivery.PENDING;
   }
 
-  /** Counts an observation that the next failure's callback is blocked, and returns the total. */
-  public int recordBlockedCallback() {
-    return blockedCount.incrementAndGet();
+  /** Returns whether a thread's wait for the next failure's callback has timed out. */
+  public boolean isNextCallbackOverdue() {
+    return isNextCallbackOverdue;
   }
 
-  /** Returns the failure of an append whose caller had seen this node and no later one, or null. */
-  @Nullable ChainlogException findUnseenFailure(String appendClientId, LogName appendLog) {
-    for (StreamFailure later = next; later != null; later = later.next) {
-      if (later.clientId.equals(appendClientId)
-          && later.log.topic().equals(appendLog.topic())
-          && (later.log.index() == ALL_LOGS || later.log.index() == appendLog.index())) {
+  public void markNextCallbackOverdue() {
+    isNextCallbackOverdue = true;
+  }
+
+  /**
+   * Returns the failure of an append whose caller had seen this node and no later one, or null.
+   * Without a {@code layout}, null is not final.
+   */
+  @Nullable ChainlogException findUnseenFailure(
+      String appendClientId, Destination target, @Nullable TopicLayout layout) {
+    for (StreamFailure later = next; later != null; later = later.getNextGroup()) {
+      if (later.matchesTopic(appendClientId, target) && later.endsAppend(target, layout)) {
         return later.successorFailure;
       }
     }
     return null;
+  }
+
+  /** Returns the failures after this node that end an append to {@code target} in some layouts. */
+  List<UnseenSuffix> listPossibleCauses(
+      String appendClientId, Destination target, TopicFailure excluded) {
+    var causes = new ArrayList<UnseenSuffix>();
+    for (StreamFailure later = next; later != null; later = later.getNextGroup()) {
+      UnseenSuffix suffix = later.topicSuffix;
+      if (suffix != null
+          && !suffix.failure().equals(excluded)
+          && later.matchesTopic(appendClientId, target)
+          && suffix.mayEndAppend(target)) {
+        causes.add(suffix);
+      }
+    }
+    return causes;
+  }
+
+  private @Nullable StreamFailure getNextGroup() {
+    return Objects.requireNonNull(groupEnd.get()).next;
+  }
+
+  private boolean matchesTopic(String appendClientId, Destination target) {
+    return clientId.equals(appendClientId) && destination.topic().equals(target.topic());
+  }
+
+  private boolean endsAppend(Destination target, @Nullable TopicLayout layout) {
+    return topicSuffix != null
+        ? topicSuffix.endsAppend(target, layout)
+        : destination.equals(layout == null ? target : layout.selectLog(target));
   }
 
   /** A running callback may be waiting for a lock under which another thread still appends. */
