@@ -71,6 +71,39 @@ final class UnreadableDataTest {
   }
 
   @Test
+  void keepsUncommittedBatchesOfUnreadableFileAcrossRestart() {
+    appendAndCommit(1, 5);
+    fixture.appendUpTo(getLog(1), 10);
+    fixture.restartProcess();
+    fixture.runFor(1000);
+    failReads(fixture.listFiles(".data").getFirst());
+    assertThat(fixture.readFrom(getLog(1), 0)).isEmpty();
+    fixture.runFor(60_000);
+
+    endReadErrors();
+    fixture.runUntil(() -> getLog(1).getMissingRanges().isEmpty());
+    fixture.runFor(20_000);
+    fixture.losePowerAndRestart();
+
+    assertHoldsBatches(1, 10);
+  }
+
+  @Test
+  void rewritesUncommittedBatchThatReadFindsDamaged() throws IOException {
+    appendAndCommit(1, 5);
+    fixture.appendUpTo(getLog(1), 10);
+    fixture.restartProcess();
+    fixture.runFor(1000);
+    records.overwriteRecord(records.findBatch(1, 7), 60, new byte[] {1, 2, 3, 4});
+
+    assertThat(fixture.readFrom(getLog(1), 0)).hasSize(10);
+    fixture.runFor(60_000);
+    fixture.losePowerAndRestart();
+
+    assertHoldsBatches(1, 10);
+  }
+
+  @Test
   void recoversFileThatWasAbsentDuringOneStart() throws IOException {
     appendAndRestart(10);
     MemoryDirectory backup = fixture.disk.copySyncedState();

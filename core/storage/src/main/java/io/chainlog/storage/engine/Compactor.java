@@ -176,7 +176,9 @@ final class Compactor {
                 storeBatches(
                     dataFile,
                     batchesByLog.entrySet().iterator(),
-                    hasMore ? () -> scanFile(dataFile, scanner) : () -> finishFile(dataFile)));
+                    hasMore
+                        ? () -> scanFile(dataFile, scanner)
+                        : () -> storeUncommittedBatches(dataFile)));
   }
 
   /** Adds the batches of one step, and returns whether more may follow. */
@@ -208,6 +210,24 @@ final class Compactor {
       }
     }
     callback.run();
+  }
+
+  /**
+   * Moves the uncommitted batches that an evacuation could not read from memory. They may have been
+   * acknowledged, and recovery would cut the log at the first one that no file holds.
+   */
+  private void storeUncommittedBatches(DataFile dataFile) {
+    var batchesByLog = new TreeMap<Integer, List<RecordBatch>>();
+    if (dataFile.evacuating && dataFile.liveBytes > 0) {
+      for (LogState log : storeState.logs.values()) {
+        for (RecordBatch batch = log.batches.findNextBatch(log.commitOffset);
+            batch != null;
+            batch = log.batches.findNextBatch(batch.getEndOffset())) {
+          batchesByLog.computeIfAbsent(log.logId, _ -> new ArrayList<>()).add(batch);
+        }
+      }
+    }
+    storeBatches(dataFile, batchesByLog.entrySet().iterator(), () -> finishFile(dataFile));
   }
 
   private void finishFile(DataFile dataFile) {

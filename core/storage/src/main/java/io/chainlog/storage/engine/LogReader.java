@@ -197,8 +197,12 @@ final class LogReader {
             range.fromOffset(),
             segment.getDataFile().file.name());
       }
-      state.segments.removeRange(range.fromOffset(), range.toOffset());
-      state.suspectRanges.addRange(segment.getDataFile(), range.fromOffset(), range.toOffset());
+      // The repair writes an uncommitted batch again from memory.
+      long toOffset = Math.min(range.toOffset(), state.commitOffset);
+      if (range.fromOffset() < toOffset) {
+        state.segments.removeRange(range.fromOffset(), toOffset);
+        state.suspectRanges.addRange(segment.getDataFile(), range.fromOffset(), toOffset);
+      }
       compactor.repairFile(segment.getDataFile(), () -> {});
     }
   }
