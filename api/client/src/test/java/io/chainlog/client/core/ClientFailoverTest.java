@@ -387,4 +387,19 @@ class ClientFailoverTest {
 
     assertThat(network.awaitResult(appendText(truck, 2, "p")).offset()).isEqualTo(2);
   }
+
+  @Test
+  void sharesRouteQueriesAmongAllLateClients() {
+    cluster.stallChain();
+    var results =
+        IntStream.range(0, 500)
+            .mapToObj(index -> appendText(group.createClient("truck-" + index, ""), 0, "p"))
+            .toList();
+    network.scheduler.advanceMillis(200);
+    cluster.startEpoch(List.of(HEAD, TAIL), true);
+    network.awaitAll(results);
+
+    assertThat(cluster.countRequests(Request.GetRoute.class)).isLessThanOrEqualTo(40);
+    assertThat(cluster.countRequests(Request.GetTopic.class)).isEqualTo(1);
+  }
 }

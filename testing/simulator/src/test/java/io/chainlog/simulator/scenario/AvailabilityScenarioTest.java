@@ -161,7 +161,7 @@ class AvailabilityScenarioTest extends Scenario {
     }
 
     assertThat(getMembers()).containsExactly(nodeB, nodeC, spare);
-
+    assertThat(getChain().epoch()).as("at most three reconfigurations").isLessThanOrEqualTo(4);
     assertRecovery();
   }
 

@@ -40,6 +40,19 @@ class OverloadScenarioTest extends Scenario {
   }
 
   @RepeatedTest(REPETITION_COUNT)
+  void reachesFullGoodputInTheFirstSecondOfSaturation() {
+    startChain(3);
+    network.setBandwidth(nodeA.getName(), LINK_BYTES_PER_SECOND);
+    nodeA.setInputCostNanos(20_000);
+    var heavyClient = new WireClient(cluster, "heavy");
+
+    measureMaxWaitMs(1000, () -> sendLargeAppends(heavyClient, 3));
+
+    assertThat(countBulkAcknowledgements() * LARGE_PAYLOAD_BYTES)
+        .isGreaterThan(LINK_BYTES_PER_SECOND / 100 * 95);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
   void replaysLeaveTheChainLinkItsBandwidth() {
     startChain(3);
     var heavyClient = new WireClient(cluster, "heavy");
