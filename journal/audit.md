@@ -150,6 +150,14 @@ All with `--secure --retention-age` and the client library, on the shared 32-cor
 12. **A callback that waited through `allOf` or a latch stopped its event loop for good. Fixed** by a watchdog. An interrupt does not end
     `join`, and would end listeners that block only for back pressure.
 13. **A follower's client index had no back pressure. Fixed.** Syncs now wait for a late checkpoint, which works in every role.
+14. **P7 was violated if a failure's callback notified a thread and then blocked. Fixed,** unless it blocks on a lock of that thread,
+    which the library cannot distinguish from a thread that was not notified. After 2 s the refusal is synchronous. Making every such
+    refusal synchronous would reorder the results of applications that lock. This and the next three fixes had no independent reader.
+15. **P7 was violated when keyed appends timed out before their topic was resolved. Fixed.** One failure for each key would refuse
+    valid repeats of keys that share a log, so `TopicFailure` defers the choice until the layout is known.
+16. **The hint table had no back pressure. Fixed** as in finding 13, at twice its limit.
+17. **One plain entry blocked the compaction of a checkpoint log. Fixed** by moving it to the registry log. Refusing such appends
+    would not help a log that already holds one.
 
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.

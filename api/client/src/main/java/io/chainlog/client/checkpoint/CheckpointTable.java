@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The newest value of each register in a range of one log of a {@link CheckpointTopic}. */
 final class CheckpointTable {
@@ -23,7 +24,7 @@ final class CheckpointTable {
   private final long startOffset;
   private final Map<String, NewEntry> values = new HashMap<>();
 
-  private CheckpointTable(LogName log, long startOffset) {
+  CheckpointTable(LogName log, long startOffset) {
     this.log = log;
     this.startOffset = startOffset;
   }
@@ -43,7 +44,9 @@ final class CheckpointTable {
   /** Reads {@code [startOffset, endOffset)}. */
   static CompletableFuture<CheckpointTable> readRange(
       ChainlogClient client, LogName log, long startOffset, long endOffset) {
-    return new CheckpointTable(log, startOffset).addEntries(client, startOffset, endOffset);
+    var table = new CheckpointTable(log, startOffset);
+    return scanRange(client, log, startOffset, endOffset, table::addEntry)
+        .thenApply(unused -> table);
   }
 
   /** Unlike {@code entry}, the copy does not keep a batch in memory. */
@@ -78,10 +81,22 @@ final class CheckpointTable {
     return values;
   }
 
-  private CompletableFuture<CheckpointTable> addEntries(
-      ChainlogClient client, long fromOffset, long endOffset) {
+  void addEntry(LogEntry entry) {
+    values.merge(
+        entry.getClientId(),
+        copyEntry(log, entry),
+        (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
+  }
+
+  /** Passes the entries of {@code [fromOffset, endOffset)} to {@code visitor}, in order. */
+  static CompletableFuture<Void> scanRange(
+      ChainlogClient client,
+      LogName log,
+      long fromOffset,
+      long endOffset,
+      Consumer<LogEntry> visitor) {
     if (fromOffset >= endOffset) {
-      return CompletableFuture.completedFuture(this);
+      return CompletableFuture.allOf();
     }
     return readPage(
             client, log, fromOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - fromOffset))
@@ -90,13 +105,8 @@ final class CheckpointTable {
               if (result.nextOffset() == fromOffset) {
                 throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
               }
-              for (LogEntry entry : result.entries()) {
-                values.merge(
-                    entry.getClientId(),
-                    copyEntry(log, entry),
-                    (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
-              }
-              return addEntries(client, result.nextOffset(), endOffset);
+              result.entries().forEach(visitor);
+              return scanRange(client, log, result.nextOffset(), endOffset, visitor);
             });
   }
 }
