@@ -211,6 +211,64 @@ class RestoreTest {
   }
 
   @Test
+  void refusesAdoptionWithTombstoneOfEmptyControllers() {
+    byte[] emptySnapshot = StateCodec.encodeSnapshot(new ClusterState().createSnapshot());
+    List<TopicDescriptor> topics = cluster.listTopics();
+    List<ModelNode> originalNodes = List.copyOf(cluster.nodes);
+    originalNodes.forEach(ModelNode::killProcess);
+    cluster.replaceLeader(emptySnapshot);
+    ModelNode addedNode = createAndDeleteTopicOnNewNode();
+    originalNodes.forEach(ModelNode::startProcess);
+    cluster.runFor(10_000);
+
+    assertRefusal(ADOPT, "have deleted topic temporary");
+
+    addedNode.killProcess();
+    cluster.replaceLeader(emptySnapshot);
+    cluster.runFor(10_000);
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.listTopics()).isEqualTo(topics);
+  }
+
+  @Test
+  void refusesAdoptionWithTombstoneOfReusedLogId() {
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 1, 3, 2, 0, 0));
+    cluster.waitUntilWhole(1000);
+    List<ModelNode> originalNodes = List.copyOf(cluster.nodes);
+    originalNodes.forEach(ModelNode::killProcess);
+    cluster.replaceLeader(oldSnapshot);
+    createAndDeleteTopicOnNewNode();
+    originalNodes.forEach(ModelNode::startProcess);
+    cluster.runFor(10_000);
+
+    assertRefusal(ADOPT, "both to topic later and to the deleted topic temporary");
+  }
+
+  @Test
+  void previewsDeletionOfRemainingReplicas() {
+    tail.killProcess();
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
+    cluster.runFor(500);
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    tail.startProcess();
+    cluster.runFor(10_000);
+
+    var preview = (AdminResponse.Result) cluster.sendAdmin(new AdminRequest.AdoptNodeState(true));
+
+    assertThat(preview.effects()).anyMatch(effect -> effect.startsWith("Topic events is deleted"));
+  }
+
+  private ModelNode createAndDeleteTopicOnNewNode() {
+    ModelNode node = cluster.addNode();
+    cluster.runFor(5000);
+    cluster.sendAdmin(new AdminRequest.CreateTopic("temporary", 1, 1, 1, 0, 0));
+    cluster.sendAdmin(new AdminRequest.DeleteTopic("temporary", false));
+    cluster.runFor(500);
+    return node;
+  }
+
+  @Test
   void waitsForStoppedNodeThatJoinedAfterBackup() {
     ModelNode added = cluster.addNode();
     cluster.runFor(500);

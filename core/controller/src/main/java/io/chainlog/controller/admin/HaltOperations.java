@@ -36,6 +36,7 @@ public final class HaltOperations {
       return switch (request) {
         case AdminRequest.AdoptNodeState adopt -> {
           checkNoNodeMissing();
+          TombstoneConflicts.checkTombstones(state, guard);
           yield new Adoption(state, guard, nowMs)
               .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
         }

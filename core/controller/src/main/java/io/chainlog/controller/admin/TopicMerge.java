@@ -25,7 +25,14 @@ final class TopicMerge {
   TopicMerge(ClusterState state, Catalog catalog, Set<Integer> reportedLogIds) {
     deletedTopics.addAll(state.createCatalog().deletedTopics());
     deletedTopics.addAll(catalog.deletedTopics());
-    deletedTopics.forEach(topic -> assignedLogIds.addAll(topic.logIds()));
+    for (TopicDescriptor topic : deletedTopics) {
+      assignedLogIds.addAll(topic.logIds());
+      if (topic.logIds().stream().anyMatch(reportedLogIds::contains)) {
+        effects.add(
+            "Topic %s is deleted in the newest catalog, so the nodes delete its remaining replicas."
+                .formatted(topic.name()));
+      }
+    }
     for (TopicDescriptor topic : catalog.topics()) {
       if (tryAddTopic(topic) && state.findTopic(topic.name()) == null) {
         effects.add("Topic %s is taken from the nodes' tables.".formatted(topic.name()));

@@ -1,0 +1,54 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.controller.state.ClusterState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Refuses an adoption that would apply a tombstone to another topic. Nodes delete by log id, and
+ * controllers that have lost decisions can assign a log id again.
+ */
+final class TombstoneConflicts {
+  private static final String ADVICE =
+      "; stop the nodes that know of that deletion, start the controllers on empty directories, and"
+          + " repeat the adoption";
+
+  private TombstoneConflicts() {}
+
+  static void checkTombstones(ClusterState state, StaleStateGuard guard) {
+    List<TopicDescriptor> ownTombstones = state.createCatalog().deletedTopics();
+    if (!ownTombstones.isEmpty() && guard.selectClusterId() != state.getSettings().clusterId()) {
+      throw AdminException.rejectState(
+          "these controllers have deleted topic %s, whose log ids may be in use in cluster %016x%s"
+              .formatted(ownTombstones.getFirst().name(), guard.selectClusterId(), ADVICE));
+    }
+    var tombstonesByLogId = new HashMap<Integer, TopicDescriptor>();
+    Stream.concat(guard.selectCatalog().deletedTopics().stream(), ownTombstones.stream())
+        .forEach(topic -> topic.logIds().forEach(logId -> tombstonesByLogId.put(logId, topic)));
+    checkTopics(state.getTopics(), tombstonesByLogId);
+    for (StaleStateGuard.Observation observation : guard.listObservations()) {
+      Catalog catalog = observation.catalog();
+      if (catalog != null) {
+        checkTopics(catalog.topics(), tombstonesByLogId);
+      }
+    }
+  }
+
+  private static void checkTopics(
+      List<TopicDescriptor> topics, Map<Integer, TopicDescriptor> tombstonesByLogId) {
+    for (TopicDescriptor topic : topics) {
+      for (int logId : topic.logIds()) {
+        TopicDescriptor tombstone = tombstonesByLogId.get(logId);
+        if (tombstone != null && tombstone.topicId() != topic.topicId()) {
+          throw AdminException.rejectState(
+              "log id %d belongs both to topic %s and to the deleted topic %s%s"
+                  .formatted(logId, topic.name(), tombstone.name(), ADVICE));
+        }
+      }
+    }
+  }
+}
