@@ -259,6 +259,30 @@ class RestoreTest {
     assertThat(preview.effects()).anyMatch(effect -> effect.startsWith("Topic events is deleted"));
   }
 
+  @Test
+  void refusesAdoptionOfDeletionThatMostNodesLack() {
+    List<ModelNode> members = List.of(head, middle, tail);
+    members.forEach(ModelNode::killProcess);
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
+    cluster.runFor(500);
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    members.forEach(ModelNode::startProcess);
+    cluster.runFor(10_000);
+    assertRefusal(ADOPT, "is deleted only on the nodes [" + spare.id + "]");
+    restoreControllers(oldSnapshot);
+    assertRefusal(ADOPT, "is deleted only on the nodes [" + spare.id + "]");
+
+    for (ModelNode node : members) {
+      node.catalog = null;
+      node.stamp = TableStamp.NONE;
+      node.startProcess();
+    }
+    cluster.runFor(2000);
+    cluster.sendAdmin(ADOPT);
+
+    assertThat(cluster.listTopics()).isEmpty();
+  }
+
   private ModelNode createAndDeleteTopicOnNewNode() {
     ModelNode node = cluster.addNode();
     cluster.runFor(5000);
