@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -130,7 +131,9 @@ class RaftReplicaTest {
 
       Files.delete(root.resolve("foreign/ca.crt"));
       authority.writeMemberDirectory(root.resolve("foreign"), hosts, Duration.ofDays(1));
-      group.assertNothingLost();
+ // A running process accepts a new authority only beside one that it already trusts.
+ Files.write(root.resolve("foreign/ca.crt"), Files.readAllBytes(root.resolve("other/ca.crt")), StandardOpenOption.APPEND);
+ group.assertNothingLost();
     }
   }
 
