@@ -35,7 +35,10 @@ final class ReplicaSubscription {
   private boolean heartbeatPending;
   private boolean closed;
 
-  /** Set from the first read of old entries until the reader has reached the end of the log. */
+  /**
+   * Set from the first disk read of old entries, or beside a congested chain link, until the reader
+   * has reached the end of the log.
+   */
   private boolean replaying;
 
   ReplicaSubscription(
@@ -165,7 +168,8 @@ final class ReplicaSubscription {
     List<RecordBatch> batches = readAhead.pollBatches(nextOffset);
     if (batches != null && !batches.isEmpty()) {
       replaying |=
-          log.getLastTimestampMs() - batches.getLast().getTimestampMs() > MAX_TAILING_LAG_MS;
+          log.getLastTimestampMs() - batches.getLast().getTimestampMs() > MAX_TAILING_LAG_MS
+              || work.isChainCongested();
       if (replaying) {
         work.recordReplay(RecordBatch.countBytes(batches));
       }

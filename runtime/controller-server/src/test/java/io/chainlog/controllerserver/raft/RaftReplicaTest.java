@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -131,9 +131,12 @@ class RaftReplicaTest {
 
       Files.delete(root.resolve("foreign/ca.crt"));
       authority.writeMemberDirectory(root.resolve("foreign"), hosts, Duration.ofDays(1));
- // A running process accepts a new authority only beside one that it already trusts.
- Files.write(root.resolve("foreign/ca.crt"), Files.readAllBytes(root.resolve("other/ca.crt")), StandardOpenOption.APPEND);
- group.assertNothingLost();
+      // A running process accepts a new authority only beside one that it already trusts.
+      Files.write(
+          root.resolve("foreign/ca.crt"),
+          Files.readAllBytes(root.resolve("other/ca.crt")),
+          StandardOpenOption.APPEND);
+      group.assertNothingLost();
     }
   }
 

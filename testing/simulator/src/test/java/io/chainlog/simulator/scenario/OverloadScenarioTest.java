@@ -57,9 +57,7 @@ class OverloadScenarioTest extends Scenario {
     startChain(3);
     var heavyClient = new WireClient(cluster, "heavy");
     measureMaxWaitMs(500, () -> sendLargeAppends(heavyClient, 1));
-    // Only a reader of old entries counts as a replay.
-    runFor(11_000);
-    appendEntries(1);
+
     network.setBandwidth(nodeB.getName(), 2 * LINK_BYTES_PER_SECOND);
     List<List<Response>> replays =
         IntStream.range(0, 2)
