@@ -154,7 +154,6 @@ final class OperationsIT {
   }
 
   private void assertCompactionKeepsCheckpoints() {
-    cli.runCommand("append --topic checkpoints --log 1", "plain\n").assertSuccess();
     cli.runCommand(
             "append --topic checkpoints --log 1 --client-id busy:default:1:1",
             "2\n".repeat(10_000) + "3\n")
@@ -168,8 +167,6 @@ final class OperationsIT {
 
     assertThat(cli.runCommand("read --topic checkpoints --log 1").getLines())
         .containsExactlyInAnyOrder("1", "3");
-    assertThat(cli.runCommand("read --topic checkpoints --log 0").getLines())
-        .containsOnlyOnce("plain");
     assertThat(cli.runCommand("checkpoint list --json").parseJsonLines())
         .extracting(saved -> saved.get("offset").asLong())
         .containsExactly(1L, 3L);

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** The newest value of each register in a range of one log of a {@link CheckpointTopic}. */
 final class CheckpointTable {
@@ -24,7 +23,7 @@ final class CheckpointTable {
   private final long startOffset;
   private final Map<String, NewEntry> values = new HashMap<>();
 
-  CheckpointTable(LogName log, long startOffset) {
+  private CheckpointTable(LogName log, long startOffset) {
     this.log = log;
     this.startOffset = startOffset;
   }
@@ -44,9 +43,7 @@ final class CheckpointTable {
   /** Reads {@code [startOffset, endOffset)}. */
   static CompletableFuture<CheckpointTable> readRange(
       ChainlogClient client, LogName log, long startOffset, long endOffset) {
-    var table = new CheckpointTable(log, startOffset);
-    return scanRange(client, log, startOffset, endOffset, table::addEntry)
-        .thenApply(unused -> table);
+    return new CheckpointTable(log, startOffset).addEntries(client, startOffset, endOffset);
   }
 
   /** Unlike {@code entry}, the copy does not keep a batch in memory. */
@@ -81,22 +78,10 @@ final class CheckpointTable {
     return values;
   }
 
-  void addEntry(LogEntry entry) {
-    values.merge(
-        entry.getClientId(),
-        copyEntry(log, entry),
-        (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
-  }
-
-  /** Passes the entries of {@code [fromOffset, endOffset)} to {@code visitor}, in order. */
-  static CompletableFuture<Void> scanRange(
-      ChainlogClient client,
-      LogName log,
-      long fromOffset,
-      long endOffset,
-      Consumer<LogEntry> visitor) {
+  private CompletableFuture<CheckpointTable> addEntries(
+      ChainlogClient client, long fromOffset, long endOffset) {
     if (fromOffset >= endOffset) {
-      return CompletableFuture.allOf();
+      return CompletableFuture.completedFuture(this);
     }
     return readPage(
             client, log, fromOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - fromOffset))
@@ -105,8 +90,13 @@ final class CheckpointTable {
               if (result.nextOffset() == fromOffset) {
                 throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
               }
-              result.entries().forEach(visitor);
-              return scanRange(client, log, result.nextOffset(), endOffset, visitor);
+              for (LogEntry entry : result.entries()) {
+                values.merge(
+                    entry.getClientId(),
+                    copyEntry(log, entry),
+                    (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
+              }
+              return addEntries(client, result.nextOffset(), endOffset);
             });
   }
 }

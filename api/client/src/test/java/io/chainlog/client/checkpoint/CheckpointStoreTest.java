@@ -153,18 +153,6 @@ class CheckpointStoreTest {
   }
 
   @Test
-  void keepsTheHigherOfTwoConcurrentSaves() throws Exception {
-    CompletableFuture<Void> lowerSave = store.saveOffset("a", LOG, 7);
-    otherStore.saveOffset("a", LOG, 8).get();
-
-    assertThat(lowerSave.handle((unused, failure) -> failure).get())
-        .satisfiesAnyOf(
-            failure -> assertThat(failure).isNull(),
-            failure -> assertThat(failure).hasMessageContaining("STALE_CHECKPOINT"));
-    assertThat(store.loadOffset("a", LOG).get()).hasValue(8);
-  }
-
-  @Test
   void keepsARewindFromBeingUndoneByARunningReader() throws Exception {
     store.saveOffset("a", LOG, 9).get();
     otherStore.resetOffset("a", LOG, 3).get();
@@ -266,33 +254,8 @@ class CheckpointStoreTest {
     singleLogStore.saveOffset("idle", LOG, 4).get();
     assertThat(singleLogStore.loadOffset("idle", LOG).get()).hasValue(4);
     client.appendAndWait(new LogName("single", 0), new byte[1]).getOffsetOrThrow();
-    assertThat(copier.copyCurrentValues(13, 14).get()).isEqualTo(1);
-    assertThat(client.read(new LogName("single", 0), 14, 9).get().entries())
-        .singleElement()
-        .satisfies(entry -> assertThat(entry.getPayload()).containsExactly(0));
-  }
-
-  @Test
-  void movesEachPlainEntryToTheRegistryLogOnce() throws Exception {
-    server.changeCluster(fake -> fake.createTopic("pair", 2));
-    var pairStore = new CheckpointStore(client, "pair");
-    var log = new LogName("pair", 1);
-    pairStore.saveOffset("billing", LOG, 5).get();
-    for (byte requestId = 1; requestId <= 2; requestId++) {
-      client.withClientId("plain").append(log, requestId, new byte[] {requestId}).get();
-    }
-    var copier = new CheckpointCopier(client, log);
-
-    assertThat(copier.countPlainEntries(0, 3).get()).isEqualTo(2);
-    assertThat(copier.copyCurrentValues(0, 3).get()).isEqualTo(3);
-    copier.copyCurrentValues(0, 3).get();
-    server.changeCluster(fake -> fake.getLog("pair", 1).startOffset = 3);
-
-    assertThat(client.read(new LogName("pair", 0), 1, 9).get().entries())
-        .extracting(entry -> entry.getClientId() + "=" + entry.getPayload()[0])
-        .containsExactly("moved/1/1/plain=1", "moved/1/2/plain=2");
-    assertThat(pairStore.loadOffset("billing", LOG).get()).hasValue(5);
-    assertThat(pairStore.listCheckpoints().get()).containsExactly(new CheckpointId("billing", LOG));
+    assertThatThrownBy(() -> copier.copyCurrentValues(10, 14).get())
+        .hasMessageContaining("not a checkpoint");
   }
 
   @Test

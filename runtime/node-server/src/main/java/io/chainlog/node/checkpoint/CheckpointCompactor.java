@@ -39,9 +39,6 @@ public final class CheckpointCompactor implements AutoCloseable {
   /** A log is compacted when it exceeds twice its current values by this many entries. */
   private static final int MIN_OBSOLETE_COUNT = 10_000;
 
-  /** The most entries other than checkpoints that one compaction moves. */
-  private static final int MAX_PLAIN_COUNT = 100_000;
-
   /** Bounds the memory, whatever the number of checkpoints. */
   private static final int ENTRIES_PER_STEP = 1000;
 
@@ -118,12 +115,6 @@ public final class CheckpointCompactor implements AutoCloseable {
             sendAdminRequest(client, new AdminRequest.GetRevision(), AdminCondition.NONE);
     ReadPosition copiedEnd = awaitResult(client.findPosition(log, endOffset));
     var copier = new CheckpointCopier(client, log);
-    if (holdsApplicationData(copier, range)) {
-      // The next scan is due when the log has doubled.
-      copiedCounts.put(log.index(), endOffset - range.startOffset());
-      LOGGER.warn("Cannot compact log {}: too many of its entries are not checkpoints", log);
-      return;
-    }
     long copiedCount = 0;
     for (long offset = range.startOffset(); offset < endOffset; offset += ENTRIES_PER_STEP) {
       copiedCount +=
@@ -152,22 +143,6 @@ public final class CheckpointCompactor implements AutoCloseable {
       throw new ChainlogException(ErrorCode.UNAVAILABLE, failure.message());
     }
     return response;
-  }
-
-  /** A log that an application uses for its own entries keeps its offsets. */
-  private static boolean holdsApplicationData(CheckpointCopier copier, LogRange range)
-      throws InterruptedException {
-    long endOffset = range.latestOffset();
-    long maxPlainCount = Math.min(MAX_PLAIN_COUNT, (endOffset - range.startOffset()) / 10);
-    long plainCount = 0;
-    for (long offset = range.startOffset();
-        offset < endOffset && plainCount <= maxPlainCount;
-        offset += ENTRIES_PER_STEP) {
-      plainCount +=
-          awaitResult(
-              copier.countPlainEntries(offset, Math.min(endOffset, offset + ENTRIES_PER_STEP)));
-    }
-    return plainCount > maxPlainCount;
   }
 
   /** Returns the log's end, and fails if an accepted data loss has removed earlier copies. */
