@@ -22,7 +22,26 @@ final class LearnerPlanner {
     this.health = health;
     this.placement = placement;
     logBytes = view.getLogBytes();
-    isUrgent = view.log().isFenced() || health.isBelowMinimum();
+    isUrgent = view.log().isFenced() || health.isBelowMinimum() || requiresLeavingLearner(view);
+  }
+
+  /**
+   * A learner's suspicions affect which members count as failed. A full or draining learner whose
+   * removal makes the repair urgent would be recruited again by the next decision.
+   */
+  private static boolean requiresLeavingLearner(ChainView view) {
+    var remainingLearners =
+        view.getChain().learners().stream()
+            .filter(learner -> !isLeaving(view.getReplica(learner).node()))
+            .toList();
+    return remainingLearners.size() < view.getChain().learners().size()
+        && new ChainHealth(
+                view.withLog(view.log().editLog().setLearners(remainingLearners).buildLog()))
+            .isBelowMinimum();
+  }
+
+  private static boolean isLeaving(NodeView node) {
+    return node.isDiskFull() || node.node().draining();
   }
 
   static List<ReplicaView> planLearners(ChainHealth health, Placement placement) {
@@ -218,12 +237,11 @@ final class LearnerPlanner {
   /** A full or draining node is used only for a replica that it has and that the log needs. */
   private boolean canRemainLearner(ReplicaView replica) {
     NodeView node = replica.node();
-    boolean isLeaving = node.isDiskFull() || node.node().draining();
     return !node.isLost()
         && !node.isStopping()
         && !node.disconnected()
         && node.timeSinceLastPollMs() < Timeouts.LIVE_MS
         && !replica.isDiverged()
-        && (!isLeaving || (isUrgent && replica.report() != null));
+        && (!isLeaving(node) || (isUrgent && replica.report() != null));
   }
 }

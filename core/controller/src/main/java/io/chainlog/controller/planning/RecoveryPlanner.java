@@ -125,7 +125,7 @@ public final class RecoveryPlanner {
 
   private Change.@Nullable PutLog planEpoch(LogPosition position) {
     ReplicaView head = findHead(position);
-    if (head == null) {
+    if (head == null || awaitsAnotherHead(head)) {
       return null;
     }
     var members = new ArrayList<ChainMember>();
@@ -150,6 +150,18 @@ public final class RecoveryPlanner {
     return new Change.PutLog(
         view.log().editLog().startEpoch(members).buildLog(),
         new Change.Cause(Reconfiguration.Kind.RECOVERY, List.of(), reason));
+  }
+
+  /**
+   * An unreachable head still writes its marker, so it has the highest position after each fence.
+   * Two such heads would alternate forever, unless another replica first aligns with one of them.
+   */
+  private boolean awaitsAnotherHead(ReplicaView head) {
+    return head.avoided()
+        && view.log().activeEpoch() < view.log().epochs().getLast().epoch()
+        && view.epochAgeMs() < Timeouts.HEAD_ALIGNMENT_MS
+        && reporters.stream()
+            .anyMatch(replica -> !replica.avoided() && canBeHead(replica) && canJoin(replica));
   }
 
   /** A former member joins directly, unless it caused the fence. Others first prove their link. */

@@ -59,6 +59,9 @@ public final class Timeouts {
   /** How long a recovery waits for the reports of live members that it does not need. */
   public static final long REPORT_WAIT_MS = 200;
 
+  /** How long after its fence a repeated recovery waits for a head that is not avoided. */
+  public static final long HEAD_ALIGNMENT_MS = 500;
+
   /** The shortest time between a fence and the previous epoch while the head still polls. */
   public static final long REFENCE_MS = 1000;
 

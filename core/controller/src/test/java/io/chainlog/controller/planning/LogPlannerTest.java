@@ -178,6 +178,85 @@ class LogPlannerTest {
     assertThat(change.log().getMemberIds()).startsWith("B");
   }
 
+  @Test
+  void alignsAnotherHeadWithAvoidedReferenceAfterInactiveEpoch() {
+    LogRecord log = planAfterInactiveEpoch(createFenceAfterInactiveEpoch(), 1, 0).log();
+
+    assertThat(log.isFenced()).isTrue();
+    assertThat(log.getMemberIds()).containsExactly("A");
+    assertThat(planAfterInactiveEpoch(log, 1, 10)).isNull();
+    assertThat(planAfterInactiveEpoch(log, 2, 10).log().getMemberIds()).containsExactly("C", "A");
+  }
+
+  @Test
+  void recoversWithAvoidedHeadAfterAlignmentTimeout() {
+    LogRecord log = planAfterInactiveEpoch(createFenceAfterInactiveEpoch(), 1, 0).log();
+
+    assertThat(planAfterInactiveEpoch(log, 1, Timeouts.HEAD_ALIGNMENT_MS).log().getMemberIds())
+        .containsExactly("A", "C");
+  }
+
+  @Test
+  void retainsDrainingLearnerWhoseSuspicionMasksFailure() {
+    var replicas = new TreeMap<String, ReplicaView>();
+    ReplicaView head = createReplica("A", Condition.HEALTHY, Status.ACTIVE, suspectNode("B"));
+    var overdueNode =
+        new NodeView(
+            head.node().node(),
+            head.node().poll(),
+            false,
+            Timeouts.OVERDUE_POLL_MS,
+            5000,
+            NodeHealth.HEALTHY);
+    replicas.put("A", new ReplicaView(overdueNode, head.report(), head.durations(), false, false));
+    replicas.put("B", createReplica("B", Condition.CRASHED, Status.ACTIVE, List.of()));
+    replicas.put("D", createReplica("D", Condition.DRAINING, Status.LEARNING, suspectNode("A")));
+    LogRecord log =
+        LogRecord.createLog("t", 0, 0, 1, List.of(createIdentity("A"), createIdentity("B")));
+    var placement = new Placement(List::of, () -> new NodeLoads(List.of()));
+
+    log = log.editLog().setLearners(List.of(createIdentity("D"))).buildLog();
+    var health = new ChainHealth(new ChainView(log, TOPIC, 1, 0, 100, false, 0, 100, replicas));
+
+    assertThat(health.getFailures()).isEmpty();
+    assertThat(LearnerPlanner.planLearners(health, placement)).containsExactly(replicas.get("D"));
+  }
+
+  private static List<Suspicion> suspectNode(String nodeId) {
+    return List.of(
+        Suspicion.createSuspicion(
+            createIdentity(nodeId), Severity.STALLED, Suspicion.Reason.SILENT));
+  }
+
+  /** Epoch 1 of A and B was active, and epoch 2 of A and C was not, so coverage requires A. */
+  private static LogRecord createFenceAfterInactiveEpoch() {
+    return LogRecord.createLog("t", 0, 0, 1, List.of(createIdentity("A"), createIdentity("B")))
+        .editLog()
+        .recordActivation(1)
+        .startEpoch(
+            List.of(
+                new ChainMember(createIdentity("A"), ChainMember.State.SERVING),
+                new ChainMember(createIdentity("C"), ChainMember.State.SYNCING)))
+        .buildLog()
+        .editLog()
+        .fenceEpoch()
+        .buildLog();
+  }
+
+  /** A is avoided and has the marker of epoch 2. C has the marker of {@code markerEpoch}. */
+  private static Change.PutLog planAfterInactiveEpoch(
+      LogRecord log, long markerEpoch, long epochAgeMs) {
+    var replicas = new TreeMap<String, ReplicaView>();
+    long epoch = log.chain().epoch();
+    ReplicaView head = createReplica("A", Condition.HEALTHY, Status.IDLE, List.of(), epoch, 2);
+    replicas.put("A", new ReplicaView(head.node(), head.report(), head.durations(), true, false));
+    replicas.put("B", createReplica("B", Condition.CRASHED, Status.IDLE, List.of()));
+    replicas.put(
+        "C", createReplica("C", Condition.HEALTHY, Status.IDLE, List.of(), epoch, markerEpoch));
+    return new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, epochAgeMs, false, 0, 0, replicas))
+        .planRecovery();
+  }
+
   private static NodeIdentity createIdentity(String nodeId) {
     return new NodeIdentity(nodeId, nodeId.hashCode(), 1);
   }
@@ -222,6 +301,16 @@ class LogPlannerTest {
 
   private static ReplicaView createReplica(
       String nodeId, Condition condition, Status status, List<Suspicion> suspicions) {
+    return createReplica(nodeId, condition, status, suspicions, 2, 2);
+  }
+
+  private static ReplicaView createReplica(
+      String nodeId,
+      Condition condition,
+      Status status,
+      List<Suspicion> suspicions,
+      long reportEpoch,
+      long markerEpoch) {
     var identity =
         new NodeIdentity(nodeId, nodeId.hashCode(), condition == Condition.RESTARTED ? 2 : 1);
     var descriptor = new NodeDescriptor(identity, "", "", "", "", "");
@@ -229,9 +318,9 @@ class LogPlannerTest {
     var report =
         new ReplicaReport(
             0,
-            2,
+            reportEpoch,
             status,
-            new LogPosition(2, 10),
+            new LogPosition(markerEpoch, 10),
             0,
             10,
             hasDeduplicationState ? List.of() : List.of(new OffsetRange(0, 5)),
