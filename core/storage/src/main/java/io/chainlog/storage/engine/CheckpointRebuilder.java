@@ -85,7 +85,8 @@ public final class CheckpointRebuilder {
       switch (frame.type()) {
         case CLUSTER -> state.clusterId = frame.argument();
         case COMMIT, SKIP -> getEvidence(frame).addCommit(frame.argument(), frame.offset());
-        case MARKER, CONTINUING_MARKER -> getEvidence(frame).addMarker(frame, previousFrame);
+        case MARKER, CONTINUING_MARKER, SKIPPING_MARKER ->
+            getEvidence(frame).addMarker(frame, previousFrame);
         default -> {}
       }
       if (frame.type() != RecordType.REPEAT) {

@@ -62,9 +62,12 @@ final class HistoryEvidence {
     Epoch epoch = epochs.computeIfAbsent(marker.argument(), Epoch::new);
     epoch.firstOffset = marker.offset();
     epoch.endOffset = Math.max(epoch.endOffset, marker.offset());
-    epoch.continuesTerm = marker.type() == RecordType.CONTINUING_MARKER;
+    epoch.continuesTerm = marker.type() != RecordType.MARKER;
     if (previousFrame != null && previousFrame.type() == RecordType.COMMIT) {
       epoch.previousEpoch = Math.max(epoch.previousEpoch, previousFrame.argument());
+      if (marker.type() == RecordType.SKIPPING_MARKER) {
+        addCommit(previousFrame.argument(), marker.offset());
+      }
     }
   }
 

@@ -94,7 +94,8 @@ final class LogReplay {
       case SKIP -> frame.argument() == lastEpoch && frame.offset() >= log.endOffset;
       case COMMIT -> frame.argument() == lastEpoch;
       case TRUNCATE -> frame.argument() == lastEpoch && frame.offset() >= log.commitOffset;
-      case MARKER, CONTINUING_MARKER -> !epochUnknown && frame.offset() >= log.endOffset;
+      case MARKER, CONTINUING_MARKER, SKIPPING_MARKER ->
+          !epochUnknown && frame.offset() >= log.endOffset;
       default -> false;
     };
   }
@@ -115,6 +116,12 @@ final class LogReplay {
               new EpochHistory.Marker(
                   new LogPosition(frame.argument(), frame.offset()),
                   frame.type() == RecordType.CONTINUING_MARKER));
+      case SKIPPING_MARKER -> {
+        log.commitTo(frame.offset());
+        log.appendMarker(
+            new EpochHistory.Marker(
+                new LogPosition(frame.argument(), frame.offset()), /* continuesTerm= */ true));
+      }
       case TRUNCATE -> log.truncateAfter(new LogPosition(frame.argument(), frame.offset()));
       default -> log.commitTo(frame.offset());
     }

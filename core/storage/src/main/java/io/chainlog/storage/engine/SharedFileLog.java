@@ -165,8 +165,7 @@ final class SharedFileLog implements LogStore {
         history);
     // Each step leaves a valid log, because a crash may keep only the first few.
     for (EpochHistory.Marker marker : history.listMarkersAfter(state.history.getLastEpoch())) {
-      skipEntries(marker.position().offset());
-      appendMarker(marker);
+      skipToMarker(marker);
     }
     skipEntries(joinOffset);
   }
@@ -418,14 +417,34 @@ final class SharedFileLog implements LogStore {
     services.runtime().scheduler().schedule(0, () -> runUnlessDeleted(task));
   }
 
+  /**
+   * The entries before a continuing marker may belong to epochs whose markers the history has
+   * dropped. Only {@code marker} makes them part of this log, so one record holds both changes.
+   */
+  private void skipToMarker(EpochHistory.Marker marker) {
+    long offset = marker.position().offset();
+    if (marker.continuesTerm() && offset > state.endOffset) {
+      queueMarker(RecordType.SKIPPING_MARKER, marker.position());
+      recordedCommitOffset = offset;
+      raiseCommitOffset(offset);
+      state.appendMarker(marker);
+    } else {
+      skipEntries(offset);
+      appendMarker(marker);
+    }
+  }
+
   private void appendMarker(EpochHistory.Marker marker) {
+    queueMarker(
+        marker.continuesTerm() ? RecordType.CONTINUING_MARKER : RecordType.MARKER,
+        marker.position());
+    state.appendMarker(marker);
+  }
+
+  private void queueMarker(RecordType type, LogPosition position) {
     // The commit record names the previous epoch, which attaches the marker after lost records.
     queueRepeatedRecord(RecordType.COMMIT, state.history.getLastEpoch(), state.commitOffset);
-    queueRepeatedRecord(
-        marker.continuesTerm() ? RecordType.CONTINUING_MARKER : RecordType.MARKER,
-        marker.position().epoch(),
-        marker.position().offset());
-    state.appendMarker(marker);
+    queueRepeatedRecord(type, position.epoch(), position.offset());
   }
 
   private void skipEntries(long offset) {

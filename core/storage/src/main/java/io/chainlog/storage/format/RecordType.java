@@ -33,7 +33,9 @@ public enum RecordType {
   /** A second copy of the frame at position {@code argument} of this file follows. */
   REPEAT(11),
   /** Like {@link #MARKER}, for an epoch with the same head as the previous one. */
-  CONTINUING_MARKER(12);
+  CONTINUING_MARKER(12),
+  /** A {@link #SKIP} to {@code offset} and a {@link #CONTINUING_MARKER} there, as one change. */
+  SKIPPING_MARKER(13);
 
   private static final RecordType[] TYPES = values();
 
