@@ -52,6 +52,27 @@ class RecoveryTest {
   }
 
   @Test
+  void prefersIntactMembersToLongerRebuiltReplica() {
+    killChain();
+    var rebuiltReplica = new ModelNode.Replica();
+    rebuiltReplica.position = new LogPosition(1, cluster.endOffset + 10);
+    rebuiltReplica.commitLag = 10;
+    rebuiltReplica.storedBytes = LOG_BYTES;
+    rebuiltReplica.damagedSuffix = true;
+    spare.replicas.put(0, rebuiltReplica);
+    spare.startProcess();
+    head.wipeDisk();
+    head.startProcess();
+    assertWaiting(tail.id);
+
+    middle.startProcess();
+    tail.startProcess();
+    cluster.waitUntil(5000, () -> cluster.getLog().active());
+
+    assertThat(cluster.getMember(0)).isSameAs(middle);
+  }
+
+  @Test
   void trustsOneRestartedDiskOnlyAfterOthersAreAccountedFor() {
     killChain();
     middle.startProcess();

@@ -51,10 +51,13 @@ public final class RecoveryPlanner {
       return null;
     }
     // The node that caused the fence may have the longest log and yet reach no other node.
-    CoverageRule.Result result = evaluateReports(replica -> !replica.avoided());
+    CoverageRule.Result result = evaluateReports(replica -> rankAvoidance(replica) == 0);
     if (!(result instanceof CoverageRule.Covered)) {
       // After repeated fences, every holder may be avoided.
-      result = evaluateReports(replica -> !isFailedHead(replica));
+      result = evaluateReports(replica -> !isFailedHead(replica) && !mayBeRebuilt(replica));
+    }
+    if (!(result instanceof CoverageRule.Covered)) {
+      result = evaluateReports(replica -> !mayBeRebuilt(replica));
     }
     if (!(result instanceof CoverageRule.Covered)) {
       result = evaluateAllReports();
@@ -78,7 +81,17 @@ public final class RecoveryPlanner {
   }
 
   private int rankAvoidance(ReplicaView replica) {
+    if (mayBeRebuilt(replica)) {
+      return 3;
+    }
     return isFailedHead(replica) ? 2 : replica.avoided() ? 1 : 0;
+  }
+
+  /** A rebuilt replica has an inexact epoch history. As head, it makes intact members diverge. */
+  private boolean mayBeRebuilt(ReplicaView replica) {
+    return replica.report() != null
+        && replica.report().damagedSuffix()
+        && !view.log().dependsOnStorage(replica.getIdentity());
   }
 
   private boolean isFailedHead(ReplicaView replica) {
