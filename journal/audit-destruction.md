@@ -73,3 +73,36 @@ new node id, under the old one, and after a trim had deleted files. In the last 
 Power loss and TLS on real processes, and a rebuild of a full-size directory or of one that 1.0.0 wrote.
 
 One simulator seed in 400 showed that accepting the loss of a range without exact ids also expires unused ids below a client's highest.
+
+## Third pass
+
+This pass was neither whole nor clean. It used three to five nodes and one controller, on an overloaded machine: about 10 to 60 appends/s in the
+runs below. Writers with rising and random ids repeated old requests, and a reader queried random nodes. The responses and every
+member's final log were checked against P1 to P4 and P7.
+
+| Faults | Result |
+| --- | --- |
+| 14 in two runs: read errors during replay and during a copy, a backup restored over or instead of a directory, a clone of a running member, a head killed with paused followers | 16,051 appends, 1,605 retries: no violation |
+| 3 adoptions by an empty or old controller, each followed by a kill of the controller and the head, with retention and topic deletion | 2,320 appends, 232 retries: none |
+| 10 in two runs with a standby: two disks emptied after each of 5 deletion orders, changes of the chain length, a head killed with paused followers | 20,992 appends, 2,099 retries: none |
+
+Only one truncation occurred. A third run with a standby ended unchecked in the documented wait for `accept-data-loss`: the chain shrank to two members
+between the kills, and the script emptied both. The script now kills the controller first.
+
+Three losses came from reading. Each was reproduced on real processes, and not after its fix.
+
+| Defect | Reproduction | Fix |
+| --- | --- | --- |
+| A topic that is created and deleted on empty controllers leaves a tombstone for log id 0. The adoption applied it to the nodes' log 0. | 2,000 of 2,000 entries deleted on every node | The adoption is refused. Dropping the tombstone is not enough, because running nodes keep it. |
+| A topic is deleted in a restored copy, and one node of the copy polls the original's empty controllers. Its catalog is the newest. | The same | The adoption is refused if most nodes list the topic. Otherwise the preview names the deletion. |
+| A rebuilt directory with an uncommitted suffix became head without an accepted loss. Both intact members became `DIVERGED`. | 500 entries unreadable, and status advised deleting an intact replica | Recovery prefers every other replica to one with a damaged suffix that was in none of the epochs. |
+
+### Open
+
+- Empty controllers cannot distinguish a node of a restored copy. From reading, its replicas win an adoption if their epochs are higher.
+  The catalog would need the list of leadership ids.
+- From reading, a rebuilt replica can still displace intact members under its old node id, or if no member has the highest request ids.
+- A member that regains a range between `accept-data-loss` and its copy of the gap serves the entry, while the others report it lost and status
+  is `WHOLE`. This violates P3, and was reproduced in 2 of 2 runs, with a restart and with a pause.
+
+Checkpoint compaction and the deletion of partial copies were only read. Power loss, TLS, several controllers and directories of 1.0.0 were not covered.
