@@ -53,7 +53,7 @@ The checker can fail: a build without the read barrier and without deduplication
 ### The final code
 
 On AMD EPYC virtual machines: `local` mode on one of 8 cores, and `record` mode beside `bench` under the
-[random faults](../docs/real-machines.md#random-faults) of 11 separate machines, with power loss, one-way partitions and slow disks.
+[random faults](results-1.0/real-machines.md#random-faults) of 11 separate machines, with power loss, one-way partitions and slow disks.
 
 | Commit | Mode, seed | Scenarios or faults | Acknowledgements | Entries read | Epochs | Violations |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Pacing copies and replays
 
 **Problem.** An unlimited copy should reach 80% of the disk or the network while append p99 stays within twice its steady value,
-and replaying readers must keep the same bound. [docs/replacement.md](../docs/replacement.md) has the result.
+and replaying readers must keep the same bound. [results-1.0/replacement.md](results-1.0/replacement.md) has the result.
 
 *Separate machines* are 4-core AMD EPYC virtual machines behind a user-space tunnel. *One machine* is an 8-core one with all
 processes. Every member syncs, and the load is 6,000 appends/s from 2,000 clients. Each figure is one run unless stated. The hosts

@@ -1,6 +1,6 @@
 # Where the wait of a failover goes
 
-Current figures are in [docs/failover.md](../docs/failover.md). The figures here are from a 32-vCPU AMD EPYC VM with one
+Current figures are in [results-1.0/failover.md](results-1.0/failover.md). The figures here are from a 32-vCPU AMD EPYC VM with one
 virtual ext4 disk, 6,000 appends/s from 2,000 clients on one log, every member syncing. Builds ran beside them, and each is
 **one** run unless it says otherwise, so only large differences count. [culprit-selection.md](culprit-selection.md) has the
 controller's side, [client-failover.md](client-failover.md) the client's, and [copy-pacing.md](copy-pacing.md) the copies.

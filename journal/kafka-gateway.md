@@ -34,3 +34,17 @@ writer id in the value distinguishes a compaction from a takeover.
 
 Two idempotent producers and a group of two consumers ran through four kills and two 5 s pauses of heads and coordinators. All 138,030 acknowledged
 records were stored once, in order, and consumed at their acknowledged offsets. The worst waits were 197, 236, 1,003 and 1,047 ms for the kills.
+
+## Inconclusive comparison with Kafka
+
+`testing/bench-kafka/compare-stock-clients chainlog` (or `kafka`) runs Kafka's performance tools: one Java producer, records of 1,000 bytes and
+16 partitions with three copies, all on one 32-core machine with one disk. chainlog syncs, and Kafka 4.4 by default does not. The host was
+contended, and Kafka probably used only three of its four brokers in the first four rows, so these runs rank neither system.
+
+| Each run | chainlog | Kafka |
+| --- | --- | --- |
+| Produced a second, 16 KiB batches | 81,000; 107,000; 42,000 | 78,000; 77,000; 46,000 |
+| Produced a second, 2 KiB batches | 14,800; 18,800; 24,200 | 17,300; 14,800; 7,500 |
+| p99 at 10,000 a second, ms | 11; 70; 8 | 18; 21; 38 |
+| Consumed a second | 301,000; 132,000; 329,000 | 141,000; 423,000 |
+| Worst wait when a node is killed, ms, on another, loaded machine | 190; 193; 149 | 8,730 |

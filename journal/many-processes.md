@@ -1,7 +1,7 @@
 # 300 nodes on one machine
 
 `300-processes.json` asks 32 cores for 150,000 appends/s through 192 busy nodes. The first round missed that and the
-second reached it; [the manual](../docs/many-processes.md) has the present figures.
+second reached it; [the manual](results-1.0/many-processes.md) has the present figures.
 
 ## First round
 

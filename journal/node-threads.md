@@ -315,7 +315,7 @@ Pauses, a partition and a stalled disk still cost 95 to 126 ms. A disk that stal
 
 ## Release figures
 
-`docs/performance.md` has the runs of 657c7d1. From `300-processes` on, an idle cluster of one node and three controllers ran beside them, for
+`results-1.0/performance.md` has the runs of 657c7d1. From `300-processes` on, an idle cluster of one node and three controllers ran beside them, for
 [the controllers' memory](controller-raft.md#memory). Several figures are worse than those of 65fc8c9 and a400327. The host took more time and
 Kafka was slower too, but the commits were not alternated, so a regression is not ruled out.
 

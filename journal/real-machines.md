@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-The hardware, the commands and the current figures are in [`docs/real-machines.md`](../docs/real-machines.md). This file
+The hardware, the commands and the current figures are in [`results-1.0/real-machines.md`](results-1.0/real-machines.md). This file
 has the earlier runs and what they changed. A model ran all of them.
 
 ## Problem

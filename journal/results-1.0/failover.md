@@ -3,7 +3,7 @@
 Figures from commit `657c7d1`, with default settings and every member syncing. All processes, the load generators too, share one 32-core AMD EPYC
 virtual machine and one ext4 disk. No run had a violation or an unacknowledged append. Bold figures miss their target.
 
-See also [separate machines](real-machines.md), [the controller's decisions](membership.md), [replacement](replacement.md) and
+See also [separate machines](real-machines.md), [the controller's decisions](../../docs/membership.md), [replacement](replacement.md) and
 [300 nodes](many-processes.md).
 
 ```sh
@@ -24,7 +24,7 @@ bin/chainlog bench --workload testing/bench/workloads/by-parcel.json
 
 ## Worst append wait
 
-The log takes 6,000 appends/s from 2,000 clients. Cells are [`affected_append_max_ms`](benchmark.md#report), which covers the
+The log takes 6,000 appends/s from 2,000 clients. Cells are [`affected_append_max_ms`](../../docs/benchmark.md#report), which covers the
 time until the next fault, and so also the node's restart and the replacement's copy.
 
 | Fault | Target ms | Three runs, ms | Most resends |
@@ -95,4 +95,4 @@ On a 32-core machine whose host withheld 6 to 9 cores, the steady p99 was alread
 | 64 logs, four runs, `a3f4f40` | 93 ms to **3.1 s** on the busiest log, and up to **6.6 s** on the worst |
 
 A returning node gets heads back only 10 s after the last failure, so the other nodes need spare CPU for them. A failed head's successor is
-the member with the fewest heads; these two commits lack that rule. [The journal](../journal/failover.md) has the timelines and the attempts.
+the member with the fewest heads; these two commits lack that rule. [The journal](../failover.md) has the timelines and the attempts.

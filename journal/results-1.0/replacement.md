@@ -1,8 +1,8 @@
 # Replacement and replay
 
 A spare joins a chain at the end of the log, and then copies the older entries from the other members.
-[architecture.md](architecture.md#replacement) has the steps. This page covers how copies and reads from disk share a node with
-appends, and how fast they are. [The journal](../journal/copy-pacing.md) has the options that were tried.
+[architecture.md](../../docs/architecture.md#replacement) has the steps. This page covers how copies and reads from disk share a node with
+appends, and how fast they are. [The journal](../copy-pacing.md) has the options that were tried.
 
 `chainlog cluster status` shows each copy's progress and what blocks it. `chainlog cluster set-copy-limit SIZE` caps each
 replica's copy; there is no cap by default. A copy resumes after a crash of a source or of the target.

@@ -6,7 +6,7 @@ How to test a cluster whose processes run on separate machines, and the results.
 ## Run a test
 
 Unpack the tarball on every machine. On a private test network, start the servers without security; otherwise follow
-[operations.md](operations.md#deploy).
+[operations.md](../../docs/operations.md#deploy).
 
 ```sh
 bin/chainlog controller run --id c0 --data-dir /data/chainlog --insecure --bind-host 0.0.0.0 \
@@ -25,8 +25,8 @@ power, network and disk. Start them once the load prints its first phase.
 | Purpose | Command |
 | --- | --- |
 | Checked load | `bin/chainlog bench --workload W --bootstrap HOST:7400 --report report.json` |
-| The same from [several machines](benchmark.md#several-load-machines) | Add `--shard-index`, `--shard-count`, `--start-time` and `--result`, then run `bench merge` |
-| The [independent audit](../testing/audit/README.md) | `testing/audit/run record --bootstrap HOST:7400 --duration 600` |
+| The same from [several machines](../../docs/benchmark.md#several-load-machines) | Add `--shard-index`, `--shard-count`, `--start-time` and `--result`, then run `bench merge` |
+| The [independent audit](../../testing/audit/README.md) | `testing/audit/run record --bootstrap HOST:7400 --duration 600` |
 | Which node has which role | `bin/chainlog cluster status --bootstrap HOST:7400` |
 
 The floor of an append's latency is five hops and one sync. Measure it on a chain's machines, without chainlog:
@@ -47,7 +47,7 @@ between machines, and the hosts are shared, so figures vary between runs. The be
 
 ## Scale
 
-[`full-size.json`](../testing/bench/workloads/full-size.json) is 20,000 clients, 64 uneven logs, 1 KB payloads and three readers a log. The
+[`full-size.json`](../../testing/bench/workloads/full-size.json) is 20,000 clients, 64 uneven logs, 1 KB payloads and three readers a log. The
 smaller sizes divide nodes, logs, clients and rate. After 30 s of warm-up, the peak lasts 120 s: 40 s without a fault, then
 one fault every 20 s, each measured as its own phase. There are 5 controllers and one load machine for each log. Members of logs above about 7,500
 appends/s have 8 cores, other members 4, and spares 2 or more. Each column is one run.
@@ -78,17 +78,17 @@ whole at the end.
   4.2 s. The cause is unknown; that machine was losing CPU time to its host. In the later phases p99 was 48 to 58 ms.
 - At full size the head of one log, at 19,400 appends/s, was overloaded for the whole steady phase, with a p99 of 1,450 ms.
   The next worst log had 159 ms. The same head was then destroyed, with appends already waiting 1 s.
-  That commit did not [replace slow members](membership.md#slow-members); **full-size latency with that rule is not measured**.
+  That commit did not [replace slow members](../../docs/membership.md#slow-members); **full-size latency with that rule is not measured**.
   In an incomplete run with it, the busiest log ended about 6 s behind. [That log alone](#the-busiest-log) holds its rate.
 - The full-size waits for the pause and the cut are those of the affected log. Over all logs they were 414 ms and 840 ms.
   Two nodes that stalled by themselves were removed eight times.
 - The floor alone is near 20 ms on these machines. A fifth to a quarter of them lost over a quarter of a core to their hosts.
 
-[The journal](../journal/real-machines.md) has the other runs, among them p99s of 16 and 30 ms at the two smaller sizes.
+[The journal](../real-machines.md) has the other runs, among them p99s of 16 and 30 ms at the two smaller sizes.
 
 ### The busiest log
 
-[`busiest-log.json`](../testing/bench/workloads/busiest-log.json) offers 27,400 appends/s from three 4-core load machines to three 8-core members
+[`busiest-log.json`](../../testing/bench/workloads/busiest-log.json) offers 27,400 appends/s from three 4-core load machines to three 8-core members
 with a 4-core spare. One run of 5a7d9d3 checked 1.6 million appends, with no violation and none unacknowledged.
 
 | Phase | Append p50, ms | p99 | Worst wait | Delivery p99 |
@@ -136,11 +136,11 @@ On commit 657c7d1, five 1-core controllers and four 2-core nodes took 25 random 
 | One-way partition for 4 s | One node from all controllers, 8 times |
 
 The audit found no violation in 341,755 acknowledgements and 1,980,921 entries read.
-[Its journal](../journal/audit.md) has the counts of all other runs.
+[Its journal](../audit.md) has the counts of all other runs.
 
 ## Soak
 
-[`soak.json`](../testing/bench/workloads/soak.json) on 8 cores of a machine that ran other tests, commit 4dede27: 30 minutes, 248 faults and 10.9 million
+[`soak.json`](../../testing/bench/workloads/soak.json) on 8 cores of a machine that ran other tests, commit 4dede27: 30 minutes, 248 faults and 10.9 million
 appends, with no violation and nothing unacknowledged. The longest wait was 8.5 s, and 19 members were removed without a fault of their own.
 The run needs 12 GiB of disk. One node and one controller are never restarted, so that a leak would show. Cells are maxima:
 
@@ -149,12 +149,12 @@ The run needs 12 GiB of disk. One node and one controller are never restarted, s
 | Node: resident MiB, threads, descriptors | 2,273, 42, 2,138 | 2,278, 47, 2,142 | 2,283, 47, 2,174 |
 | Controller: the same | 228, 53, 112 | 249, 50, 112 | 272, 50, 110 |
 
-The controller's memory is not flat over 30 minutes, because it [caches its open Raft segment](../journal/controller-raft.md#memory),
+The controller's memory is not flat over 30 minutes, because it [caches its open Raft segment](../controller-raft.md#memory),
 which takes about an hour to fill. In an idle group, the live heap then returned to 19 MB.
 
 ## Secured deployment
 
-A cluster with TLS, installed from the tarball by [operations.md](operations.md), took appends from `curl` and the Java
+A cluster with TLS, installed from the tarball by [operations.md](../../docs/operations.md), took appends from `curl` and the Java
 client. Under 3,000 appends/s it then had its certificates renewed, every process restarted in turn, and a node destroyed and
 replaced. None of 795,097 appends was lost (commit 696a0c9). The worst wait was 1.25 s, on saturated 2-core nodes with 43
 replicas each. The machines have no systemd, so the units are untested.

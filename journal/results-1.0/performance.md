@@ -1,13 +1,13 @@
 # Performance
 
 Figures for commit `657c7d1` on one machine. See also [failover](failover.md), [separate machines](real-machines.md), the
-[cost of TLS](security.md#cost-of-tls) and the [command line's timings](cli.md#timings).
+[cost of TLS](../measurements-of-1.0.md) and the [command line's timings](../measurements-of-1.0.md).
 
 ## Method
 
 Nodes, controllers and load generators share one otherwise idle virtual machine with 32 vCPUs (AMD EPYC) and one virtual
 ext4 disk. chainlog syncs on every member before it acknowledges. Load is open loop, latency counts from the intended send
-time, and [every run checks its history](benchmark.md#what-is-checked). No run had a violation.
+time, and [every run checks its history](../../docs/benchmark.md#what-is-checked). No run had a violation.
 Unless a row says otherwise there are 6 nodes, 20,000 clients, 64 logs, 1 KiB payloads, 3 copies and 3 readers a log.
 
 ```sh
@@ -44,10 +44,10 @@ The query figure mixes latest-offset queries and point reads.
 
 ## Beside Kafka
 
-![Append p99 against throughput](images/latency.svg)
+![Append p99 against throughput](latency.svg)
 
 `compare.json`: the median and range of three alternating runs, with 3 to 6 s at each rate and 1 to 7% steal. The plot shows the third pair.
-Kafka 4.4.0 does not sync; [its settings](benchmark.md#kafka) are in the benchmark's page.
+Kafka 4.4.0 does not sync; [its settings](../../docs/benchmark.md#kafka) are in the benchmark's page.
 
 | Offered/s | chainlog p50 ms | p99 ms | Delivery p99 ms | CPU µs | Kafka p50 ms | p99 ms | CPU µs |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -97,7 +97,7 @@ run had an unnecessary removal.
 | `bulk` | 16 KiB, closed loop, two phases | 43,388; 40,870 | 96; 93 | 141; 399 | 0% | No readers |
 
 These files ran while the host took up to a third of the machine, so they show a cluster that is short of CPU.
-[The journal](../journal/node-threads.md#release-figures) has their figures with a quiet host, at an earlier commit.
+[The journal](../node-threads.md#release-figures) has their figures with a quiet host, at an earlier commit.
 
 | File in `testing/bench/workloads/` | Load | Acknowledged/s | p50 ms | p99 ms | Steal | Notes |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -117,4 +117,4 @@ These files ran while the host took up to a third of the machine, so they show a
    waits for two to three of them.
 3. **Interleaved logs.** Logs share files, so [replaying](replacement.md#replays) one of many busy logs takes many small reads.
 
-[The journal](../journal/node-threads.md) has the breakdown and each change's gain.
+[The journal](../node-threads.md) has the breakdown and each change's gain.

@@ -23,7 +23,7 @@ With more than 8 nodes and more nodes than processors, the launcher trades laten
 
 ## 300 nodes
 
-[`300-processes.json`](../testing/bench/workloads/300-processes.json) offers 150,000 appends/s of 1 KB from 20,000 clients to 64 logs. Its last phase
+[`300-processes.json`](../../testing/bench/workloads/300-processes.json) offers 150,000 appends/s of 1 KB from 20,000 clients to 64 logs. Its last phase
 pauses a middle, kills a head and the controller leader, and reconnects every client. This is one run of commit `657c7d1` on an otherwise idle
 32-core AMD EPYC VM with one ext4 disk, which also runs the generators. Every member syncs. Bold figures miss their target.
 
@@ -42,5 +42,5 @@ The rate held for 12 s of the 15 s steady phase. The generator then fell 3 s beh
 (three runs of `89550a5`, 40 s after it was ready).
 
 **The workload needs nearly the whole machine.** In a run on a VM that lost about 3 cores to its host, the two phases held
-**139,000 and 97,000** appends/s. Appends waited up to 20 s, and all were acknowledged. [The journal](../journal/many-processes.md) has
+**139,000 and 97,000** appends/s. Appends waited up to 20 s, and all were acknowledged. [The journal](../many-processes.md) has
 the profile, the attempts, and worse runs beside other work.
