@@ -178,3 +178,8 @@ spare or a controller to start, so the audit now checks that at its end.
 
 Corruption that no read has found yet stays on a disk during later scenarios. A run could therefore destroy all copies of a
 batch, which is outside the fault model. None did; the printed fault list would show it.
+
+## Power loss on separate machines, at 429763ad
+
+Two recorders, one with `--retention-age 30`, drove one TLS cluster of six nodes and three controllers for 130 s. One node lost power,
+all nodes did twice, two controllers did together, and two nodes were cut off for 5 s. Neither history had a violation.

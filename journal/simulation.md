@@ -148,3 +148,14 @@ It runs in that form, and with grantors that restart.
 
 A second model matched each of the 30 scenarios and the six counterexamples with at least one test, by the tests' names.
 Scenario 28 runs with 30 nodes and no clients. The simulator has no CPU cost, so it cannot show overload.
+
+## Open failures at 361dabb1
+
+Of 25,000 seeds from 6000000, four fail. The causes come from brief traces.
+
+| Seed | Check | Cause |
+| --- | --- | --- |
+| 6015714 | P4 | After an accepted loss, `FindRequest` answers `REQUEST_EXPIRED` for an id that was never stored. It is probably undecidable, which the read invariant does not allow. |
+| 6012100 | Recovery | A reader reconnects to a dead former member for 120 s although the chain is whole. |
+| 6013768 | Recovery | One member is wiped, and another reports a damaged suffix after only failed syncs and power losses, so the logs wait. |
+| 6022011 | Fixed point | A learner with a full disk is recruited and removed repeatedly. |
