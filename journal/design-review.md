@@ -260,3 +260,7 @@ compared 1.1 with that list. These items remain.
 | Three `Scheduler` implementations in tests | `BulkPacerTest` fires timers early, and `RouteWatchersTest` fires them out of order and asserts on their delays. `BenchmarkNode` uses real time. Six others became `ManualScheduler`. |
 | Four `chainlog.*` properties | They pass paths, a token and a default log level between the scripts, the launcher and its processes. `docs/contributing.md` lists them. |
 | `WHOLE`, `log_whole`, and the names of test helpers that wait for that state | The state and the metric are released. |
+
+## The performance page cites four commits
+
+A full-size run costs over 150 core-hours, and fixes landed between the measurements. Each table therefore names its commit until a release is measured as a whole.
