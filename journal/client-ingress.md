@@ -67,3 +67,8 @@ Thread CPU time of handshakes in memory, on a shared machine. Cells are two runs
 I expected resumption to save most of a handshake. It saves a sixth, because it still exchanges keys. X25519 alone saves 30% and gives up the default's
 post-quantum protection, so it is not used. 2,500 handshakes cost 0.8 s of a core either way. They therefore run on separate threads, and clients
 connect to the head's successor in advance.
+
+## Rounds alone, measured later
+
+One log at 6,000/s from 2,000 clients at 44894f89, medians of three runs: p50 2.8 ms, p99 5.4 ms and 349 µs per append with rounds;
+1.6 ms, 3.6 ms and 610 µs without. 1.0.0 had 1.5 ms, 4.2 ms and 449 µs. Rounds stay on: 1.3 ms is small beside the 8 ms that an append takes on separate machines.

@@ -64,3 +64,5 @@ Appends come first, so the last stays. Its floor of 4 MB/s is below the log's ow
 | Three copies again | 250 ms | 28 to 126, with a standby |
 | `depot-link.json` at 40 ms: crashed; silent head | 200 ms | 248 to 272; 289 to 627 |
 | `average.json`: CPU per append | 44 µs, and no more than the 72 of 1.0.0 | 86; 81 with G1. The rest is not traced |
+| Gray failures: p99 | 1.25 times steady | At most 1.1 times in the median; one run 1.26 |
+| `storm.json`: worst wait | 1 s | 19 to 32 s. The generators lag before the fault, so their share is not separated from the client's and the server's |
