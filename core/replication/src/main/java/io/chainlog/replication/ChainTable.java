@@ -8,8 +8,11 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.LogRoute;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,7 @@ public final class ChainTable {
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
-  private final List<IntConsumer> chainListeners = new ArrayList<>();
+  private final List<IntConsumer> routeListeners = new ArrayList<>();
   private final Map<Integer, TopicDescriptor> deletedTopicsByLogId = new HashMap<>();
 
   /** The only field that other threads may read. */
@@ -37,7 +40,13 @@ public final class ChainTable {
     version = update.version();
     topicGeneration = update.topicGeneration();
     copyLimitBytesPerSecond = update.copyLimitBytesPerSecond();
-    update.nodes().forEach(node -> nodes.put(node.identity().nodeId(), node));
+    var readdressedNodeIds = new HashSet<String>();
+    for (NodeDescriptor node : update.nodes()) {
+      NodeDescriptor previous = nodes.put(node.identity().nodeId(), node);
+      if (previous == null || !previous.clientAddress().equals(node.clientAddress())) {
+        readdressedNodeIds.add(node.identity().nodeId());
+      }
+    }
     update.chains().forEach(chain -> chains.put(chain.logId(), chain));
     if (update.catalog() != null) {
       update.catalog().deletedTopics().forEach(this::deleteTopic);
@@ -52,10 +61,24 @@ public final class ChainTable {
       }
       topics.put(topic.name(), topic);
     }
-    update
-        .chains()
-        .forEach(chain -> chainListeners.forEach(listener -> listener.accept(chain.logId())));
+    notifyRouteListeners(update.chains(), readdressedNodeIds);
     return true;
+  }
+
+  /** A route consists of a chain and its members' addresses, and either can change alone. */
+  private void notifyRouteListeners(
+      List<ChainConfiguration> updatedChains, Set<String> readdressedNodeIds) {
+    var logIds = new LinkedHashSet<Integer>();
+    updatedChains.forEach(chain -> logIds.add(chain.logId()));
+    if (!readdressedNodeIds.isEmpty()) {
+      for (ChainConfiguration chain : chains.values()) {
+        if (chain.members().stream()
+            .anyMatch(member -> readdressedNodeIds.contains(member.identity().nodeId()))) {
+          logIds.add(chain.logId());
+        }
+      }
+    }
+    logIds.forEach(logId -> routeListeners.forEach(listener -> listener.accept(logId)));
   }
 
   private void deleteTopic(TopicDescriptor topic) {
@@ -74,9 +97,11 @@ public final class ChainTable {
     return deletedTopicsByLogId.get(logId);
   }
 
-  /** Passes the log id of each updated chain to {@code listener}, after the whole update. */
-  public void addChainListener(IntConsumer listener) {
-    chainListeners.add(listener);
+  /**
+   * Passes each log id whose route may have changed to {@code listener}, after the whole update.
+   */
+  public void addRouteListener(IntConsumer listener) {
+    routeListeners.add(listener);
   }
 
   public long getVersion() {

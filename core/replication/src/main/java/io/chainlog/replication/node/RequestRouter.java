@@ -37,7 +37,7 @@ final class RequestRouter {
     this.tableBarrier = tableBarrier;
     this.replicaFinder = replicaFinder;
     this.routeWatchers = new RouteWatchers(node.getScheduler(), table::createRoute);
-    table.addChainListener(routeWatchers::handleChainChange);
+    table.addRouteListener(routeWatchers::handleChainChange);
   }
 
   void handleAppend(ClientConnection connection, AppendView append) {
