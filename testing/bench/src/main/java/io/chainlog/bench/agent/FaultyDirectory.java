@@ -1,7 +1,7 @@
 package io.chainlog.bench.agent;
 
 import io.chainlog.storage.io.DiskFullException;
-import io.chainlog.storage.io.FileRange;
+import io.chainlog.storage.io.ForwardingDirectory;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +13,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 
 /** A node's real data directory, made slow or full, with snapshots for a later rollback. */
-final class FaultyDirectory implements StorageDirectory {
-  private final StorageDirectory delegate;
+final class FaultyDirectory extends ForwardingDirectory {
   private final Path path;
   private final Supplier<FaultSwitches> switches;
 
@@ -28,7 +27,7 @@ final class FaultyDirectory implements StorageDirectory {
   }
 
   FaultyDirectory(StorageDirectory delegate, Path path, Supplier<FaultSwitches> switches) {
-    this.delegate = delegate;
+    super(delegate);
     this.path = path;
     this.switches = switches;
   }
@@ -50,11 +49,6 @@ final class FaultyDirectory implements StorageDirectory {
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
-    return delegate.listFiles();
-  }
-
-  @Override
   public void createFile(String name) throws IOException {
     if (switches.get().diskFull()) {
       throw new DiskFullException(name);
@@ -62,80 +56,65 @@ final class FaultyDirectory implements StorageDirectory {
     runChange(
         () -> {
           if (!snapshots.isEmpty()) {
-            delegate.deleteFile(name); // Emptying it would empty a snapshot's link too.
+            super.deleteFile(name); // Emptying it would empty a snapshot's link too.
           }
-          delegate.createFile(name);
+          super.createFile(name);
         });
   }
 
   @Override
   public void resizeFile(String name, long size) throws IOException {
-    if (switches.get().diskFull() && size > delegate.getFileSize(name)) {
+    if (switches.get().diskFull() && size > getFileSize(name)) {
       throw new DiskFullException(name);
     }
     runChange(
         () -> {
-          preserveRange(name, size, Math.max(0, delegate.getFileSize(name) - size));
-          delegate.resizeFile(name, size);
+          preserveRange(name, size, Math.max(0, getFileSize(name) - size));
+          super.resizeFile(name, size);
         });
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
-    runChange(() -> delegate.deleteFile(name));
-  }
-
-  @Override
-  public long getFileSize(String name) throws IOException {
-    return delegate.getFileSize(name);
-  }
-
-  @Override
-  public int readFile(String name, long position, byte[] buffer) throws IOException {
-    return delegate.readFile(name, position, buffer);
-  }
-
-  @Override
-  public void readRanges(String name, List<FileRange> ranges) throws IOException {
-    delegate.readRanges(name, ranges);
+    runChange(() -> super.deleteFile(name));
   }
 
   /** As on a real full disk, a write within the allocated size succeeds. */
   @Override
   public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
     int length = parts.stream().mapToInt(part -> part.length).sum();
-    if (switches.get().diskFull() && position + length > delegate.getFileSize(name)) {
+    if (switches.get().diskFull() && position + length > getFileSize(name)) {
       throw new DiskFullException(name);
     }
     runChange(
         () -> {
           preserveRange(name, position, length);
-          delegate.writeFile(name, position, parts);
+          super.writeFile(name, position, parts);
         });
   }
 
   @Override
   public void syncFile(String name) throws IOException {
     delaySync();
-    delegate.syncFile(name);
+    super.syncFile(name);
   }
 
   @Override
   public void syncDirectory() throws IOException {
     delaySync();
-    delegate.syncDirectory();
+    super.syncDirectory();
   }
 
   @Override
   public long getFreeBytes() throws IOException {
-    return switches.get().diskFull() ? 0 : delegate.getFreeBytes();
+    return switches.get().diskFull() ? 0 : super.getFreeBytes();
   }
 
   private void preserveRange(String name, long position, long length) throws IOException {
     for (DiskSnapshot snapshot : snapshots) {
       if (snapshot.sharesFile(name)) {
         var oldBytes = new byte[Math.toIntExact(length)];
-        delegate.readFile(name, position, oldBytes);
+        readFile(name, position, oldBytes);
         snapshot.recordOldBytes(name, position, oldBytes);
       }
     }
