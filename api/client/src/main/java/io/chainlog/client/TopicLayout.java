@@ -1,5 +1,6 @@
 package io.chainlog.client;
 
+import io.chainlog.protocol.KeyHash;
 import io.chainlog.protocol.KeyHashType;
 
 /** What determines the log of a destination. It is fixed when the topic is created. */
@@ -9,11 +10,13 @@ public record TopicLayout(int logCount, KeyHashType keyHash) {
     return new LogName(destination.topic(), selectLogIndex(destination));
   }
 
+  /** Returns -1 for a key of which only a hash of another type than {@code keyHash} is known. */
   public int selectLogIndex(Destination destination) {
-    return keyHash != KeyHashType.CRC32C
-            && destination instanceof Destination.Key key
-            && key.key() != null
+    if (keyHash == KeyHashType.CRC32C || !(destination instanceof Destination.Key key)) {
+      return destination.selectLogIndex(logCount);
+    }
+    return key.key() != null && KeyHash.computeHash(key.key()) == key.keyHash()
         ? keyHash.selectLogIndex(key.key(), logCount)
-        : destination.selectLogIndex(logCount);
+        : -1;
   }
 }

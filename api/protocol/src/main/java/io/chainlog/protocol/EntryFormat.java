@@ -167,9 +167,10 @@ public final class EntryFormat {
 
   /**
    * Returns whether {@code retry} is another attempt of the append that created {@code stored}.
-   * Client id, request id and payload must be equal. Key and headers count only if both entries
-   * have them, because an older client may have sent either one. A retry with a producer id matches
-   * only that producer's entry; a retry without one is the application's explicit repetition.
+   * Client id, request id and payload must be equal. Key, headers and the null flag count if both
+   * entries have an extension, because an older client may have sent one without. A retry with a
+   * producer id matches only that producer's entry; a retry without one is the application's
+   * explicit repetition.
    */
   public static boolean isSameEntry(byte[] stored, int storedIndex, byte[] retry, int retryIndex) {
     int storedLimit = getPayloadLimit(stored, storedIndex);
@@ -184,9 +185,7 @@ public final class EntryFormat {
     if (!hasExtension(stored, storedIndex) || !hasExtension(retry, retryIndex)) {
       return true;
     }
-    return !ExtensionFormat.hasConflict(stored, storedLimit, retry, retryLimit, ExtensionFormat.KEY)
-        && !ExtensionFormat.hasConflict(
-            stored, storedLimit, retry, retryLimit, ExtensionFormat.HEADER);
+    return ExtensionFormat.hasSameContent(stored, storedLimit, retry, retryLimit);
   }
 
   /** Copies an entry without its extension, and returns the length of the copy. */

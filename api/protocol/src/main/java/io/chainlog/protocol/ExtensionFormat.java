@@ -156,19 +156,15 @@ final class ExtensionFormat {
     BigEndian.putInt(buffer, index + 2, computeChecksum(buffer, index));
   }
 
-  /** Returns whether both extensions have fields with {@code tag}, and those differ. */
-  static boolean hasConflict(byte[] left, int leftIndex, byte[] right, int rightIndex, int tag) {
-    int leftField = findField(left, leftIndex, tag);
-    int rightField = findField(right, rightIndex, tag);
-    return leftField >= 0
-        && rightField >= 0
-        && !Arrays.equals(
-            left,
-            leftField,
-            skipFieldsBelow(left, leftIndex, tag + 1),
-            right,
-            rightField,
-            skipFieldsBelow(right, rightIndex, tag + 1));
+  /** Returns whether two extensions have the same key, headers and null flag. */
+  static boolean hasSameContent(byte[] left, int leftIndex, byte[] right, int rightIndex) {
+    return Arrays.equals(
+        left,
+        leftIndex + HEADER_BYTES,
+        skipFieldsBelow(left, leftIndex, PRODUCER_ID),
+        right,
+        rightIndex + HEADER_BYTES,
+        skipFieldsBelow(right, rightIndex, PRODUCER_ID));
   }
 
   /** Returns the index of the first field with {@code tag}, or -1. */

@@ -39,13 +39,17 @@ class EntryExtensionTest {
   }
 
   @Test
-  void comparesKeyAndHeadersOnlyIfBothEntriesHaveThem() {
+  void comparesKeyHeadersAndNullFlagIfBothEntriesHaveAnExtension() {
     EntryExtension oneHeader = EMPTY.withHeaders(List.of(Header.ofText("a", "1")));
     EntryExtension twoHeaders =
         EMPTY.withHeaders(List.of(Header.ofText("a", "1"), new Header("b", null)));
 
     assertThat(isRetry(EMPTY, KEYED)).isTrue();
-    assertThat(isRetry(KEYED, oneHeader)).isTrue();
+    assertThat(isRetry(KEYED, EMPTY)).isTrue();
+    assertThat(isRetry(KEYED, oneHeader)).isFalse();
+    assertThat(isRetry(KEYED, KEYED.withHeaders(oneHeader.headers()))).isFalse();
+    assertThat(isRetry(KEYED, new EntryExtension(KEYED.key(), List.of(), true, 0, 0))).isFalse();
+    assertThat(isRetry(KEYED.withProducerId(1), KEYED)).isTrue();
     assertThat(isRetry(twoHeaders, twoHeaders.withSessionNumber(3))).isTrue();
     assertThat(isRetry(KEYED, EMPTY.withKey(new byte[0]))).isFalse();
     assertThat(isRetry(oneHeader, twoHeaders)).isFalse();

@@ -40,7 +40,9 @@ public final class AppendRefusals {
 
   /** Drops {@code append} now, and returns the correlation id for a refusal that comes later. */
   public static int deferRefusal(ClientConnection connection, AppendView append, Stage stage) {
-    connection.getDroppedAppends().recordDrop(stage, append.getLogId(), append.getClientId());
+    if (!append.isGroup()) {
+      connection.getDroppedAppends().recordDrop(stage, append.getLogId(), append.getClientId());
+    }
     return append.getCorrelationId();
   }
 }

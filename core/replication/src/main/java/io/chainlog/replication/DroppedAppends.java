@@ -87,8 +87,12 @@ public final class DroppedAppends {
    * Returns whether {@code append} follows a dropped append. An unlinked one resumes its stream.
    */
   public boolean checkFollowsDrop(Stage stage, AppendView append) {
-    // A group's ids are consecutive, so the presence of its predecessor is enough.
-    boolean linked = !append.isGroup() && append.getPreviousRequestId() != Request.NO_REQUEST_ID;
+    // A group's ids are consecutive, so the presence of its predecessor is enough. It is not part
+    // of a stream, and so resumes none.
+    if (append.isGroup()) {
+      return false;
+    }
+    boolean linked = append.getPreviousRequestId() != Request.NO_REQUEST_ID;
     if (keys.isEmpty()) {
       return linked && overflowed;
     }

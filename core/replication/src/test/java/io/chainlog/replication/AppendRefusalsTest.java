@@ -52,6 +52,17 @@ class AppendRefusalsTest {
   }
 
   @Test
+  void keepsStreamBlockedAfterGroupOfItsClient() {
+    refuseAppend(LOG_ID, ErrorCode.OVERLOADED);
+    byte[] entries = EntryFormat.encodeEntry("truck".getBytes(UTF_8), 9, new byte[0]);
+    AppendView group =
+        AppendView.wrapGroup(new Request.AppendGroup(8, LOG_ID, Request.NO_REQUEST_ID, entries));
+
+    assertThat(connection.drops.checkFollowsDrop(Stage.ARRIVAL, group)).isFalse();
+    assertThat(checkLinkedAppend(LOG_ID, "truck")).isTrue();
+  }
+
+  @Test
   void blocksEveryLinkedAppendAfterOverflow() {
     for (int logId = 0; logId < DroppedAppends.MAX_STREAM_COUNT; logId++) {
       refuseAppend(logId, ErrorCode.NOT_HEAD);

@@ -34,6 +34,8 @@ public final class Main {
   /** What a shell reports for a process that SIGPIPE ended. */
   private static final int OUTPUT_CLOSED_STATUS = 141;
 
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -48,11 +50,24 @@ public final class Main {
     // Library warnings would break the rule that a failure prints one line.
     boolean runsServer = arguments.length > 1 && arguments[1].equals("run");
     System.setProperty(LoggingConfigurator.DEFAULT_LEVEL_PROPERTY, runsServer ? "INFO" : "ERROR");
+    checkEncoding(arguments);
     int status = createCommandLine(List.of(arguments)).execute(arguments);
     if (runsServer) {
       LoggingConfigurator.flushLog();
     }
     System.exit(status);
+  }
+
+  /** The JVM replaces bytes that it cannot decode, which would merge distinct ids and keys. */
+  private static void checkEncoding(String[] arguments) {
+    for (String argument : arguments) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        System.err.printf(
+            "chainlog: argument '%s' is not valid %s; set LC_ALL to an installed locale with its encoding%n",
+            argument, System.getProperty("native.encoding"));
+        System.exit(ExitCode.USAGE);
+      }
+    }
   }
 
   static CommandLine createCommandLine(List<String> arguments) {

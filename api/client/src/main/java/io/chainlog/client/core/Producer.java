@@ -5,6 +5,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayDeque;
@@ -117,6 +118,13 @@ final class Producer {
     Destination destination = submission.destination();
     TopicLayout layout = Objects.requireNonNull(routes.findLayout(destination.topic()));
     int logIndex = layout.selectLogIndex(destination);
+    if (logIndex < 0 && destination instanceof Destination.Key) {
+      String message =
+          "topic=%s has keyHash=%s, so the destination needs the bytes of its key"
+              .formatted(destination.topic(), layout.keyHash());
+      refuseAppend(append, new ChainlogException(ErrorCode.UNKNOWN_LOG, message));
+      return;
+    }
     if (logIndex < 0 || logIndex >= logs.size()) {
       refuseAppend(
           append, RouteCache.createUnknownLogFailure(destination.topic(), logIndex, logs.size()));

@@ -17,6 +17,8 @@ import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHash;
+import io.chainlog.protocol.KeyHashType;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.time.Duration;
@@ -51,6 +53,26 @@ class AppendTest {
                     && attemptCount.getAndIncrement() == 0
                 ? refuseRequest(request, code)
                 : null;
+  }
+
+  @Test
+  void refusesKeyHashThatTheTopicDoesNotUse() {
+    cluster.script =
+        request ->
+            request instanceof Request.GetTopic topic
+                ? new Response.Topic(
+                    topic.correlationId(),
+                    topic.name(),
+                    List.of(new LogRoute(0, 1, List.of(HEAD))),
+                    KeyHashType.MURMUR2)
+                : null;
+    var result = new CompletableFuture<AppendResult>();
+
+    client.append(new Destination.Key(LOG.topic(), 5), 1, new byte[0], result::complete);
+    network.awaitAll(List.of(result));
+
+    assertThat(result.join().status()).isEqualTo(Status.REFUSED);
+    assertThat(result.join().message()).contains("keyHash=MURMUR2");
   }
 
   @ParameterizedTest
