@@ -159,6 +159,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.reader }} is over 100,000 entries behind in {{ $labels.topic }} and is not catching up."
+      - alert: ChainlogCheckpointsNotCompacted
+        expr: chainlog_checkpoint_uncompacted_logs > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot compact a checkpoint log, which therefore grows. Its log names the cause."
       - alert: ChainlogProcessNotReady
         expr: up{job="chainlog"} == 0 or chainlog_node_ready == 0 or chainlog_controller_ready == 0
         for: 2m

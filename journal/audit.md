@@ -156,8 +156,9 @@ All with `--secure --retention-age` and the client library, on the shared 32-cor
 15. **P7 was violated when keyed appends timed out before their topic was resolved. Fixed.** One failure for each key would refuse
     valid repeats of keys that share a log, so `TopicFailure` defers the choice until the layout is known.
 16. **The hint table had no back pressure. Fixed** as in finding 13, at twice its limit.
-17. **One plain entry blocks the compaction of a checkpoint log. Open.** Commit 8bcfdcaf moved such entries to log 0 and was reverted,
-    because an acknowledged entry changed its offset and client id, which breaks P1. A log that grows, with a warning, is the lesser harm.
+17. **One plain entry blocks the compaction of a checkpoint log. Fixed.** Commit 8bcfdcaf moved such entries to log 0 and was reverted,
+    because an acknowledged entry changed its offset and client id, which breaks P1. The head now refuses an entry that is no checkpoint.
+    It does so after deduplication: a refusal on arrival would report a retry of an entry of 1.0.0 as not stored. Such an entry stays, and an alert reports its log.
 
 Reading stream replay, checkpoints, hints, trimming, range copies, the commit rule, the read barrier, the coverage rule
 and the client's retry logic found nothing else.

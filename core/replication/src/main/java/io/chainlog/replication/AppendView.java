@@ -7,6 +7,7 @@ import io.chainlog.storage.RequestIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of {@link Request.Append}, so that the append path allocates nothing per entry.
@@ -22,6 +23,8 @@ public final class AppendView {
   /** The entries of a {@link Request.AppendGroup}, or none. The other fields describe the first. */
   private List<AppendView> groupEntries = List.of();
 
+  private @Nullable String violation;
+
   /** The driver has checked the entry's structure, size, checksum and authorization. */
   public AppendView wrapEntry(
       int correlationId, int logId, long previousRequestId, byte[] buffer, int entryIndex) {
@@ -30,7 +33,21 @@ public final class AppendView {
     this.previousRequestId = previousRequestId;
     this.buffer = buffer;
     this.entryIndex = entryIndex;
+    this.violation = null;
     return this;
+  }
+
+  /**
+   * Sets why the topic does not take this append. Admission refuses it only if it is new, because a
+   * retry of a stored entry must get its offset.
+   */
+  public AppendView setViolation(@Nullable String violation) {
+    this.violation = violation;
+    return this;
+  }
+
+  public @Nullable String getViolation() {
+    return violation;
   }
 
   /** Returns a view that owns the entries of {@code group}, and is never reused. */
@@ -159,6 +176,8 @@ public final class AppendView {
       return this;
     }
     byte[] entry = Arrays.copyOfRange(buffer, entryIndex, entryIndex + getEntryLength());
-    return new AppendView().wrapEntry(correlationId, logId, previousRequestId, entry, 0);
+    return new AppendView()
+        .wrapEntry(correlationId, logId, previousRequestId, entry, 0)
+        .setViolation(violation);
   }
 }

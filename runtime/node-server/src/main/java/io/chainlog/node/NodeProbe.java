@@ -14,8 +14,10 @@ import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.destruction.DestructionRecorder;
 import io.chainlog.transport.metrics.EventCounts;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Reads a node's state for monitoring, on the core thread. */
 final class NodeProbe implements ProcessProbe {
@@ -25,17 +27,22 @@ final class NodeProbe implements ProcessProbe {
   private final EventCounts<ErrorCode> refusals;
   private final ReaderLagMetrics readerLag;
 
+  /** Add the metrics of the services beside the core. */
+  private final List<Consumer<MetricSet>> metricSources;
+
   NodeProbe(
       NodeDriver driver,
       NodeStore store,
       Executor coreThread,
       EventCounts<ErrorCode> refusals,
-      ReaderLagMetrics readerLag) {
+      ReaderLagMetrics readerLag,
+      List<Consumer<MetricSet>> metricSources) {
     this.driver = driver;
     this.store = store;
     this.coreThread = coreThread;
     this.refusals = refusals;
     this.readerLag = readerLag;
+    this.metricSources = metricSources;
   }
 
   @Override
@@ -82,6 +89,7 @@ final class NodeProbe implements ProcessProbe {
         "Time from an entry's timestamp to its push to tailing readers.",
         latencies.delivery());
     readerLag.addMetrics(metrics, CheckpointCompactor.findHeadedLogs(core));
+    metricSources.forEach(source -> source.accept(metrics));
     for (ReplicaReport report : core.createReports()) {
       TopicDescriptor topic = core.getTable().findTopicOfLog(report.logId());
       if (topic != null) {

@@ -3,6 +3,7 @@ package io.chainlog.node;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.http.NodeHttpServer;
 import io.chainlog.http.api.ClientGateway;
+import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.kafka.KafkaGateway;
 import io.chainlog.linux.BatchScheduling;
@@ -27,12 +28,14 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -180,19 +183,13 @@ public final class NodeServer implements AutoCloseable {
     var checkpointGateway =
         new ClientGateway(config.clientAddress().advertised().toString(), security);
     resources.push(checkpointGateway);
-    ListenAddress httpAddress = config.httpAddress();
-    if (httpAddress != null) {
-      var probe =
-          new NodeProbe(
-              driver,
-              store,
-              coreLoop,
-              runtime.refusals(),
-              new ReaderLagMetrics(checkpointGateway::getClient));
-      resources.push(
-          NodeHttpServer.startServer(
-              httpAddress, config.clientAddress().advertised(), security, probe));
-    }
+    var compactor =
+        new CheckpointCompactor(
+            checkpointGateway::getClient,
+            () ->
+                CompletableFuture.supplyAsync(
+                    () -> CheckpointCompactor.findHeadedLogs(driver.getCore()), coreLoop));
+    var metricSources = new ArrayList<Consumer<MetricSet>>(List.of(compactor::addMetrics));
     KafkaConfig kafka = config.kafka();
     if (kafka != null) {
       var clients = new ClientGateway(config.clientAddress().advertised().toString(), security);
@@ -203,13 +200,23 @@ public final class NodeServer implements AutoCloseable {
       resources.push(gateway);
       gateway.startListening(security, config.computeConnectionLimits().kafkaLimit());
     }
+    ListenAddress httpAddress = config.httpAddress();
+    if (httpAddress != null) {
+      var probe =
+          new NodeProbe(
+              driver,
+              store,
+              coreLoop,
+              runtime.refusals(),
+              new ReaderLagMetrics(checkpointGateway::getClient),
+              List.copyOf(metricSources));
+      resources.push(
+          NodeHttpServer.startServer(
+              httpAddress, config.clientAddress().advertised(), security, probe));
+    }
 
-    resources.push(
-        CheckpointCompactor.startCompactor(
-            checkpointGateway::getClient,
-            () ->
-                CompletableFuture.supplyAsync(
-                    () -> CheckpointCompactor.findHeadedLogs(driver.getCore()), coreLoop)));
+    resources.push(compactor);
+    compactor.startCompactor();
     driver.startDriver();
     coreLoop.startLoop(driver::flushOutput);
     LOGGER.info(

@@ -154,6 +154,10 @@ final class OperationsIT {
   }
 
   private void assertCompactionKeepsCheckpoints() {
+    cli.runCommand("append --topic checkpoints --log 1", "plain\n")
+        .assertFailure("takes only checkpoints");
+    cli.runCommand("append --topic checkpoints --log 1 --client-id a:default:1:1", "plain\n")
+        .assertFailure("not a decimal offset");
     cli.runCommand(
             "append --topic checkpoints --log 1 --client-id busy:default:1:1",
             "2\n".repeat(10_000) + "3\n")

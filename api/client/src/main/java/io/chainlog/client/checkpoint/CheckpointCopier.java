@@ -43,12 +43,11 @@ public final class CheckpointCopier {
 
   private Map<String, NewEntry> checkRegisters(CheckpointTable table, int logCount) {
     for (String clientId : table.getValues().keySet()) {
-      if (CheckpointId.findName(clientId).isEmpty()
-          || CheckpointTopic.selectLogIndex(clientId, logCount) != log.index()) {
+      if (!CheckpointRules.isRegister(clientId, log.index(), logCount)) {
         throw new ChainlogException(
             ErrorCode.INVALID_ARGUMENT,
-            "log %s holds an entry that is not a checkpoint after offset=%d"
-                .formatted(log, table.getStartOffset()));
+            "log %s holds an entry that is not a checkpoint, with clientId=%s at or after offset=%d"
+                .formatted(log, clientId, table.getStartOffset()));
       }
     }
     return table.getValues();

@@ -81,6 +81,10 @@ final class AppendAdmission {
           "payloadBytes=%d exceeds maxPayloadBytes=%d"
               .formatted(payloadBytes, connection.getMaxPayloadBytes()));
     }
+    String violation = append.getViolation();
+    if (violation != null) {
+      return refuseAppend(connection, append, ErrorCode.INVALID_ARGUMENT, violation);
+    }
     if (diskFull) {
       return refuseAppend(
           connection, append, ErrorCode.DISK_FULL, "the disk of a chain member is full");

@@ -13,6 +13,7 @@ import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.replication.node.NodeCore;
@@ -20,7 +21,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -51,20 +54,26 @@ public final class CheckpointCompactor implements AutoCloseable {
   /** By log index, the number of values that the last compaction copied. */
   private final Map<Integer, Long> copiedCounts = new HashMap<>();
 
-  private CheckpointCompactor(
+  /** The indexes of the headed logs whose last compaction failed. */
+  private final Set<Integer> failedLogIndexes = ConcurrentHashMap.newKeySet();
+
+  /** {@code headedLogFinder} supplies the indexes of the checkpoint logs that this node heads. */
+  public CheckpointCompactor(
       Supplier<ChainlogClient> clientSupplier,
       Supplier<CompletableFuture<List<Integer>>> headedLogFinder) {
     this.clientSupplier = clientSupplier;
     this.headedLogFinder = headedLogFinder;
   }
 
-  /** {@code headedLogFinder} supplies the indexes of the checkpoint logs that this node heads. */
-  public static CheckpointCompactor startCompactor(
-      Supplier<ChainlogClient> clientSupplier,
-      Supplier<CompletableFuture<List<Integer>>> headedLogFinder) {
-    var compactor = new CheckpointCompactor(clientSupplier, headedLogFinder);
-    compactor.thread.start();
-    return compactor;
+  public void startCompactor() {
+    thread.start();
+  }
+
+  public void addMetrics(MetricSet metrics) {
+    metrics.addGauge(
+        "checkpoint_uncompacted_logs",
+        "Checkpoint logs that this node heads and failed to compact.",
+        failedLogIndexes.size());
   }
 
   /**
@@ -88,11 +97,15 @@ public final class CheckpointCompactor implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(INTERVAL);
-        for (int logIndex : awaitResult(headedLogFinder.get())) {
+        List<Integer> logIndexes = awaitResult(headedLogFinder.get());
+        failedLogIndexes.retainAll(logIndexes);
+        for (int logIndex : logIndexes) {
           var log = new LogName(TopicNames.CHECKPOINTS, logIndex);
           try {
             compactLog(clientSupplier.get(), log);
+            failedLogIndexes.remove(logIndex);
           } catch (ChainlogException e) {
+            failedLogIndexes.add(logIndex);
             LOGGER.warn("Cannot compact log {}: {}", log, e.getMessage());
           }
         }

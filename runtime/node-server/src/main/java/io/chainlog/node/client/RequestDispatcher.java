@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import io.chainlog.client.checkpoint.CheckpointRules;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.node.control.AdminRelay;
 import io.chainlog.node.runtime.NodeRuntime;
@@ -7,6 +8,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.DroppedAppends.Stage;
@@ -15,6 +17,7 @@ import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Passes requests to the core once the chain table shows that their topic is allowed. */
 final class RequestDispatcher {
@@ -70,11 +73,31 @@ final class RequestDispatcher {
                 .formatted(topic.name(), topic.keyHash()));
         return;
       }
-      if (topic != null) {
+      if (topic != null && topic.name().equals(TopicNames.CHECKPOINTS)) {
+        append.setViolation(findCheckpointViolation(append, topic));
+      } else if (topic != null) {
         client.appendableLogIds.set(logId);
       }
     }
     core.handleAppend(client, append);
+  }
+
+  private static @Nullable String findCheckpointViolation(
+      AppendView append, TopicDescriptor topic) {
+    for (int index = 0; index < append.getEntryCount(); index++) {
+      String violation =
+          CheckpointRules.findViolation(
+              append.getBuffer(),
+              append.getEntry(index).getEntryIndex(),
+              append.getPreviousRequestId(),
+              topic.logIds().indexOf(append.getLogId()),
+              topic.logIds().size());
+      if (violation != null) {
+        return "topic=%s takes only checkpoints, and %s; append to another topic"
+            .formatted(topic.name(), violation);
+      }
+    }
+    return null;
   }
 
   void dispatchRequest(ClientChannel client, Request request) {
