@@ -167,10 +167,7 @@ final class AppendStream extends PendingOperation {
       context.operations.runOperation(this, nowNanos);
       return;
     }
-    ChainlogException failure =
-        response instanceof Response.OutcomeUnknown
-            ? source.createFailure(ErrorCode.NOT_HEAD, "it is no longer the head of " + log)
-            : source.createFailure(response);
+    ChainlogException failure = source.createFailure(response);
     if (failure.getErrorCode().isRetryable()) {
       startRetry(failure, nowNanos);
     } else {

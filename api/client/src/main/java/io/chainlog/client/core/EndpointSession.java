@@ -233,6 +233,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   /** Returns the failure that a refusal, or a response of an unexpected type, stands for. */
   ChainlogException createFailure(Response response) {
+    if (response instanceof Response.OutcomeUnknown unknown) {
+      return createFailure(
+          ErrorCode.NOT_HEAD, "it is no longer the head of logId=" + unknown.route().logId());
+    }
     return response instanceof Response.Refused refused
         ? createFailure(refused.code(), refused.code() + ": " + refused.message())
         : createFailure(

@@ -1,5 +1,8 @@
 package io.chainlog.client.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.client.NewEntry;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -389,7 +392,22 @@ class ClientFailoverTest {
   }
 
   @Test
-  void sharesRouteQueriesAmongAllLateClients() {
+  void repeatsAGroupWhoseOutcomeIsUnknown() {
+    cluster.script =
+        request ->
+            request instanceof Request.AppendGroup group
+                    && cluster.countRequests(Request.AppendGroup.class) == 1
+                ? new Response.OutcomeUnknown(
+                    group.correlationId(), new LogRoute(group.logId(), 1, cluster.getMembers()))
+                : null;
+    byte[] entry = NewEntry.of(LOG, new byte[1]).withRequestId(1).encodeEntry("truck".getBytes(UTF_8));
+
+    assertThat(network.awaitResult(client.appendGroup(LOG, 0, entry))).isEqualTo(1);
+    assertThat(cluster.countRequests(Request.AppendGroup.class)).isEqualTo(2);
+  }
+
+  @Test
+  void boundsRouteRequestsOfLateClients() {
     cluster.stallChain();
     var results =
         IntStream.range(0, 500)
@@ -399,7 +417,11 @@ class ClientFailoverTest {
     cluster.startEpoch(List.of(HEAD, TAIL), true);
     network.awaitAll(results);
 
-    assertThat(cluster.countRequests(Request.GetRoute.class)).isLessThanOrEqualTo(40);
+    assertThat(cluster.countRequests(Request.GetRoute.class)).isZero();
+    assertThat(cluster.countRequests(Request.WatchRoute.class))
+        .as("at most one poll per client and epoch")
+        .isBetween(5L, 1000L);
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isBetween(5L, 1000L);
     assertThat(cluster.countRequests(Request.GetTopic.class)).isEqualTo(1);
   }
 }
