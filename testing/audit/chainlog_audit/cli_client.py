@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import random
+import time
 from pathlib import Path
 
 from .history import ACKNOWLEDGED, EXPIRED, Append, SubmissionOrder, create_entry
@@ -25,15 +26,16 @@ def _start_command(
 
 
 class CliWriter:
-    """Has a timeout that most faults exceed, and then repeats its input with the same ids."""
+    """Repeats its input with the same ids after `timeout_s`. Any other exit is a failure."""
 
     def __init__(
-        self, session: Session, generator: random.Random, executable: Path, log: int
+        self, session: Session, generator: random.Random, executable: Path, timeout_s: int
     ) -> None:
+        self._timeout_s = timeout_s
         self._session = session
         self._generator = generator
         self._executable = executable
-        self._order = SubmissionOrder(log, f"cli-{log}", [])
+        self._order = SubmissionOrder(0, f"cli-{timeout_s}s", [])
         # Both are by request id.
         self._payloads: list[bytes] = []
         self._attempts: dict[int, Append] = {}
@@ -43,7 +45,9 @@ class CliWriter:
     async def run_client(self) -> None:
         first_id = 0
         while not self._session.is_stopping or self._finished_count < len(self._payloads):
+            start_time = time.monotonic()
             status, message = await self._run_command(first_id)
+            duration_s = time.monotonic() - start_time
             if status == 0 and self._finished_count < len(self._payloads):
                 self._session.record_failure("silence", "chainlog append omitted results")
             first_id = max(0, self._finished_count - self._generator.randrange(20))
@@ -51,11 +55,14 @@ class CliWriter:
                 expired_id = int(message.split("request ")[1].split()[0])
                 self._finish_line(expired_id, EXPIRED, -1)
                 first_id = self._finished_count
+            elif status != 0 and (duration_s < self._timeout_s or "timed out" not in message):
+                failure = f"chainlog append exited with {status=} at {duration_s=:.1f}: {message}"
+                self._session.record_failure("recovery", failure)
 
     async def _run_command(self, first_id: int) -> tuple[int, str]:
         """Returns the exit status and the last line of standard error."""
         arguments = ["append", "--client-id", self._order.client_id]
-        arguments += ["--request-id", str(first_id), "--timeout", "2s"]
+        arguments += ["--request-id", str(first_id), "--timeout", f"{self._timeout_s}s"]
         command = _start_command(self._session, self._executable, self._order.log, *arguments)
         async with command as process:
             assert process.stdin and process.stdout and process.stderr

@@ -55,7 +55,10 @@ def _start_clients(session: Session, options: WorkloadOptions) -> list[asyncio.T
     if options.retention_age_s:
         clients.append(_maintain_retention(session, options.retention_age_s))
     if executable := options.executable:
-        clients.append(CliWriter(session, create_generator(), executable, 0).run_client())
+        # Most faults exceed the first timeout, and none exceeds the second.
+        for timeout_s in (2, 600):
+            cli_writer = CliWriter(session, create_generator(), executable, timeout_s)
+            clients.append(cli_writer.run_client())
         clients.append(run_cli_reader(session, executable, 0))
         clients.append(trigger_compactions(session, executable))
         library = LibraryClients(session, executable, options.output_directory)

@@ -1,8 +1,5 @@
 package io.chainlog.client.core;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.chainlog.protocol.LogRoute;
-import io.chainlog.client.NewEntry;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -10,6 +7,7 @@ import static io.chainlog.client.testing.SimulatedNetwork.MIDDLE;
 import static io.chainlog.client.testing.SimulatedNetwork.TAIL;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,9 +15,11 @@ import io.chainlog.client.AppendResult;
 import io.chainlog.client.AppendResult.Status;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogRange;
+import io.chainlog.client.NewEntry;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.io.IOException;
@@ -400,7 +400,8 @@ class ClientFailoverTest {
                 ? new Response.OutcomeUnknown(
                     group.correlationId(), new LogRoute(group.logId(), 1, cluster.getMembers()))
                 : null;
-    byte[] entry = NewEntry.of(LOG, new byte[1]).withRequestId(1).encodeEntry("truck".getBytes(UTF_8));
+    byte[] entry =
+        NewEntry.of(LOG, new byte[1]).withRequestId(1).encodeEntry("truck".getBytes(UTF_8));
 
     assertThat(network.awaitResult(client.appendGroup(LOG, 0, entry))).isEqualTo(1);
     assertThat(cluster.countRequests(Request.AppendGroup.class)).isEqualTo(2);

@@ -168,6 +168,7 @@ public final class SimulatedNode {
     cluster.countState(RareState.DISK_WIPED);
     directory = new MemoryDirectory();
     holdsStore = false;
+    hasDamagedEntry = false;
   }
 
   /** Replaces the disk with {@code image}, a result of {@link MemoryDirectory#copySyncedState}. */

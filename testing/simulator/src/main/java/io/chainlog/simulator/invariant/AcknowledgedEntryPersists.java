@@ -54,10 +54,11 @@ final class AcknowledgedEntryPersists extends Invariant {
   }
 
   @Override
-  void checkReplicaCommit(ObservedNode node, LogStore replica, CommittedEntry entry) {
+  void checkReplicaCommit(
+      ObservedNode node, LogStore replica, ReferenceLog log, CommittedEntry entry) {
     long epoch = replica.getEpochHistory().getEpochAt(entry.offset());
     requireThat(
-        replica.getEpochHistory().containsBatch(entry.batch().getEpoch(), entry.offset())
+        log.isInHistory(entry, replica.getEpochHistory())
             || entry.offset() > highestAcknowledgedOffsets.getOrDefault(entry.logId(), -1L),
         "%s replaced the acknowledged %s with an entry of epoch=%d",
         node,

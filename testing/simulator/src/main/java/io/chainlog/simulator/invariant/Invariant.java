@@ -19,7 +19,8 @@ abstract class Invariant {
   void checkFirstCommit(ReferenceLog log, CommittedEntry entry) {}
 
   /** Runs when the commit offset of a replica passes an entry that is already in {@code log}. */
-  void checkReplicaCommit(ObservedNode node, LogStore replica, CommittedEntry entry) {}
+  void checkReplicaCommit(
+      ObservedNode node, LogStore replica, ReferenceLog log, CommittedEntry entry) {}
 
   /** Runs when {@code node} writes {@code response} to a client's connection. */
   void checkResponse(ObservedNode node, SentRequest sent, Response response) {}

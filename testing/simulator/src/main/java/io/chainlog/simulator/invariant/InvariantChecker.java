@@ -150,7 +150,8 @@ public final class InvariantChecker {
         commitNextBatch(node, replica, cursor.log);
       }
       CommittedEntry entry = cursor.log.getEntry(cursor.commitOffset);
-      invariants.forEach(invariant -> invariant.checkReplicaCommit(node, replica, entry));
+      invariants.forEach(
+          invariant -> invariant.checkReplicaCommit(node, replica, cursor.log, entry));
     }
     for (int index = 0; index < invariants.size(); index++) {
       invariants.get(index).checkStep(node, replica, cursor.log);

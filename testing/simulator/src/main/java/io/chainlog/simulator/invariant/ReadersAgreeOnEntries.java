@@ -13,10 +13,11 @@ final class ReadersAgreeOnEntries extends Invariant {
   }
 
   @Override
-  void checkReplicaCommit(ObservedNode node, LogStore replica, CommittedEntry entry) {
+  void checkReplicaCommit(
+      ObservedNode node, LogStore replica, ReferenceLog log, CommittedEntry entry) {
     long epoch = replica.getEpochHistory().getEpochAt(entry.offset());
     requireThat(
-        replica.getEpochHistory().containsBatch(entry.batch().getEpoch(), entry.offset()),
+        log.isInHistory(entry, replica.getEpochHistory()),
         "%s committed an entry of epoch=%d in place of %s",
         node,
         epoch,

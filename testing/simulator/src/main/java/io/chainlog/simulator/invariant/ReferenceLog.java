@@ -1,6 +1,7 @@
 package io.chainlog.simulator.invariant;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -94,6 +95,27 @@ public final class ReferenceLog {
     }
     return batch.getFirstOffset() < getCommitOffset()
         && getEntry(batch.getFirstOffset()).batch().equals(batch);
+  }
+
+  /**
+   * Returns whether {@code history} attributes the offset of {@code entry} to the entry's epoch, or
+   * to an earlier one since which the controllers have published no other head process. The
+   * published epochs decide that, not the terms that the replica has recorded.
+   */
+  boolean isInHistory(CommittedEntry entry, EpochHistory history) {
+    long markerEpoch = history.getEpochAt(entry.offset());
+    long entryEpoch = entry.batch().getEpoch();
+    if (markerEpoch >= entryEpoch) {
+      return markerEpoch == entryEpoch;
+    }
+    ChainConfiguration first = configurations.get(markerEpoch);
+    return first != null
+        && entryEpoch <= history.getLastEpoch()
+        && configurations.subMap(markerEpoch, true, entryEpoch, true).values().stream()
+            .allMatch(
+                chain ->
+                    chain.mode() == ChainConfiguration.Mode.RUNNING
+                        && chain.findMemberIndex(first.members().getFirst().identity()) == 0);
   }
 
   public @Nullable ChainConfiguration findConfiguration(long epoch) {

@@ -51,7 +51,7 @@ final class ReturningNodeCatchesUp extends Invariant {
     }
     CommittedEntry last = log.getEntry(log.getCommitOffset() - 1);
     if (replica.getEndOffset() <= last.offset()
-        || !replica.getEpochHistory().containsBatch(last.batch().getEpoch(), last.offset())) {
+        || !log.isInHistory(last, replica.getEpochHistory())) {
       LogPosition end = replica.getEndPosition();
       requireThat(false, "%s acts as head at %s without %s", node, end, last);
     }

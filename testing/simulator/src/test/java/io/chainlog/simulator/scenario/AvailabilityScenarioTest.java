@@ -13,6 +13,7 @@ import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -150,6 +151,10 @@ class AvailabilityScenarioTest extends Scenario {
   void replacesHeadWhoseDiskIsSlow() {
     startChain(3);
     SimulatedNode spare = cluster.addNode();
+    var startTimesNanos = new LinkedHashMap<List<SimulatedNode>, Long>();
+    cluster.addEpochListener(
+        chain -> startTimesNanos.put(cluster.getMembers(chain), loop.getNowNanos()));
+    long onsetNanos = loop.getNowNanos();
 
     nodeA.setDiskLatencyNanos(EventLoop.convertMillis(70));
 
@@ -161,7 +166,15 @@ class AvailabilityScenarioTest extends Scenario {
     }
 
     assertThat(getMembers()).containsExactly(nodeB, nodeC, spare);
-    assertThat(getChain().epoch()).as("at most three reconfigurations").isLessThanOrEqualTo(4);
+    assertThat(getChain().epoch()).as("no chain is repeated").isEqualTo(1 + startTimesNanos.size());
+    assertThat(List.of(List.of(nodeB, nodeC, nodeA), List.of(nodeB, nodeC), getMembers()))
+        .as("a handover, a removal and a join, of which consecutive ones may share an epoch")
+        .containsSubsequence(startTimesNanos.keySet());
+    long wholeNanos = startTimesNanos.get(getMembers());
+    assertThat(wholeNanos - startTimesNanos.getOrDefault(List.of(nodeB, nodeC), wholeNanos))
+        .as("the time with two members")
+        .isLessThan(EventLoop.convertMillis(20));
+    assertThat(wholeNanos - onsetNanos).isLessThan(EventLoop.convertMillis(5000));
     assertRecovery();
   }
 
