@@ -156,6 +156,28 @@ final class UnreadableDataTest {
     assertHoldsBatches(1, 10);
   }
 
+  @Test
+  void reportsNoDamageAfterReadErrorOnStreamFileOfInterruptedStart() throws IOException {
+    appendAndCommit(1, 10);
+    List<String> earlierNames = fixture.disk.listFiles();
+    MemoryDirectory earlierState = fixture.disk.copySyncedState();
+    fixture.restartProcess();
+    fixture.runUntil(() -> !earlierNames.containsAll(fixture.listFiles(".stream.data")));
+    String name = fixture.listFiles(".stream.data").getLast();
+    fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
+    for (String earlierName : earlierNames) {
+      fixture.copyFile(earlierState, earlierName);
+    }
+    fixture.disk.createFile(name);
+    failReads(name);
+
+    assertThatThrownBy(fixture::restartProcess).hasMessageContaining(name);
+
+    endReadErrors();
+    fixture.restartProcess();
+    assertHoldsBatches(1, 10);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".index", ".checkpoint.mirror"})
   void servesAllBatchesWhenMetadataFileCannotBeOpened(String suffix) {

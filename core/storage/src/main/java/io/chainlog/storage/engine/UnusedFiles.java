@@ -4,7 +4,7 @@ import io.chainlog.storage.format.FileNumbers;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
 import io.chainlog.storage.index.DataFile;
-import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.ReadRetryDirectory;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -20,21 +20,25 @@ import org.slf4j.LoggerFactory;
 final class UnusedFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnusedFiles.class);
 
-  private final StorageDirectory directory;
+  private final ReadRetryDirectory directory;
   private final StoreState state;
   private final long firstStreamNumber;
   private final long firstUnusedNumber;
 
   /** Creates the classifier from the state of the checkpoint, before the stream is replayed. */
-  UnusedFiles(StorageDirectory directory, StoreState state) {
+  UnusedFiles(ReadRetryDirectory directory, StoreState state) {
     this.directory = directory;
     this.state = state;
     this.firstStreamNumber = state.streamNumber;
     this.firstUnusedNumber = state.nextFileNumber;
   }
 
-  /** Retires files, and moves the state's sequence numbers past those of all {@code files}. */
-  void classifyFiles(List<StoreFile> files) {
+  /**
+   * Retires files, and moves the state's sequence numbers past those of all {@code files}.
+   *
+   * @throws IOException if a read error hides whether a later stream file has records
+   */
+  void classifyFiles(List<StoreFile> files) throws IOException {
     state.obsoleteDataFiles.retainAll(new HashSet<>(files));
     var knownFiles = new HashSet<StoreFile>();
     state.dataFiles.forEach(
@@ -58,9 +62,13 @@ final class UnusedFiles {
           || isEmpty(file)) {
         state.retiredDataFiles.add(new DataFile(file));
       } else {
-        keepForeignFile(
-            file,
-            file.kind() == Kind.STREAM && sequence >= FileNumbers.getSequence(firstStreamNumber));
+        boolean mayBeNewer =
+            file.kind() == Kind.STREAM && sequence >= FileNumbers.getSequence(firstStreamNumber);
+        if (mayBeNewer) {
+          // An interrupted start leaves an empty one, which must not flag the logs as damaged.
+          directory.checkReadsSucceeded(List.of(file.name()));
+        }
+        keepForeignFile(file, mayBeNewer);
       }
       if (file.kind() == Kind.STREAM || file.kind() == Kind.STREAM_INDEX) {
         state.streamNumber = skipSequence(state.streamNumber, sequence);
