@@ -64,11 +64,16 @@ final class LearnerPlanner {
     if (health.countMissingMembers() > 0) {
       return recruitLearners(learners, health.countMissingMembers());
     }
+    // A new learner stays briefly, even on a full or draining node, so that a flapping suspicion
+    // does not cost a command each.
+    List<ReplicaView> workingLearners =
+        view.getRegisteredLearners().stream().filter(LearnerPlanner::canReplicate).toList();
+    if (workingLearners.stream()
+        .anyMatch(learner -> learner.durations().listingMs() < Timeouts.LIVE_MS)) {
+      return workingLearners;
+    }
     // Until the epoch is active, the members may still report a failed one again.
-    // A new learner stays briefly too, so that a flapping suspicion does not cost a command each.
-    if (!view.log().isActive()
-        || learners.stream()
-            .anyMatch(learner -> learner.durations().listingMs() < Timeouts.LIVE_MS)) {
+    if (!view.log().isActive()) {
       return learners;
     }
     List<ReplicaView> cheaperReplica = chooseCheaperReplica();
@@ -236,12 +241,16 @@ final class LearnerPlanner {
 
   /** A full or draining node is used only for a replica that it has and that the log needs. */
   private boolean canRemainLearner(ReplicaView replica) {
+    return canReplicate(replica)
+        && (!isLeaving(replica.node()) || (isUrgent && replica.report() != null));
+  }
+
+  private static boolean canReplicate(ReplicaView replica) {
     NodeView node = replica.node();
     return !node.isLost()
         && !node.isStopping()
         && !node.disconnected()
         && node.timeSinceLastPollMs() < Timeouts.LIVE_MS
-        && !replica.isDiverged()
-        && (!isLeaving(node) || (isUrgent && replica.report() != null));
+        && !replica.isDiverged();
   }
 }

@@ -3,12 +3,14 @@ package io.chainlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.protocol.Request;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.FalseSuspicions;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.WireClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -187,6 +189,39 @@ class DetectionScenarioTest extends LoadScenario {
 
     assertThat(getChain().epoch()).isGreaterThan(50);
     assertThat(log.getCommitOffset()).isGreaterThan(commitOffset + 100);
+    assertRecovery();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsLearnerWithFullDiskWhileSuspicionFlaps() {
+    startChain(2);
+    SimulatedNode spare = cluster.addNode();
+    nodeB.pauseProcess();
+    waitForMembers(nodeA, spare);
+    nodeB.fillDisk(0);
+    nodeB.resumeProcess();
+    runLoad(3_000);
+    var suspicion =
+        Suspicion.createSuspicion(
+            spare.getProcess().getIdentity(),
+            Suspicion.Severity.FAILED,
+            Suspicion.Reason.DISK_STALLED);
+    var learnerCounts = new ArrayList<Integer>();
+
+    cluster.setPollFilter(
+        poll ->
+            poll.node().identity().nodeId().equals(nodeA.getName())
+                ? poll.withReports(
+                    poll.sequence() % 2 == 0 ? List.of(suspicion) : List.of(), poll.replicas())
+                : poll);
+    runLoad(2_000, _ -> learnerCounts.add(getChain().learners().size()));
+    cluster.setPollFilter(poll -> poll);
+
+    long recruitmentCount =
+        IntStream.range(1, learnerCounts.size())
+            .filter(index -> learnerCounts.get(index) > learnerCounts.get(index - 1))
+            .count();
+    assertThat(recruitmentCount).isBetween(1L, 5L);
     assertRecovery();
   }
 
