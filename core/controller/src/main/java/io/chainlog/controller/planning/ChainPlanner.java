@@ -148,17 +148,23 @@ final class ChainPlanner {
       return head;
     }
     if (head.durations().incompleteMs() >= Timeouts.INCOMPLETE_HEAD_MS
-        && (successor.hasDeduplicationState() || !head.canBeHead())) {
+        && (!head.canBeHead()
+            || (successor.hasDeduplicationState() && !mustHandOver(successor, head)))) {
       reasons.add("head %s lacks deduplication state".formatted(head.getId()));
       return successor;
     }
-    RemovalPriority priority = health.getRemovalPriority(head);
-    if (health.getRemovalPriority(successor).compareTo(priority) < 0
-        && (priority == RemovalPriority.IMMEDIATE || isReplaced(head))) {
+    if (mustHandOver(head, successor)) {
       reasons.add("head %s %s".formatted(head.getId(), health.getRemovalPlan(head).reason()));
       return successor;
     }
     return head;
+  }
+
+  /** Returns whether {@code head} is due to leave, and sooner than {@code successor}. */
+  private boolean mustHandOver(ReplicaView head, ReplicaView successor) {
+    RemovalPriority priority = health.getRemovalPriority(head);
+    return health.getRemovalPriority(successor).compareTo(priority) < 0
+        && (priority == RemovalPriority.IMMEDIATE || isReplaced(head));
   }
 
   private void admitLearners() {

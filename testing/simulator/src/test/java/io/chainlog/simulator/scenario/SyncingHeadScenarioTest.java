@@ -77,6 +77,26 @@ class SyncingHeadScenarioTest extends Scenario {
     assertThat(getReplica(nodeD).getMissingRanges()).isNotEmpty();
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void keepsIncompleteHeadWhileTheOnlyCompleteMemberMustLeave() {
+    startChain(2);
+    appendPastCache();
+    blockCopies();
+    network.dropMessages((_, _, message) -> isExactIdPage(message));
+    nodeB.wipeDisk();
+    nodeB.startProcess();
+    waitUntil("nodeB has rejoined", () -> isListedAs(nodeB, ChainMember.State.SYNCING));
+    runFor(3_000);
+    long epoch = getChain().epoch();
+
+    nodeA.fillDisk(100_000);
+    runFor(5_000);
+
+    assertThat(getMembers()).containsExactly(nodeB, nodeA);
+    assertThat(getChain().epoch()).isEqualTo(epoch + 1);
+    assertRecovery();
+  }
+
   /** E can ask only D, whose index lacks the entries from before its own join. */
   @RepeatedTest(SEED_COUNT)
   void waitsWithoutTheHighestIdsOfEverySkippedEntry() {
