@@ -7,6 +7,8 @@ import java.util.List;
 
 /** The catalog as a file of the simulated disk, so that it shares that disk's faults. */
 record SimulatedCatalogFile(MemoryDirectory directory) implements CatalogFile {
+  private static final String TEMPORARY_NAME = NAME + ".tmp";
+
   @Override
   public byte[] getInitialContent() {
     try {
@@ -18,14 +20,25 @@ record SimulatedCatalogFile(MemoryDirectory directory) implements CatalogFile {
     }
   }
 
+  /** As on a real disk, the replacement is atomic and durable, and a failure keeps the old file. */
   @Override
   public void replaceContent(byte[] content) {
     try {
-      directory.createFile(NAME);
-      directory.writeFile(NAME, 0, List.of(content));
-      directory.syncFile(NAME);
+      try {
+        writeFile(TEMPORARY_NAME, content);
+      } finally {
+        directory.deleteFile(TEMPORARY_NAME);
+      }
+      writeFile(NAME, content);
+      directory.syncDirectory();
     } catch (IOException _) {
-      // As on a real disk, the node goes on without a current catalog.
+      // The node goes on without a current catalog.
     }
+  }
+
+  private void writeFile(String name, byte[] content) throws IOException {
+    directory.createFile(name);
+    directory.writeFile(name, 0, List.of(content));
+    directory.syncFile(name);
   }
 }
