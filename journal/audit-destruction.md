@@ -103,6 +103,6 @@ Three losses came from reading. Each was reproduced on real processes, and not a
   The catalog would need the list of leadership ids.
 - From reading, a rebuilt replica can still displace intact members under its old node id, or if no member has the highest request ids.
 - A member that regains a range between `accept-data-loss` and its copy of the gap serves the entry, while the others report it lost and status
-  is `WHOLE`. This violates P3, and was reproduced in 2 of 2 runs, with a restart and with a pause.
+  is `WHOLE`. This violates P3, and was reproduced in 2 of 2 runs, with a restart and with a pause. It is fixed: see [regained entries](lost-ranges-and-deletion.md#regained-entries).
 
 Checkpoint compaction and the deletion of partial copies were only read. Power loss, TLS, several controllers and directories of 1.0.0 were not covered.

@@ -18,6 +18,25 @@ message also lets a copy pass holes, order ranges by their number of holders, an
 Strict rarest-first failed an existing scenario at once: two holders reported a range, all their replies were lost, and the
 range that a third could send was never copied. A holder is now the last choice for 5 s after a failed fetch.
 
+## Regained entries
+
+A member that was paused just after `accept-data-loss` regained the range and served it, while the others answered `OFFSET_LOST`. It looked like
+a race, but needed none: a new member prefers a holder outside the chain as its source, so it copied the entries from a `DIVERGED`
+replica at any later time, in 10 of 10 seeds.
+
+| Option | Assessment |
+| --- | --- |
+| Exclude every replica with the entries | It may be the only one with the end of the log, and the operator would have to give up more. |
+| Replace the entries with a gap | Destroys the last copy. |
+| Let the entries replace the gaps | A reader that skipped the range and a later one would see different logs. |
+| **The chain table keeps the ranges, and members refuse them whatever they store** | Chosen. Nothing is destroyed and nothing waits. |
+
+A member answers `OFFSET_LOST` only in an active epoch, when all members know the range. After an adoption the table relearns the ranges from
+the gaps of replicas with the head's last marker. If no replica has a gap, the entries return on all members alike.
+
+Seed 6015714 was an error of the read invariant. Without the exact ids of a lost range, a lookup cannot prove an id below its client's highest
+absent, and "not found" would be false for an acknowledged entry. Lookups and appends now share one rule in the simulator, as they do in the product.
+
 ## Deletion orders
 
 The model-checked rule was: one order at a time, computed from reports that follow its proposal, and never withdrawn. It keeps

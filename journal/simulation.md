@@ -155,7 +155,6 @@ Of 25,000 seeds from 6000000, four fail. The causes come from brief traces.
 
 | Seed | Check | Cause |
 | --- | --- | --- |
-| 6015714 | P4 | After an accepted loss, `FindRequest` answers `REQUEST_EXPIRED` for an id that was never stored. It is probably undecidable, which the read invariant does not allow. |
 | 6012100 | Recovery | A reader reconnects to a dead former member for 120 s although the chain is whole. Fixed: the route was empty because the head's address was unverified after a cold start, and its verification changed no chain, so route polls stayed unanswered. The test is `notifiesRouteListenersWhenOnlyAMembersAddressChanges`. |
 | 6013768 | Recovery | One member is wiped, and another reports a damaged suffix after only failed syncs and power losses, so the logs wait. |
 | 6022011 | Fixed point | A learner with a full disk is recruited and removed repeatedly. |

@@ -9,13 +9,13 @@ public final class LostRangeMessage {
 
   private LostRangeMessage() {}
 
-  public static String formatMessage(RecordBatch gap) {
+  public static String formatMessage(long fromOffset, long toOffset) {
     return "offsets "
-        + gap.getFirstOffset()
+        + fromOffset
         + " to "
-        + (gap.getEndOffset() - 1)
+        + (toOffset - 1)
         + " had no intact copy, and an operator accepted their loss: nextOffset="
-        + gap.getEndOffset();
+        + toOffset;
   }
 
   /** Returns the offset at which a reader can continue. */

@@ -353,7 +353,8 @@ final class ModelNode implements PollConnection {
                         0,
                         copyBlocker,
                         false),
-                    busy ? ChainActivity.BUSY : ChainActivity.IDLE)));
+                    busy ? ChainActivity.BUSY : ChainActivity.IDLE,
+                    List.of())));
     var descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", "", rack);
     return new Poll(
         clusterId,

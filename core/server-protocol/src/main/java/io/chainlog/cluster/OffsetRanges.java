@@ -16,6 +16,8 @@ public final class OffsetRanges {
 
   public static List<OffsetRange> subtractRanges(
       List<OffsetRange> ranges, List<OffsetRange> removedRanges) {
+    checkOrder(ranges);
+    checkOrder(removedRanges);
     var result = new ArrayList<OffsetRange>();
     int index = 0;
     for (OffsetRange range : ranges) {
@@ -45,6 +47,7 @@ public final class OffsetRanges {
   }
 
   public static @Nullable OffsetRange findRange(List<OffsetRange> ranges, long offset) {
+    checkOrder(ranges);
     for (OffsetRange range : ranges) {
       if (range.toOffset() > offset) {
         return range.fromOffset() <= offset ? range : null;
@@ -54,6 +57,7 @@ public final class OffsetRanges {
   }
 
   public static long countEntries(List<OffsetRange> ranges) {
+    checkOrder(ranges);
     return ranges.stream().mapToLong(OffsetRange::countEntries).sum();
   }
 
@@ -62,5 +66,16 @@ public final class OffsetRanges {
     return ranges.stream()
         .map(range -> range.fromOffset() + " to " + (range.toOffset() - 1))
         .collect(Collectors.joining(", "));
+  }
+
+  private static void checkOrder(List<OffsetRange> ranges) {
+    long previousEndOffset = Long.MIN_VALUE;
+    for (OffsetRange range : ranges) {
+      if (range.fromOffset() < previousEndOffset || range.toOffset() <= range.fromOffset()) {
+        throw new IllegalArgumentException(
+            "ranges=" + ranges + " must be sorted, disjoint and non-empty");
+      }
+      previousEndOffset = range.toOffset();
+    }
   }
 }

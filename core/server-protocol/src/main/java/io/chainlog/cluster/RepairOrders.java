@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param outOfSpace whether a member has used all the space that its node can spare, so that the
  *     head refuses appends
+ * @param acceptedLosses all offsets whose entries were given up. A replica can regain them from its
+ *     own disk or from a returning holder, and must not serve them.
  */
 public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
     @JsonProperty(defaultValue = "[]") List<OffsetRange> lostRanges,
     @JsonProperty(defaultValue = "[]") List<CopyRestriction> copyRestrictions,
-    @JsonProperty(defaultValue = "false") boolean outOfSpace) {
-  public static final RepairOrders NONE = new RepairOrders(List.of(), List.of(), List.of(), false);
+    @JsonProperty(defaultValue = "false") boolean outOfSpace,
+    @JsonProperty(defaultValue = "[]") List<OffsetRange> acceptedLosses) {
+  public static final RepairOrders NONE =
+      new RepairOrders(List.of(), List.of(), List.of(), false, List.of());
 
   /** The node copies no entry below {@code fromOffset}. */
   public record CopyRestriction(String nodeId, long fromOffset) {}

@@ -16,6 +16,7 @@ import java.util.List;
  * @param damagedSuffix whether recovery discarded entries that may have been committed
  * @param tornSuffix whether recovery discarded a partial write, which was probably never synced
  * @param retentionOffset from a head: the offset to which the topic's retention would trim
+ * @param gapRanges the offsets for which it stores gaps
  */
 public record ReplicaReport(
     int logId,
@@ -34,7 +35,8 @@ public record ReplicaReport(
     long appendBytesPerSecond,
     long appendsPerSecond,
     CopyProgress copy,
-    ChainActivity activity) {
+    ChainActivity activity,
+    List<OffsetRange> gapRanges) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;

@@ -1,6 +1,7 @@
 package io.chainlog.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,6 +24,25 @@ class OffsetRangesTest {
         assertThat(OffsetRanges.mergeRanges(left, right))
             .isEqualTo(convertToRanges(first | second));
       }
+    }
+  }
+
+  @Test
+  void rejectsUnsortedOverlappingAndEmptyRanges() {
+    List<OffsetRange> valid = OffsetRanges.createRanges(0, 9);
+    for (List<OffsetRange> invalid :
+        List.of(
+            List.of(new OffsetRange(5, 6), new OffsetRange(1, 2)),
+            List.of(new OffsetRange(1, 4), new OffsetRange(3, 6)),
+            List.of(new OffsetRange(3, 3)))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> OffsetRanges.subtractRanges(valid, invalid));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> OffsetRanges.intersectRanges(invalid, valid));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> OffsetRanges.mergeRanges(valid, invalid));
+      assertThatIllegalArgumentException().isThrownBy(() -> OffsetRanges.findRange(invalid, 1));
+      assertThatIllegalArgumentException().isThrownBy(() -> OffsetRanges.countEntries(invalid));
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * What a head or reference lacks and no live holder can supply.
  *
- * @param ranges committed offsets without an intact copy
+ * @param ranges committed, untrimmed offsets without an intact copy
  * @param idRanges offsets of trimmed or earlier lost entries whose request ids no live holder has
  */
 record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
@@ -68,7 +68,14 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
     if (ranges.isEmpty() && !own.missingRanges().isEmpty() && !hasAskedHolders) {
       return NONE;
     }
-    return new LostRanges(ranges, OffsetRanges.subtractRanges(idRanges, acceptedRanges));
+    // A replica that has not executed a trim also misses offsets whose entries nobody needs.
+    List<OffsetRange> trimmedRanges =
+        OffsetRanges.intersectRanges(
+            ranges, OffsetRanges.createRanges(0, view.getChain().trimOffset()));
+    return new LostRanges(
+        OffsetRanges.subtractRanges(ranges, trimmedRanges),
+        OffsetRanges.subtractRanges(
+            OffsetRanges.mergeRanges(idRanges, trimmedRanges), acceptedRanges));
   }
 
   boolean isEmpty() {

@@ -32,12 +32,17 @@ public final class LogPlanner {
       change = HandoverPlanner.planHandover(health, placement);
     }
     if (change == null) {
-      LogRecord log =
-          new CopyPlanner(view, placement)
-              .setLearners(LearnerPlanner.planLearners(health, placement));
-      change = log.equals(original.log()) ? null : new Change.PutLog(log, null);
+      change =
+          new Change.PutLog(
+              new CopyPlanner(view, placement)
+                  .setLearners(LearnerPlanner.planLearners(health, placement)),
+              null);
     }
-    return new Plan(change, isSettled(health));
+    // Last, so that a recovered head learns the losses together with its epoch.
+    LogRecord log = ReportRecorder.recordGaps(view.withLog(change.log()));
+    return new Plan(
+        log.equals(original.log()) ? null : new Change.PutLog(log, change.cause()),
+        isSettled(health));
   }
 
   private static LogRecord cancelObsoleteMove(ChainView view, Placement placement) {

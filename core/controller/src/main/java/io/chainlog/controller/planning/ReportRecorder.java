@@ -1,10 +1,13 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
+import java.util.List;
 
 /** Records what reports establish without a new epoch: activation, states, holders, deletions. */
 final class ReportRecorder {
@@ -65,5 +68,38 @@ final class ReportRecorder {
 
   private static boolean isEmpty(ChainView view, ReplicaView holder) {
     return holder.report() == null && holder.node().hasTable(view.version());
+  }
+
+  /**
+   * Relearns the accepted losses that a rebuilt table lacks, from the gaps in the head's history.
+   */
+  static LogRecord recordGaps(ChainView view) {
+    LogRecord log = view.log();
+    for (ReplicaView holder : view.replicas().values()) {
+      ReplicaReport report = holder.report();
+      if (report != null
+          && !report.gapRanges().isEmpty()
+          && holder.node().isLive()
+          && !holder.isDiverged()) {
+        List<OffsetRange> sharedOffsets =
+            OffsetRanges.createRanges(0, findCommonOffset(view, report));
+        log =
+            log.editLog()
+                .addAcceptedLosses(OffsetRanges.intersectRanges(report.gapRanges(), sharedOffsets))
+                .buildLog();
+      }
+    }
+    return log;
+  }
+
+  /** Returns the end of the prefix that {@code report} provably shares with the head, or 0. */
+  private static long findCommonOffset(ChainView view, ReplicaReport report) {
+    ReplicaReport head =
+        view.log().isFenced() || !view.hasLiveFirstMember()
+            ? null
+            : view.getRegisteredMembers().getFirst().report();
+    return head != null && head.durablePosition().epoch() == report.durablePosition().epoch()
+        ? head.durablePosition().offset()
+        : 0;
   }
 }

@@ -23,21 +23,22 @@ public record DataLoss(
     @JsonProperty(defaultValue = "[]") List<Long> witnessIncarnations) {
   /** Returns whether a replica outside the chain holds entries that were given up. */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
-    return hasDiscarded(holder, report, /* isListed= */ false);
+    return hasDiscarded(holder, report, /* isNeeded= */ false);
   }
 
   /**
-   * Returns whether a replica holds entries that were given up. A member or learner may have
-   * recovered {@code ranges} before any gap was written, and the log can depend on it.
+   * Returns whether a replica holds entries that were given up. One that {@code isNeeded} may be
+   * the only one with the end of the log, so {@code ranges} do not exclude it. It refuses reads of
+   * them.
    */
-  public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report, boolean isListed) {
+  public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report, boolean isNeeded) {
     LogPosition position = report.durablePosition();
     // A replica without a marker since the decision has no gap for it, so it holds real entries.
     // Its commit offset may lag, so the entries after that count too.
     return position.epoch() < epoch
         && !witnessIncarnations.contains(holder.incarnation())
         && (resumePosition.isBefore(position)
-            || (!isListed
+            || (!isNeeded
                 && !OffsetRanges.intersectRanges(
                         ranges, report.listHeldRanges(report.durablePosition().offset()))
                     .isEmpty()));

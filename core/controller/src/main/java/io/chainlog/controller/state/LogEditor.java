@@ -35,6 +35,7 @@ public final class LogEditor {
   private boolean requiresLeaseWait;
   private long trimOffset;
   private List<OffsetRange> lostRanges;
+  private List<OffsetRange> acceptedLosses;
   private boolean outOfSpace;
   private @Nullable LogPosition referencePosition;
   private @Nullable ReplicaMove move;
@@ -45,6 +46,7 @@ public final class LogEditor {
     holders = new TreeSet<>(chain.holders());
     deletions = new ArrayList<>(chain.repairs().deletions());
     lostRanges = chain.repairs().lostRanges();
+    acceptedLosses = chain.repairs().acceptedLosses();
     outOfSpace = chain.repairs().outOfSpace();
     log.copyTargets().forEach(target -> copyTargets.put(target.nodeId(), target));
     epochs = new ArrayList<>(log.epochs());
@@ -100,8 +102,9 @@ public final class LogEditor {
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
     dataLosses.add(new DataLoss(epoch, position, List.of(), List.of()));
-    lostRanges =
-        OffsetRanges.intersectRanges(lostRanges, OffsetRanges.createRanges(0, position.offset()));
+    List<OffsetRange> retainedOffsets = OffsetRanges.createRanges(0, position.offset());
+    lostRanges = OffsetRanges.intersectRanges(lostRanges, retainedOffsets);
+    acceptedLosses = OffsetRanges.intersectRanges(acceptedLosses, retainedOffsets);
     trimOffset = Math.min(trimOffset, position.offset());
     return this;
   }
@@ -114,6 +117,7 @@ public final class LogEditor {
     epoch = Math.max(epoch, knownEpoch);
     // The unknown epochs may have assigned these offsets again.
     lostRanges = List.of();
+    acceptedLosses = List.of();
     copyTargets.clear();
     fenceEpoch();
     epochs.clear();
@@ -168,6 +172,11 @@ public final class LogEditor {
       dataLosses.add(new DataLoss(epoch, new LogPosition(epoch, 0), ranges, List.of()));
     }
     lostRanges = OffsetRanges.mergeRanges(lostRanges, OffsetRanges.mergeRanges(ranges, idRanges));
+    return addAcceptedLosses(ranges);
+  }
+
+  public LogEditor addAcceptedLosses(List<OffsetRange> ranges) {
+    acceptedLosses = OffsetRanges.mergeRanges(acceptedLosses, ranges);
     return this;
   }
 
@@ -241,7 +250,8 @@ public final class LogEditor {
             List.copyOf(holders),
             requiresLeaseWait,
             trimOffset,
-            new RepairOrders(List.copyOf(deletions), lostRanges, restrictions, outOfSpace));
+            new RepairOrders(
+                List.copyOf(deletions), lostRanges, restrictions, outOfSpace, acceptedLosses));
     return new LogRecord(
         original.topic(),
         original.index(),

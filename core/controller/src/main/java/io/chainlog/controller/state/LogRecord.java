@@ -86,8 +86,11 @@ public record LogRecord(
 
   /** Returns whether a replica holds entries that were given up. */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
-    boolean isListed = chain.findMemberIndex(holder) >= 0 || chain.learners().contains(holder);
-    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(holder, report, isListed));
+    boolean isNeeded =
+        chain.findMemberIndex(holder) >= 0
+            || chain.learners().contains(holder)
+            || dependsOnStorage(holder);
+    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(holder, report, isNeeded));
   }
 
   public @Nullable CopyTarget findCopyTarget(NodeIdentity identity) {

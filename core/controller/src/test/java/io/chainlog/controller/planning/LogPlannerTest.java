@@ -333,7 +333,8 @@ class LogPlannerTest {
             0,
             0,
             CopyProgress.NONE,
-            ChainActivity.BUSY);
+            ChainActivity.BUSY,
+            List.of());
     var poll =
         new Poll(
             1,

@@ -1,6 +1,7 @@
 package io.chainlog.replication.dedup;
 
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import java.util.List;
 
@@ -11,6 +12,9 @@ public interface HolderDirectory {
 
   /** Returns the other members, and then the other holders. */
   List<NodeIdentity> listHolders();
+
+  /** Returns the offsets whose entries an operator gave up, whoever still holds them. */
+  List<OffsetRange> getAcceptedLosses();
 
   void sendMessage(NodeIdentity holder, PeerMessage message);
 }

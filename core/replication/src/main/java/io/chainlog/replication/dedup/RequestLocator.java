@@ -173,7 +173,11 @@ public final class RequestLocator {
 
     private void finishLookup(LookupResult result) {
       if (lookups.remove(lookupId) != null) {
-        callback.accept(result);
+        boolean isLost =
+            result instanceof LookupResult.Found found
+                && OffsetRanges.findRange(holders.getAcceptedLosses(), found.entry().offset())
+                    != null;
+        callback.accept(isLost ? new LookupResult.Expired() : result);
       }
     }
   }

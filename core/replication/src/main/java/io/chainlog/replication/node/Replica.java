@@ -322,7 +322,8 @@ final class Replica {
         parts.getAppender().computeAppendBytesPerSecond(),
         parts.getAppender().computeAppendsPerSecond(),
         copier.createProgress(),
-        createActivity());
+        createActivity(),
+        log.getGapRanges());
   }
 
   private ChainActivity createActivity() {

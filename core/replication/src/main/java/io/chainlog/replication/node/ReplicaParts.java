@@ -26,6 +26,7 @@ final class ReplicaParts {
   private final Runnable flushRequester;
   private final LogAppender appender;
   private final RequestRefuser refuser;
+  private final TableHolderDirectory holders;
   private final RequestIdExchange requestIds;
   private final ChainServices chainServices;
 
@@ -35,12 +36,9 @@ final class ReplicaParts {
     this.flushRequester = flushRequester;
     this.appender = new LogAppender(log, node.getScheduler());
     this.refuser = new RequestRefuser(node.getIdentity().nodeId(), node.getTable(), log.getLogId());
+    this.holders = new TableHolderDirectory(node.getTable(), node, log.getLogId());
     this.requestIds =
-        new RequestIdExchange(
-            log,
-            new TableHolderDirectory(node.getTable(), node, log.getLogId()),
-            node.getScheduler(),
-            node::requestUrgentPoll);
+        new RequestIdExchange(log, holders, node.getScheduler(), node::requestUrgentPoll);
     this.chainServices =
         new ChainServices(
             log,
@@ -85,6 +83,7 @@ final class ReplicaParts {
             node.getBulkPacer(),
             node.getLatencies(),
             requestIds,
+            holders::getAcceptedLosses,
             node.getReadAheadBudget(),
             flushRequester));
   }

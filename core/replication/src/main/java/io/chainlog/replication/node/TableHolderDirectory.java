@@ -2,6 +2,7 @@ package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.PeerMessenger;
@@ -33,6 +34,12 @@ final class TableHolderDirectory implements HolderDirectory {
     return chain == null
         ? List.of()
         : CopySources.listHolders(table, chain, messenger.getIdentity());
+  }
+
+  @Override
+  public List<OffsetRange> getAcceptedLosses() {
+    ChainConfiguration chain = table.findChain(logId);
+    return chain == null ? List.of() : chain.repairs().acceptedLosses();
   }
 
   @Override

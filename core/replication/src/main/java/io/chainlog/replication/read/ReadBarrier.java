@@ -64,6 +64,11 @@ final class ReadBarrier {
     return role != null;
   }
 
+  /** Returns whether every member is known to have entered the present epoch. */
+  boolean isEpochActive() {
+    return role != null && role.isActive();
+  }
+
   void addWaiter(Runnable successAction, Consumer<ErrorCode> failureAction) {
     if (role == null || waiters.size() >= MAX_WAITER_COUNT) {
       failureAction.accept(role == null ? ErrorCode.NOT_SERVING : ErrorCode.OVERLOADED);

@@ -192,7 +192,7 @@ final class ReadQueries {
                             connection,
                             correlationId,
                             ErrorCode.REQUEST_EXPIRED,
-                            "the entry of requestId=%d is no longer in the log"
+                            "requestId=%d is not in the log, and counts as used by a trimmed or lost entry"
                                 .formatted(query.requestId()));
                 case LookupResult.Undetermined _ ->
                     refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);

@@ -1,5 +1,7 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
@@ -7,15 +9,21 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.storage.LogStore;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The refusals that reads and subscriptions share. */
 final class ReadRefusals {
   private final RequestRefuser refuser;
   private final LogStore log;
+  private final Supplier<List<OffsetRange>> acceptedLosses;
+  private final ReadBarrier barrier;
 
-  ReadRefusals(LogStore log, RequestRefuser refuser) {
-    this.refuser = refuser;
-    this.log = log;
+  ReadRefusals(ReadServices services, ReadBarrier barrier) {
+    this.refuser = services.refuser();
+    this.log = services.log();
+    this.acceptedLosses = services.acceptedLosses();
+    this.barrier = barrier;
   }
 
   /** Refuses a request that this member cannot answer now, though another one may. */
@@ -52,22 +60,44 @@ final class ReadRefusals {
   }
 
   /**
-   * Returns the batches before the first gap of a read at {@code offset}. If there are none, it
-   * refuses the request.
+   * Returns the batches before the first lost one of a read at {@code offset}. If there are none,
+   * it refuses the request.
    */
   List<RecordBatch> selectBatchesOrRefuse(
       ClientConnection connection, int correlationId, long offset, List<RecordBatch> batches) {
-    int count = 0;
-    while (count < batches.size() && !batches.get(count).isGap()) {
-      count++;
-    }
     if (batches.isEmpty()) {
       refuseOffset(connection, correlationId, offset);
-    } else if (count == 0) {
-      RecordBatch gap = batches.getFirst();
-      refuser.refuseRequest(
-          connection, correlationId, ErrorCode.OFFSET_LOST, LostRangeMessage.formatMessage(gap));
     }
-    return batches.subList(0, count);
+    for (int index = 0; index < batches.size(); index++) {
+      OffsetRange lost = findLostRange(batches.get(index));
+      if (lost != null) {
+        if (index == 0) {
+          refuseLostRange(connection, correlationId, lost);
+        }
+        return batches.subList(0, index);
+      }
+    }
+    return batches;
+  }
+
+  /** An accepted loss also covers entries that this replica has regained since. */
+  private @Nullable OffsetRange findLostRange(RecordBatch batch) {
+    OffsetRange accepted = OffsetRanges.findRange(acceptedLosses.get(), batch.getEndOffset() - 1);
+    return accepted == null && batch.isGap()
+        ? new OffsetRange(batch.getFirstOffset(), batch.getEndOffset())
+        : accepted;
+  }
+
+  private void refuseLostRange(ClientConnection connection, int correlationId, OffsetRange lost) {
+    // Until the epoch is active, another member may not know of the loss and serve the entries.
+    if (barrier.isEpochActive()) {
+      refuser.refuseRequest(
+          connection,
+          correlationId,
+          ErrorCode.OFFSET_LOST,
+          LostRangeMessage.formatMessage(lost.fromOffset(), lost.toOffset()));
+    } else {
+      refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
+    }
   }
 }

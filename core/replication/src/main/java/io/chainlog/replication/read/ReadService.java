@@ -20,7 +20,7 @@ public final class ReadService {
     this.services = services;
     this.subscriptions = new SubscriptionTable(services);
     this.barrier = new ReadBarrier(services.scheduler());
-    this.refusals = new ReadRefusals(services.log(), services.refuser());
+    this.refusals = new ReadRefusals(services, barrier);
     this.queries = new ReadQueries(services, barrier, refusals);
   }
 

@@ -1,5 +1,6 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClusterClock;
@@ -9,6 +10,8 @@ import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** The collaborators of one replica's reads and subscriptions. */
 public record ReadServices(
@@ -20,5 +23,6 @@ public record ReadServices(
     BulkPacer bulkPacer,
     NodeLatencies latencies,
     RequestIdExchange requestIds,
+    Supplier<List<OffsetRange>> acceptedLosses,
     ByteBudget readAheadBudget,
     Runnable flushRequester) {}

@@ -112,7 +112,8 @@ public final class SyntheticNode {
         1_000_000,
         1000,
         CopyProgress.NONE,
-        ChainActivity.BUSY);
+        ChainActivity.BUSY,
+        List.of());
   }
 
   private List<Suspicion> listSuspicions() {

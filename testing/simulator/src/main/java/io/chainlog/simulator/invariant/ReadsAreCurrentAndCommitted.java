@@ -25,11 +25,9 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
           case Response.QueryResult result -> isValidResult(sent, result.value());
           case Response.Refused refused
               when refused.code() == ErrorCode.REQUEST_EXPIRED
-                  && sent.request() instanceof Request.FindRequest query -> {
-            CommittedEntry entry =
-                sent.log().findEntry(new RequestKey(query.clientId(), query.requestId()));
-            yield entry != null && sent.log().isRemoved(entry);
-          }
+                  && sent.request() instanceof Request.FindRequest query ->
+              RequestOccupiesOneOffset.mayBeExpired(
+                  sent.log(), new RequestKey(query.clientId(), query.requestId()));
           case Response.Refused refused ->
               refused.code() != ErrorCode.OFFSET_OUT_OF_RANGE || isPastEnd(sent);
           default -> true;

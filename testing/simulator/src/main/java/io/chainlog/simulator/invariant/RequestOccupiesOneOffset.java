@@ -34,7 +34,7 @@ final class RequestOccupiesOneOffset extends Invariant {
           original);
     } else if (refused.code() == ErrorCode.REQUEST_EXPIRED) {
       requireThat(
-          original == null ? isUndecidable(log, key) : log.isRemoved(original),
+          mayBeExpired(log, key),
           "%s refused %s as expired with trimOffset=%d and original=%s",
           node,
           key,
@@ -44,7 +44,11 @@ final class RequestOccupiesOneOffset extends Invariant {
   }
 
   /** Without the ids of a lost range, any id below its client's highest may have been in it. */
-  private static boolean isUndecidable(ReferenceLog log, RequestKey key) {
+  static boolean mayBeExpired(ReferenceLog log, RequestKey key) {
+    CommittedEntry original = log.findEntry(key);
+    if (original != null) {
+      return log.isRemoved(original);
+    }
     return !log.getLostRanges().isEmpty()
         && key.requestId() < log.findHighestRequestId(key.clientId(), log.getCommitOffset());
   }

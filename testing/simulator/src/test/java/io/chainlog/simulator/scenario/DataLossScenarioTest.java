@@ -10,6 +10,7 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.NodeProcess;
@@ -20,6 +21,7 @@ import io.chainlog.simulator.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 /** Ranges without an intact copy, and deletion orders whose reason has ended. */
 class DataLossScenarioTest extends Scenario {
@@ -70,6 +72,84 @@ class DataLossScenarioTest extends Scenario {
 
     assertThat(getReplica(nodeC).getEndOffset()).isEqualTo(3);
     assertThat(operator.getLogs().getFirst().otherReplicas().toString()).contains("DIVERGED");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void servesNoLostEntryThatMemberRegainsDuringTheAcceptance(RepetitionInfo repetition) {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
+    loseCompleteMembers();
+    waitForLostRange(lost);
+    SimulatedNode member = getMembers().get(repetition.getCurrentRepetition() % 3);
+    acceptLoss(lost.countEntries(), false);
+    runFor(repetition.getCurrentRepetition() * 4L);
+    member.pauseProcess();
+    nodeC.startProcess();
+    runFor(300);
+    member.resumeProcess();
+
+    assertRecovery();
+
+    assertMembersRefuse(lost);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void servesNoLostEntryThatNewMemberCopiesFromReturnedHolder() {
+    assertMembersRefuse(regainLostRangeOnTail());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void servesNoLostEntryAfterLossOfTheChainTable() {
+    OffsetRange lost = regainLostRangeOnTail();
+    operator.setAdoptsNodeState(true);
+
+    cluster.getConsensus().restoreLog(0);
+    cluster.getNodes().forEach(Scenario::restartNode);
+    runFor(2_000);
+    assertRecovery();
+
+    assertMembersRefuse(lost);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsLastCopyOfLostRangeOnDrainedMember() {
+    OffsetRange lost = regainLostRangeOnTail();
+    SimulatedNode tail = getMembers().getLast();
+    nodeC.crashProcess();
+    network.dropMessages(
+        (from, _, message) ->
+            from.equals(tail.getName()) && message instanceof PeerMessage.FetchReply);
+    cluster.addNode();
+
+    operator.sendRequest(new AdminRequest.DrainNode(tail.getName(), false));
+    runFor(70_000);
+
+    assertThat(getMembers()).doesNotContain(tail);
+    assertThat(getReplica(tail).getMissingRanges()).isEmpty();
+    assertThat(operator.getLogs().getFirst().otherReplicas())
+        .anyMatch(
+            replica ->
+                replica.toString().contains(tail.getName())
+                    && replica.toString().contains("DIVERGED"));
+    assertMembersRefuse(lost);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void countsNoTrimmedOffsetAsLost() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    OffsetRange missing = getReplica(nodeD).getMissingRanges().getFirst();
+    nodeD.pauseProcess();
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, 10, false));
+    waitUntil("the trim has committed", () -> getChain().trimOffset() == 10);
+    loseCompleteMembers();
+    nodeD.resumeProcess();
+    log.recordDestruction(List.of(missing));
+    runFor(5_000);
+
+    assertThat(acceptLoss(0, true).toString())
+        .contains("gives up %d entries".formatted(missing.toOffset() - 10), "offsets 10 to ");
+    assertThat(acceptLoss(missing.toOffset() - 10, false)).isInstanceOf(AdminResponse.Result.class);
+    assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -231,6 +311,44 @@ class DataLossScenarioTest extends Scenario {
                     process
                         .getCore()
                         .handlePeerMessage(sender.getProcess().getIdentity(), report)));
+  }
+
+  /** Returns an accepted loss whose first three entries the tail has then copied from C. */
+  private OffsetRange regainLostRangeOnTail() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
+    loseCompleteMembers();
+    waitForLostRange(lost);
+    acceptLoss(lost.countEntries(), false);
+    assertRecovery();
+    nodeC.startProcess();
+    runFor(1_000);
+    SimulatedNode tail = getMembers().getLast();
+    network.dropMessages(
+        (from, _, message) ->
+            !from.equals(nodeC.getName()) && message instanceof PeerMessage.RangeReport);
+    tail.wipeDisk();
+    tail.startProcess();
+    runFor(5_000);
+    assertRecovery();
+    assertThat(getReplica(getMembers().getLast()).getGapRanges())
+        .containsExactly(new OffsetRange(3, lost.toOffset()));
+    return lost;
+  }
+
+  private void assertMembersRefuse(OffsetRange lost) {
+    String message = LostRangeMessage.formatMessage(lost.fromOffset(), lost.toOffset());
+    for (SimulatedNode member : getMembers()) {
+      assertThat(readEntries(member, lost.fromOffset()).toString())
+          .contains("OFFSET_LOST", message);
+      assertThat(
+              waitForResponse(
+                      client.sendRequest(
+                          member,
+                          id -> new Request.FindRequest(id, LOG_ID, CLIENT_ID, lost.fromOffset())))
+                  .toString())
+          .contains("REQUEST_EXPIRED");
+    }
   }
 
   private void orderDeletionOnTail() {
