@@ -90,6 +90,25 @@ The run on 072d22b had 8.7 billion events, 75 simulated days, 104 million commit
   of two whose head reaches no node waits, as the coverage rule requires, and may be fenced again every
   2.5 s.
 
+## Review of changed fault tests
+
+A model that wrote none of these changes compared each with release 1.0.0.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The slow-disk scenario allowed epoch 4 in place of 3 | Less strict | One seed in ten has a handover, a removal and a join 5 ms later, because a removal no longer waits for the spare. The test allows only these chains, in this order, with at most 20 ms at two members, and it bounds the total time. |
+| The audit repeated `chainlog append` after any exit | Less strict | Only an elapsed timeout and an expired id are accepted. A second writer has the former timeout of 10 minutes. |
+| The client's test of shared route queries | Vacuous: it counted `GetRoute`, which long polls replaced | It bounds the polls and late reports of each client. Each device has its own polls by design, so the bound of 40 for a group is gone. |
+| The epoch checks of P1, P3 and P8 called the product's `EpochHistory.containsBatch` | Less strict: a wrong term would have satisfied them | An earlier marker counts only if every published epoch since has the same head process. |
+| The operator also gives up an epoch whose members have a damaged suffix | As strict for safety: the invariants allow only the loss of destroyed ranges. It needs injected damage on that disk | `hasDamagedEntry` ends with the disk. |
+| One cloned node in a run | A fault that 1.0.0's simulator lacked, but the limit hid a halt of the leader | See `ControlPlaneFaults`. |
+| P2 allows `REQUEST_EXPIRED` for an undecidable id after an accepted loss | Stricter than 1.0.0 for trims, which allowed every id below the highest trimmed one. 1.0.0's runs had no accepted loss | |
+| `RaftReplicaTest` lists both authorities | As strict: no assertion changed, and `CredentialTest` covers the refusal of an unrelated one | |
+| `WorkloadParserTest`'s default actions | As strict: it requires exactly the actions of 1.0.0 | |
+
+The first audit with the stricter checks found a defect: a head change during a checkpoint save failed it with `MALFORMED_FRAME`
+(`repeatsAGroupWhoseOutcomeIsUnknown`).
+
 ## Planted bugs
 
 Output of `simulator/planted-bugs/check` at commit 471ba00, with the scenario tests and 4,000 seeds.
