@@ -27,6 +27,12 @@ pending bytes. That also made a stored position for each log unnecessary, becaus
 
 The record of delivery is not synced, because losing it only causes resends that the log deduplicates.
 
+## A topic that is created again
+
+The queue sent by name, so a new topic received the events of a deleted one. A topic id in each record is impossible offline. Instead the
+file `topics` holds the last id of each name, and the position from which events belong to it. Each append names the expected layout,
+because a check before the append races with the client's own resolution. An event whose topic is in doubt is kept as undeliverable.
+
 ## Positions
 
 An epoch cannot identify a history, because a restore issues it again. A topic id does not change with an accepted data loss, and can

@@ -66,3 +66,14 @@ now fail only as a suffix of their stream. The hard part is an append that has n
 
 A final refusal is reported only when the attempts behind it have been answered. They then end as refused instead of unknown, and all results arrive
 in order, so callbacks that repeat their own append keep the order.
+
+## A callback that notifies a thread and then waits for its lock
+
+The thread's append cannot wait for the callback, and the library cannot know whether it is a successor or a repeat. It was refused
+asynchronously, and the thread's next append, submitted after the callback had returned, passed it.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse it synchronously | Its result precedes that of the failed append, so callbacks that repeat their append change the order. |
+| Make its refusal a `StreamFailure` | That refuses the repeat of the first append asynchronously, which needs a failure of its own, and so on for as long as the thread appends. |
+| Refuse later appends synchronously until its result is delivered | Chosen: `SubmissionGuard`. A synchronous refusal is seen, so the sequence ends. |

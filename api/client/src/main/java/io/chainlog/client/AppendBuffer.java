@@ -21,6 +21,9 @@ final class AppendBuffer {
   /** Approximates the objects that track one append, so that empty payloads are bounded too. */
   private static final int OVERHEAD_BYTES = 192;
 
+  private static final ThreadLocal<Boolean> IS_REPORTING_FAILURE =
+      ThreadLocal.withInitial(() -> false);
+
   /** One log's share. It exists while it has bytes or waiting threads. */
   private static final class Account {
     long usedBytes;
@@ -51,8 +54,18 @@ final class AppendBuffer {
 
     @Override
     public void accept(AppendResult result) {
-      if (releaseBytes(this)) {
+      if (!releaseBytes(this)) {
+        return;
+      }
+      if (result.isAcknowledged()) {
         callback.accept(result);
+        return;
+      }
+      IS_REPORTING_FAILURE.set(true);
+      try {
+        callback.accept(result);
+      } finally {
+        IS_REPORTING_FAILURE.set(false);
       }
     }
 
@@ -81,6 +94,11 @@ final class AppendBuffer {
 
   AppendBuffer(ClientOptions options) {
     this.options = options;
+  }
+
+  /** Returns whether the calling thread runs the callback of a buffered append that failed. */
+  static boolean isReportingFailure() {
+    return IS_REPORTING_FAILURE.get();
   }
 
   /**

@@ -3,7 +3,6 @@ package io.chainlog.client;
 import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
-import io.chainlog.client.core.StreamFailure;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.LogRoute;
@@ -93,13 +92,22 @@ public final class ChainlogClient implements AutoCloseable {
   /** Appends an entry that may have headers, and a request id or an automatic one. */
   public CompletableFuture<AppendResult> append(NewEntry entry) {
     CompletableFuture<AppendResult> result = createFuture();
-    submitAppend(entry, result::complete, result);
+    submitAppend(entry, result::complete, result, null);
     return result;
   }
 
   /** The callback form of {@link #append(NewEntry)}. */
   public void append(NewEntry entry, Consumer<AppendResult> callback) {
-    submitAppend(entry, callback, null);
+    submitAppend(entry, callback, null, null);
+  }
+
+  /**
+   * Like {@link #append(NewEntry, Consumer)}, but refused with {@code UNKNOWN_TOPIC} if the topic
+   * was created again after {@link #getTopicLayout} returned {@code expectedLayout}.
+   */
+  public void appendToTopic(
+      TopicLayout expectedLayout, NewEntry entry, Consumer<AppendResult> callback) {
+    submitAppend(entry, callback, null, Objects.requireNonNull(expectedLayout, "expectedLayout"));
   }
 
   /** Appends unless the log holds {@code requestId}, in which case its offset is the result. */
@@ -305,15 +313,19 @@ public final class ChainlogClient implements AutoCloseable {
   }
 
   private void submitAppend(
-      NewEntry newEntry, Consumer<AppendResult> callback, @Nullable Future<?> future) {
+      NewEntry newEntry,
+      Consumer<AppendResult> callback,
+      @Nullable Future<?> future,
+      @Nullable TopicLayout expectedLayout) {
     Destination destination = newEntry.destination();
     long requestId = newEntry.requestId();
     Objects.requireNonNull(callback, "callback");
     boolean isOnLoop = handle.loop().inEventLoop();
     ClientCore core = handle.core();
     // Before the wait for space, which a failure of earlier appends ends.
-    StreamFailure lastSeenFailure = handle.findLastSeenFailure(isOnLoop);
-    if (handle.refuseIfCallbackIsOverdue(lastSeenFailure, clientId, newEntry, callback)) {
+    SubmissionGuard.Verdict verdict =
+        handle.guard().checkSubmission(clientId, destination, isOnLoop);
+    if (verdict.refuseSynchronously(requestId, callback)) {
       return;
     }
     LogName log = core.findLog(destination);
@@ -329,8 +341,22 @@ public final class ChainlogClient implements AutoCloseable {
       return;
     }
 
+    ChainlogException failure = verdict.failure();
+    if (failure != null) {
+      var refusal = new SubmissionGuard.PendingRefusal(clientId, log, failure, future);
+      handle.refuseLater(
+          refusal, () -> completion.accept(AppendResult.createRefusal(requestId, failure)));
+      return;
+    }
     var submission =
-        new AppendSubmission(clientId, destination, entry, completion, future, lastSeenFailure);
+        new AppendSubmission(
+            clientId,
+            destination,
+            entry,
+            completion,
+            future,
+            verdict.lastSeenFailure(),
+            expectedLayout);
     if (!handle.submitCall(() -> core.submitAppend(submission))) {
       completion.accept(AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
     }

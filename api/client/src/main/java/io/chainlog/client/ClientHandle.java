@@ -1,15 +1,11 @@
 package io.chainlog.client;
 
 import io.chainlog.client.core.ClientCore;
-import io.chainlog.client.core.StreamFailure;
 import io.chainlog.client.netty.NettyScheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Passes calls from any thread to a {@link ClientCore} on its event loop. */
@@ -19,22 +15,22 @@ record ClientHandle(
     EventLoopWatchdog watchdog,
     ClientCore core,
     AppendBuffer buffer,
+    SubmissionGuard guard,
     AtomicInteger queuedCallCount) {
-  private static final long CALLBACK_POLL_NANOS = 100_000;
-  private static final long CALLBACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /**
-   * Set in the callback of a synchronous refusal, where a repeat must not recurse without delay.
-   */
-  private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
-
   ClientHandle(
       ClientRuntime runtime,
       EventLoop loop,
       EventLoopWatchdog watchdog,
       ClientCore core,
       AppendBuffer buffer) {
-    this(runtime, loop, watchdog, core, buffer, new AtomicInteger());
+    this(
+        runtime,
+        loop,
+        watchdog,
+        core,
+        buffer,
+        new SubmissionGuard(core, watchdog),
+        new AtomicInteger());
   }
 
   /**
@@ -71,59 +67,12 @@ record ClientHandle(
     }
   }
 
-  /**
-   * Returns the last failure that the calling thread could have seen. A running callback may
-   * already have told this thread of its failure. Refusing only the appends that precede its return
-   * would let the later ones pass them (P7), so the thread waits for it, up to a timeout. If the
-   * callback waits for a lock of this thread, the thread counts as not having seen the failure.
-   */
-  StreamFailure findLastSeenFailure(boolean isOnLoop) {
-    StreamFailure seen = core.getLastSeenFailure(isOnLoop);
-    while (seen.hasNextCallbackStarted() && waitForNextCallback(seen, isOnLoop)) {
-      seen = core.getLastSeenFailure(isOnLoop);
+  /** Runs {@code callback} after the results of the appends that were submitted before. */
+  void refuseLater(SubmissionGuard.PendingRefusal refusal, Runnable callback) {
+    Runnable delivery = guard.registerRefusal(refusal, callback);
+    if (!submitCall(() -> core.runCallbackLater(delivery))) {
+      delivery.run();
     }
-    return seen;
-  }
-
-  /**
-   * Refuses the successor of a failure whose callback is overdue, and returns whether it did. The
-   * calling thread may know of that failure, so it must see this one before its next append.
-   */
-  boolean refuseIfCallbackIsOverdue(
-      StreamFailure seen, String clientId, NewEntry entry, Consumer<AppendResult> callback) {
-    ChainlogException failure =
-        seen.isNextCallbackOverdue() && !watchdog.isLoopBlockedByCaller()
-            ? core.findUnseenFailure(seen, clientId, entry.destination())
-            : null;
-    if (failure == null) {
-      return false;
-    }
-    boolean wasRefusing = IS_REFUSING.get();
-    IS_REFUSING.set(true);
-    try {
-      callback.accept(AppendResult.createRefusal(entry.requestId(), failure));
-    } finally {
-      IS_REFUSING.set(wasRefusing);
-    }
-    return true;
-  }
-
-  /** Returns whether the failure after {@code seen} has become visible. */
-  private boolean waitForNextCallback(StreamFailure seen, boolean isOnLoop) {
-    long startNanos = System.nanoTime();
-    while (core.getLastSeenFailure(isOnLoop).equals(seen)) {
-      if (System.nanoTime() - startNanos >= CALLBACK_TIMEOUT_NANOS) {
-        seen.markNextCallbackOverdue();
-        return false;
-      }
-      if (watchdog.isLoopBlockedByCaller()
-          || (seen.isNextCallbackOverdue() && !IS_REFUSING.get())) {
-        // The blocked callback may be a later one.
-        return !core.getLastSeenFailure(isOnLoop).equals(seen);
-      }
-      LockSupport.parkNanos(CALLBACK_POLL_NANOS);
-    }
-    return true;
   }
 
   <T> CompletableFuture<T> callCore(Function<ClientCore, CompletableFuture<T>> operation) {

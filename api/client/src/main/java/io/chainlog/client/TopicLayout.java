@@ -3,8 +3,12 @@ package io.chainlog.client;
 import io.chainlog.protocol.KeyHash;
 import io.chainlog.protocol.KeyHashType;
 
-/** What determines the log of a destination. It is fixed when the topic is created. */
-public record TopicLayout(int logCount, KeyHashType keyHash) {
+/**
+ * What determines the log of a destination. It is fixed when the topic is created.
+ *
+ * @param topicId distinguishes topics that have had the same name; 0 from a node of release 1.0.0
+ */
+public record TopicLayout(long topicId, int logCount, KeyHashType keyHash) {
   /** Returns the log of {@code destination}, whose index may be out of range. */
   public LogName selectLog(Destination destination) {
     return new LogName(destination.topic(), selectLogIndex(destination));

@@ -223,4 +223,72 @@ class SubmissionOrderTest {
     assertThatThrownBy(call::get).hasCauseInstanceOf(IllegalStateException.class);
     assertThat(client.getLatestOffset(LOG).join()).isZero();
   }
+
+  @Test
+  void refusesTheSuccessorOfARepeatThatWasSubmittedUnderTheLockOfItsCallback() {
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+    var failure = new CompletableFuture<AppendResult>();
+    var loopPaused = new CompletableFuture<Boolean>();
+    var loopResumed = new CompletableFuture<Boolean>();
+    var lock = new Object();
+    CompletableFuture<AppendResult> second;
+    synchronized (lock) {
+      client.append(
+          LOG,
+          1,
+          new byte[1],
+          result -> {
+            failure.complete(result);
+            synchronized (lock) {
+              lock.notifyAll();
+            }
+          });
+      failure.join();
+      // Separates the return of the callback from the refusal of the second append.
+      client
+          .getEventLoop()
+          .execute(
+              () -> {
+                loopPaused.complete(true);
+                loopResumed.join();
+              });
+      second = client.append(LOG, 2, new byte[1]);
+    }
+    loopPaused.join();
+    var third = client.append(LOG, 3, new byte[1]);
+    var otherLog = client.append(new LogName(LOG.topic(), 1), 3, new byte[1]);
+    loopResumed.complete(true);
+
+    assertThat(second.join().errorCode()).isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+    assertThat(third.join().errorCode()).isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+    assertThat(otherLog.join().isAcknowledged()).isTrue();
+    assertThat(client.append(LOG, 2, new byte[1]).join().offset()).isZero();
+  }
+
+  @Test
+  void keepsTheOrderOfCallbacksThatRepeatTheirAppendAfterWaitingForALock() {
+    refuseFirstRequestId(ErrorCode.REQUEST_ID_REUSED);
+    var started = new CompletableFuture<Boolean>();
+    var lastRepeat = new CompletableFuture<AppendResult>();
+    var lock = new Object();
+    synchronized (lock) {
+      client.append(
+          LOG,
+          1,
+          new byte[1],
+          result -> {
+            started.complete(true);
+            synchronized (lock) {
+              client.append(LOG, 11, new byte[1], repeat -> {});
+            }
+          });
+      started.join();
+      client.append(LOG, 2, new byte[1], result -> client.append(LOG, 12, new byte[1], r -> {}));
+      client.append(
+          LOG, 3, new byte[1], result -> client.append(LOG, 13, new byte[1], lastRepeat::complete));
+    }
+
+    assertThat(lastRepeat.join().isAcknowledged()).isTrue();
+    assertThat(getRequestIds()).containsExactly(11L, 12L, 13L);
+  }
 }

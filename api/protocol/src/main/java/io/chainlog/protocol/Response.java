@@ -19,11 +19,16 @@ public sealed interface Response {
 
   record Pong(int correlationId) implements Response {}
 
-  /** The routes of a topic, by log index. */
-  record Topic(int correlationId, String name, List<LogRoute> logs, KeyHashType keyHash)
+  /**
+   * The routes of a topic, by log index.
+   *
+   * @param topicId distinguishes topics that have had the same name; 0 from a node of release 1.0.0
+   */
+  record Topic(
+      int correlationId, String name, List<LogRoute> logs, KeyHashType keyHash, long topicId)
       implements Response {
     public Topic(int correlationId, String name, List<LogRoute> logs) {
-      this(correlationId, name, logs, KeyHashType.CRC32C);
+      this(correlationId, name, logs, KeyHashType.CRC32C, 0);
     }
   }
 

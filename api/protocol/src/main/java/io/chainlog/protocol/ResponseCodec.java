@@ -6,6 +6,7 @@ import static io.chainlog.protocol.Fields.writeString;
 import static io.chainlog.protocol.FrameFormat.beginFrame;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The frames of {@link Response}, as {@code docs/wire-protocol.md} specifies them. */
@@ -67,7 +68,7 @@ public final class ResponseCodec {
       output.writeInt(topic.logs().size());
       topic.logs().forEach(route -> writeRoute(output, route));
       if (options.hasExtendedResponses()) {
-        output.writeByte(topic.keyHash().getWireValue());
+        output.writeByte(topic.keyHash().getWireValue()).writeLong(topic.topicId());
       }
     } else if (response instanceof Response.Route route) {
       writeRoute(beginFrame(output, ROUTE, correlationId), route.route());
@@ -109,9 +110,7 @@ public final class ResponseCodec {
               id, frame.readLong(), readString(frame), frame.readInt(), frame.readLong());
       case PONG -> new Response.Pong(id);
       case STOPPING -> new Response.Stopping(id);
-      case TOPIC ->
-          new Response.Topic(
-              id, readString(frame), readList(frame, ResponseCodec::readRoute), readKeyHash(frame));
+      case TOPIC -> readTopic(id, frame);
       case ROUTE -> new Response.Route(id, readRoute(frame));
       case ACKNOWLEDGED -> new Response.Acknowledged(id, frame.readLong(), frame.readLong());
       case REFUSED ->
@@ -159,8 +158,16 @@ public final class ResponseCodec {
     throw new MalformedDataException("unknown error code=" + wireValue);
   }
 
+  private static Response.Topic readTopic(int correlationId, ByteBuf frame) {
+    String name = readString(frame);
+    List<LogRoute> logs = readList(frame, ResponseCodec::readRoute);
+    return frame.isReadable()
+        ? new Response.Topic(correlationId, name, logs, readKeyHash(frame), frame.readLong())
+        : new Response.Topic(correlationId, name, logs);
+  }
+
   private static KeyHashType readKeyHash(ByteBuf frame) {
-    int wireValue = frame.isReadable() ? frame.readUnsignedByte() : 0;
+    int wireValue = frame.readUnsignedByte();
     for (KeyHashType type : KeyHashType.values()) {
       if (type.getWireValue() == wireValue) {
         return type;

@@ -99,6 +99,8 @@ class CodecPropertyTest {
   /** A Topic frame is also complete without its trailing field. */
   private static int findLengthWithoutOptions(byte[] frame) {
     int topicType = 67;
-    return frame[FrameFormat.TYPE_INDEX] == topicType ? frame.length - 1 : frame.length;
+    return frame[FrameFormat.TYPE_INDEX] == topicType
+        ? frame.length - Byte.BYTES - Long.BYTES
+        : frame.length;
   }
 }

@@ -68,7 +68,11 @@ final class MessageSamples {
         new Response.Pong(id),
         new Response.Stopping(id),
         new Response.Topic(
-            id, createText(), List.of(createRoute(), createRoute()), KeyHashType.MURMUR2),
+            id,
+            createText(),
+            List.of(createRoute(), createRoute()),
+            KeyHashType.MURMUR2,
+            random.nextLong()),
         new Response.Route(id, createRoute()),
         new Response.Acknowledged(id, random.nextLong(), random.nextLong()),
         new Response.Refused(id, code, createText(), random.nextBoolean() ? createRoute() : null),

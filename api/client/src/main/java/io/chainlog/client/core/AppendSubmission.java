@@ -2,6 +2,7 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.Destination;
+import io.chainlog.client.TopicLayout;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     takes ownership
  * @param future the future that {@code callback} completes, if the application uses that form
  * @param lastSeenFailure the value of {@link ClientCore#getLastSeenFailure} when the call began
+ * @param expectedLayout if not null, a topic with another layout refuses the append
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record AppendSubmission(
@@ -21,4 +23,5 @@ public record AppendSubmission(
     byte[] entry,
     Consumer<AppendResult> callback,
     @Nullable Future<?> future,
-    StreamFailure lastSeenFailure) {}
+    StreamFailure lastSeenFailure,
+    @Nullable TopicLayout expectedLayout) {}

@@ -70,7 +70,7 @@ public final class ClientCore {
         EntryFormat.encodeEntry(clientId.getBytes(StandardCharsets.UTF_8), requestId, payload);
     submitAppend(
         new AppendSubmission(
-            clientId, destination, entry, callback, null, getLastSeenFailure(true)));
+            clientId, destination, entry, callback, null, getLastSeenFailure(true), null));
   }
 
   /** Returns the last failure that the calling thread could have seen. Safe on any thread. */
@@ -78,10 +78,10 @@ public final class ClientCore {
     return failures.getLastSeenFailure(isOnClientThread);
   }
 
-  /** Returns the failure after {@code seen} that ends an append, or null. Safe on any thread. */
-  public @Nullable ChainlogException findUnseenFailure(
+  /** Returns the failure after {@code seen} that may end an append, or null. Safe on any thread. */
+  public @Nullable ChainlogException findPossibleFailure(
       StreamFailure seen, String appendClientId, Destination destination) {
-    return seen.findUnseenFailure(
+    return seen.findPossibleFailure(
         appendClientId, destination, routes.findLayout(destination.topic()));
   }
 
@@ -95,6 +95,17 @@ public final class ClientCore {
     }
     TopicLayout layout = routes.findLayout(destination.topic());
     return layout == null ? new LogName(destination.topic(), -1) : layout.selectLog(destination);
+  }
+
+  /** Runs {@code callback} after the results that are already due. */
+  public void runCallbackLater(Runnable callback) {
+    CoreContext context = pool.getContext();
+    if (context.isClosed) {
+      // The thread may be about to end, and would then drop a deferred callback.
+      context.runCallback(Runnable::run, callback);
+    } else {
+      context.runCallbackLater(Runnable::run, callback);
+    }
   }
 
   public void submitAppend(AppendSubmission submission) {

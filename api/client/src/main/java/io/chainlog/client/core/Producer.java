@@ -117,6 +117,16 @@ final class Producer {
     AppendSubmission submission = append.submission();
     Destination destination = submission.destination();
     TopicLayout layout = Objects.requireNonNull(routes.findLayout(destination.topic()));
+    TopicLayout expectedLayout = submission.expectedLayout();
+    if (expectedLayout != null && !expectedLayout.equals(layout)) {
+      refuseAppend(
+          append,
+          new ChainlogException(
+              ErrorCode.UNKNOWN_TOPIC,
+              "topic=%s has topicId=%d, expected topicId=%d"
+                  .formatted(destination.topic(), layout.topicId(), expectedLayout.topicId())));
+      return;
+    }
     int logIndex = layout.selectLogIndex(destination);
     if (logIndex < 0 && destination instanceof Destination.Key) {
       String message =

@@ -4,7 +4,6 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.LogRoute;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -129,7 +128,7 @@ final class RouteCache {
     return hasChanged;
   }
 
-  void applyTopic(String topic, List<LogRoute> routes, KeyHashType keyHash, long generation) {
+  void applyTopic(String topic, List<LogRoute> routes, TopicLayout layout, long generation) {
     List<CachedRoute> knownLogs = topics.getOrDefault(topic, List.of());
     if (!knownLogs.stream()
         .map(CachedRoute::getLogId)
@@ -137,7 +136,7 @@ final class RouteCache {
         .equals(routes.stream().map(LogRoute::logId).toList())) {
       invalidateTopic(topic);
     }
-    layouts.put(topic, new TopicLayout(routes.size(), keyHash));
+    layouts.put(topic, layout);
     List<CachedRoute> logs = topics.computeIfAbsent(topic, key -> createLogs(topic, routes));
     for (CachedRoute log : logs) {
       log.recordResolution(routes.get(log.getLogIndex()), generation);

@@ -1,6 +1,6 @@
 package io.chainlog.client.core;
 
-import io.chainlog.protocol.KeyHashType;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -89,7 +89,7 @@ final class RouteResolver {
                 Throwable cause = Objects.requireNonNull(failure.getCause());
                 caches.forEach(cache -> cache.runOnThread(() -> cache.failTopic(topic, cause)));
               } else {
-                publishTopic(topic, answer.logs(), answer.keyHash(), queryGeneration);
+                publishTopic(topic, answer, queryGeneration);
               }
             });
   }
@@ -98,14 +98,14 @@ final class RouteResolver {
     requestedTopics.remove(topic);
   }
 
-  private void publishTopic(
-      String topic, List<LogRoute> routes, KeyHashType keyHash, long topicGeneration) {
+  private void publishTopic(String topic, Response.Topic answer, long topicGeneration) {
+    List<LogRoute> routes = answer.logs();
+    var layout = new TopicLayout(answer.topicId(), routes.size(), answer.keyHash());
     for (LogRoute route : routes) {
       knownAddresses.addAllAbsent(route.addresses());
     }
     caches.forEach(
-        cache ->
-            cache.runOnThread(() -> cache.applyTopic(topic, routes, keyHash, topicGeneration)));
+        cache -> cache.runOnThread(() -> cache.applyTopic(topic, routes, layout, topicGeneration)));
   }
 
   void publishRoute(LogRoute route, RouteCache source) {

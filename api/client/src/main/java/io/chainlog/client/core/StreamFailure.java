@@ -149,6 +149,18 @@ public final class StreamFailure {
     return null;
   }
 
+  /** Like {@link #findUnseenFailure}, but without a {@code layout} any log of the topic counts. */
+  @Nullable ChainlogException findPossibleFailure(
+      String appendClientId, Destination target, @Nullable TopicLayout layout) {
+    for (StreamFailure later = next; later != null; later = later.getNextGroup()) {
+      if (later.matchesTopic(appendClientId, target)
+          && (layout == null || later.endsAppend(target, layout))) {
+        return later.successorFailure;
+      }
+    }
+    return null;
+  }
+
   /** Returns the failures after this node that end an append to {@code target} in some layouts. */
   List<UnseenSuffix> listPossibleCauses(
       String appendClientId, Destination target, TopicFailure excluded) {

@@ -69,11 +69,12 @@ public final class DiskQueue implements Closeable {
     QueueDirectory files = null;
     try {
       files = QueueDirectory.openDirectory(directory, clientId);
+      var bindings = new TopicBindings(directory, !files.listSegmentBases().isEmpty());
       var undeliverable = new UndeliverableStore(directory);
       // A random start keeps a record inside a payload from passing for one of this queue.
       var journal =
           new EventJournal(files, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
-      var sender = new QueueSender(journal, undeliverable, client, listener);
+      var sender = new QueueSender(journal, undeliverable, bindings, client, listener);
       sender.startThread();
       return new DiskQueue(journal, sender, undeliverable);
     } catch (IOException | RuntimeException e) {

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * log that accepts nothing delays no other and keeps only its window in memory.
  *
  * <p>Invariant: every unfinished event before {@code scanPosition} has a sender, or is at or after
- * the first position of its unresolved topic.
+ * the unresolved position of its topic.
  */
 final class EventDispatcher {
   /** The senders that hold events share this equally. */
@@ -25,19 +25,21 @@ final class EventDispatcher {
 
   private static final long MIN_WINDOW_BYTES = 64 << 10;
 
-  private record UnresolvedTopic(TopicResolver resolver, long firstPosition) {}
+  private record SenderKey(LogName log, TopicLayout layout) {}
 
   private final EventJournal journal;
   private final ChainlogClient client;
   private final Runnable changeSignal;
-  private final Map<String, UnresolvedTopic> unresolvedTopics = new HashMap<>();
-  private final Map<String, TopicLayout> layouts = new HashMap<>();
-  private final Map<LogName, LogSender> senders = new HashMap<>();
+  private final TopicBindings bindings;
+  private final Map<String, QueuedTopic> topics = new HashMap<>();
+  private final Map<SenderKey, LogSender> senders = new HashMap<>();
   private long scanPosition;
   private EventJournal.Chunk lastChunk = new EventJournal.Chunk(0, 0, List.of());
 
-  EventDispatcher(EventJournal journal, ChainlogClient client, Runnable changeSignal) {
+  EventDispatcher(
+      EventJournal journal, TopicBindings bindings, ChainlogClient client, Runnable changeSignal) {
     this.journal = journal;
+    this.bindings = bindings;
     this.client = client;
     this.changeSignal = changeSignal;
     scanPosition = journal.getFinishedPosition();
@@ -46,22 +48,13 @@ final class EventDispatcher {
   /** Does a bounded amount of work, and returns the nanoseconds until more is due. */
   long advanceState(LogSender.ResultHandler handler) throws IOException {
     long delayNanos = resolveTopics();
-    var changedTopics = new HashSet<String>();
-    for (Map.Entry<LogName, LogSender> sender : senders.entrySet()) {
-      LogName log = sender.getKey();
-      LogSender.ResultHandler checkingHandler =
-          (event, result) -> {
-            if (result.isAcknowledged() && result.logIndex() != log.index()) {
-              changedTopics.add(log.topic());
-            }
-            handler.handleResult(event, result);
-          };
-      delayNanos = Math.min(delayNanos, sender.getValue().advanceState(checkingHandler));
+    long finishedPosition = scanPosition;
+    for (Map.Entry<SenderKey, LogSender> entry : senders.entrySet()) {
+      delayNanos = Math.min(delayNanos, advanceSender(entry.getKey(), entry.getValue(), handler));
+      finishedPosition = Math.min(finishedPosition, entry.getValue().getFinishedPosition());
     }
-    changedTopics.forEach(this::resetTopic);
-    long finishedPosition = findFinishedPosition(log -> true);
-    for (UnresolvedTopic topic : unresolvedTopics.values()) {
-      finishedPosition = Math.min(finishedPosition, topic.firstPosition());
+    for (QueuedTopic topic : topics.values()) {
+      finishedPosition = Math.min(finishedPosition, topic.getUnresolvedPosition());
     }
     if (finishedPosition > journal.getFinishedPosition()) {
       journal.recordProgress(finishedPosition);
@@ -70,48 +63,61 @@ final class EventDispatcher {
     return readNextChunk() || hasCompacted ? 0 : delayNanos;
   }
 
-  private long resolveTopics() {
-    long delayNanos = Long.MAX_VALUE;
-    for (Map.Entry<String, UnresolvedTopic> topic : unresolvedTopics.entrySet()) {
-      TopicResolver resolver = topic.getValue().resolver();
-      delayNanos = Math.min(delayNanos, resolver.advanceState());
-      TopicLayout layout = resolver.getLayout();
-      if (layout != null) {
-        layouts.put(topic.getKey(), layout);
-        scanPosition = Math.min(scanPosition, topic.getValue().firstPosition());
-      }
+  private long advanceSender(SenderKey key, LogSender sender, LogSender.ResultHandler handler)
+      throws IOException {
+    QueuedTopic topic = Objects.requireNonNull(topics.get(key.log().topic()));
+    if (topic.isReplaced(key.layout())) {
+      sender.refuseEvents(handler);
+      return Long.MAX_VALUE;
     }
-    unresolvedTopics.keySet().removeIf(layouts::containsKey);
+    long delayNanos = sender.advanceState(handler);
+    if (sender.pollMissingTopic() && topic.getResolver() == null) {
+      topic.startResolution(
+          new TopicResolver(client, changeSignal, key.log().topic()), journal.getEndPosition());
+      return 0;
+    }
     return delayNanos;
   }
 
-  /** The topic was created again with another layout, so its events belong to other senders. */
-  private void resetTopic(String topic) {
-    scanPosition = findFinishedPosition(log -> log.topic().equals(topic));
-    senders.keySet().removeIf(log -> log.topic().equals(topic));
-    layouts.remove(topic);
-  }
-
-  private long findFinishedPosition(Predicate<LogName> filter) {
-    long position = scanPosition;
-    for (Map.Entry<LogName, LogSender> sender : senders.entrySet()) {
-      if (filter.test(sender.getKey())) {
-        position = Math.min(position, sender.getValue().getFinishedPosition());
+  private long resolveTopics() throws IOException {
+    long delayNanos = Long.MAX_VALUE;
+    for (Map.Entry<String, QueuedTopic> entry : topics.entrySet()) {
+      QueuedTopic topic = entry.getValue();
+      TopicResolver resolver = topic.getResolver();
+      if (resolver == null) {
+        continue;
+      }
+      delayNanos = Math.min(delayNanos, resolver.advanceState());
+      TopicLayout layout = resolver.getLayout();
+      if (layout != null) {
+        rescanTopic(entry.getKey(), topic.getUnresolvedPosition());
+        topic.finishResolution(layout, journal.getOpenPosition());
       }
     }
-    return position;
+    return delayNanos;
+  }
+
+  private void rescanTopic(String topic, long position) {
+    scanPosition = Math.min(scanPosition, position);
+    senders.forEach(
+        (key, sender) -> {
+          if (key.log().topic().equals(topic)) {
+            sender.rewindReadPosition(position);
+          }
+        });
   }
 
   private boolean isFinished(QueuedEvent event) {
-    LogSender sender = senders.get(findLog(event));
+    LogSender sender = senders.get(findSenderKey(event));
     return event.position() < journal.getFinishedPosition()
         || (sender != null && event.position() < sender.getFinishedPosition());
   }
 
-  private @Nullable LogName findLog(QueuedEvent event) {
+  private @Nullable SenderKey findSenderKey(QueuedEvent event) {
     Destination destination = event.entry().destination();
-    TopicLayout layout = layouts.get(destination.topic());
-    return layout == null ? null : layout.selectLog(destination);
+    QueuedTopic topic = topics.get(destination.topic());
+    TopicLayout layout = topic == null ? null : topic.findLayout(event.position());
+    return layout == null ? null : new SenderKey(layout.selectLog(destination), layout);
   }
 
   /** Serves the sender that is furthest behind, so that senders converge and share their reads. */
@@ -142,11 +148,10 @@ final class EventDispatcher {
   private void dispatchChunk(EventJournal.Chunk chunk, long maxWindowBytes) {
     var fullSenders = new HashSet<LogSender>();
     for (QueuedEvent event : chunk.events()) {
-      LogName log = findLog(event);
       if (event.position() >= scanPosition) {
-        registerDestination(event, log);
+        registerDestination(event);
       }
-      LogSender sender = senders.get(log);
+      LogSender sender = senders.get(findSenderKey(event));
       if (sender == null
           || sender.getReadPosition() < chunk.startPosition()
           || sender.getReadPosition() > event.position()
@@ -168,15 +173,16 @@ final class EventDispatcher {
     scanPosition = Math.max(scanPosition, chunk.endPosition());
   }
 
-  private void registerDestination(QueuedEvent event, @Nullable LogName log) {
-    if (log == null) {
-      unresolvedTopics.computeIfAbsent(
-          event.entry().destination().topic(),
-          topic ->
-              new UnresolvedTopic(
-                  new TopicResolver(client, changeSignal, topic), event.position()));
-    } else {
-      senders.computeIfAbsent(log, unused -> new LogSender(client, changeSignal, event.position()));
+  private void registerDestination(QueuedEvent event) {
+    String name = event.entry().destination().topic();
+    SenderKey key = findSenderKey(event);
+    if (key != null) {
+      senders.computeIfAbsent(
+          key, unused -> new LogSender(client, key.layout(), changeSignal, event.position()));
+    } else if (!topics.containsKey(name)) {
+      var topic = new QueuedTopic(name, bindings);
+      topic.startResolution(new TopicResolver(client, changeSignal, name), event.position());
+      topics.put(name, topic);
     }
   }
 }

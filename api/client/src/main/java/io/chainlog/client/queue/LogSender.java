@@ -2,7 +2,9 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -49,6 +51,7 @@ final class LogSender {
   }
 
   private final ChainlogClient client;
+  private final TopicLayout layout;
   private final Runnable changeSignal;
   private final ArrayDeque<Slot> unsentSlots = new ArrayDeque<>();
   private final ArrayDeque<Slot> sentSlots = new ArrayDeque<>();
@@ -58,12 +61,14 @@ final class LogSender {
   private long readPosition;
 
   private long windowBytes;
+  private boolean isTopicMissing;
 
   /** Guarded by this, like each submission, so that no event is submitted after a failure. */
   private boolean hasFailure;
 
-  LogSender(ChainlogClient client, Runnable changeSignal, long readPosition) {
+  LogSender(ChainlogClient client, TopicLayout layout, Runnable changeSignal, long readPosition) {
     this.client = client;
+    this.layout = layout;
     this.changeSignal = changeSignal;
     this.readPosition = readPosition;
   }
@@ -93,6 +98,33 @@ final class LogSender {
     readPosition = Math.max(readPosition, position);
   }
 
+  /** Reads again from {@code position}, after which this sender has received no event. */
+  void rewindReadPosition(long position) {
+    readPosition = Math.min(readPosition, position);
+  }
+
+  /** Returns whether an event was refused with {@code UNKNOWN_TOPIC} since the last call. */
+  boolean pollMissingTopic() {
+    boolean wasMissing = isTopicMissing;
+    isTopicMissing = false;
+    return wasMissing;
+  }
+
+  /** Gives up the events of a topic whose name now denotes another one. */
+  void refuseEvents(ResultHandler handler) throws IOException {
+    finishEvents(handler);
+    while (sentSlots.isEmpty() && !unsentSlots.isEmpty()) {
+      Slot slot = unsentSlots.remove();
+      NewEntry entry = slot.event.entry();
+      var cause =
+          new ChainlogException(
+              ErrorCode.UNKNOWN_TOPIC,
+              "topic=%s was deleted and created again, and the event may predate that"
+                  .formatted(entry.destination().topic()));
+      finishEvent(slot, AppendResult.createRefusal(entry.requestId(), cause), handler);
+    }
+  }
+
   /** Finishes and sends what it can, and returns the nanoseconds until a retry is due. */
   long advanceState(ResultHandler handler) throws IOException {
     finishEvents(handler);
@@ -111,7 +143,7 @@ final class LogSender {
       return false;
     }
     slot.result = null;
-    client.append(slot.event.entry(), result -> recordResult(slot, result));
+    client.appendToTopic(layout, slot.event.entry(), result -> recordResult(slot, result));
     return true;
   }
 
@@ -164,6 +196,7 @@ final class LogSender {
     } else if (UNDELIVERABLE_CODES.contains(code)) {
       finishEvent(unsentSlots.remove(), result, handler);
     } else {
+      isTopicMissing |= code == ErrorCode.UNKNOWN_TOPIC;
       LOGGER.warn("{}; retrying in {} ms", result, retryTimer.startBackoff());
     }
   }

@@ -22,6 +22,7 @@ final class QueueSender {
 
   private final EventJournal journal;
   private final UndeliverableStore undeliverable;
+  private final TopicBindings bindings;
   private final ChainlogClient client;
   private final Consumer<AppendResult> listener;
   private final Thread thread = new Thread(this::sendUntilStopped, "chainlog-disk-queue");
@@ -31,10 +32,12 @@ final class QueueSender {
   QueueSender(
       EventJournal journal,
       UndeliverableStore undeliverable,
+      TopicBindings bindings,
       ChainlogClient client,
       Consumer<AppendResult> listener) {
     this.journal = journal;
     this.undeliverable = undeliverable;
+    this.bindings = bindings;
     this.client = client;
     this.listener = listener;
   }
@@ -99,7 +102,7 @@ final class QueueSender {
   }
 
   private void sendUntilStopped() {
-    var dispatcher = new EventDispatcher(journal, client, this::signalChange);
+    var dispatcher = new EventDispatcher(journal, bindings, client, this::signalChange);
     try {
       while (stopCause == null) {
         changes.drainPermits();

@@ -64,7 +64,8 @@ class AppendTest {
                     topic.correlationId(),
                     topic.name(),
                     List.of(new LogRoute(0, 1, List.of(HEAD))),
-                    KeyHashType.MURMUR2)
+                    KeyHashType.MURMUR2,
+                    1)
                 : null;
     var result = new CompletableFuture<AppendResult>();
 
@@ -331,7 +332,7 @@ class AppendTest {
         EntryFormat.encodeEntry(clientId.getBytes(UTF_8), Request.NO_REQUEST_ID, new byte[1]);
     client.submitAppend(
         new AppendSubmission(
-            clientId, LOG, entry, result::complete, result, client.getLastSeenFailure(true)));
+            clientId, LOG, entry, result::complete, result, client.getLastSeenFailure(true), null));
     assertThat(network.awaitResult(result).isAcknowledged()).isTrue();
     return result.join().requestId();
   }

@@ -46,7 +46,7 @@ class UnresolvedTopicOrderTest {
     byte[] entry = EntryFormat.encodeEntry("truck".getBytes(UTF_8), 2, new byte[0]);
 
     client.submitAppend(
-        new AppendSubmission("truck", LOG, entry, successor::complete, null, seenBefore));
+        new AppendSubmission("truck", LOG, entry, successor::complete, null, seenBefore, null));
 
     assertThat(network.awaitAll(List.of(successor))).isZero();
     assertThat(successor.join().status()).isEqualTo(AppendResult.Status.REFUSED);

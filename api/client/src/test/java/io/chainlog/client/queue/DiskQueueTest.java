@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
 import io.chainlog.client.testing.FakeCluster;
@@ -353,6 +354,81 @@ class DiskQueueTest {
                     server.<List<Long>>inspectCluster(
                         fake -> fake.getLog(LOG.topic(), logIndex).getRequestIds()))
                 .isEqualTo(requestIds));
+  }
+
+  private void recreateTopic() {
+    server.changeCluster(
+        fake -> {
+          fake.deleteTopic(LOG.topic());
+          fake.createTopic(LOG.topic(), 1);
+        });
+  }
+
+  @Test
+  void keepsEventsOfADeletedTopicFromItsSuccessorAfterRestarts() throws Exception {
+    sendAll("sent");
+    enqueueOffline("old");
+    recreateTopic();
+    sendAll("new");
+    Files.delete(directory.resolve("progress"));
+    sendAll();
+
+    assertThat(server.getPayloads()).containsExactly("new");
+    try (DiskQueue queue = openQueue()) {
+      UndeliverableEvent event = queue.listUndeliverableEvents().get(0);
+      assertThat(event.errorCode()).isEqualTo(ErrorCode.UNKNOWN_TOPIC);
+      assertThat(event.entry().payload()).asString(UTF_8).isEqualTo("old");
+      queue.resendEvent(event);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+    }
+    assertThat(server.getPayloads()).containsExactly("new", "old");
+  }
+
+  @Test
+  void keepsEventsOfADeletedTopicFromItsSuccessorWhileOpen() throws Exception {
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(LOG, "sent".getBytes(UTF_8));
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      setOffline(true);
+      queue.enqueueEvent(LOG, "old".getBytes(UTF_8));
+      queue.enqueueEvent(Destination.ofKey(LOG.topic(), "key"), "old".getBytes(UTF_8));
+      recreateTopic();
+      setOffline(false);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      queue.enqueueEvent(LOG, "new".getBytes(UTF_8));
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+
+      assertThat(queue.listUndeliverableEvents()).hasSize(2);
+    }
+    assertThat(server.getPayloads()).containsExactly("new");
+    assertThat(results).hasSize(4);
+  }
+
+  @Test
+  void sendsAllEventsInOrderToATopicThatWasOnlyTemporarilyUnknown() throws Exception {
+    var lookupCount = new AtomicInteger();
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(LOG, "a".getBytes(UTF_8));
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      server.changeCluster(
+          fake ->
+              fake.script =
+                  request ->
+                      request instanceof Request.Append
+                              || (request instanceof Request.GetTopic
+                                  && lookupCount.incrementAndGet() > 0)
+                          ? refuseRequest(request, ErrorCode.UNKNOWN_TOPIC)
+                          : null);
+      queue.enqueueEvent(LOG, "b".getBytes(UTF_8));
+      while (lookupCount.get() == 0) {
+        assertThat(queue.waitUntilSent(Duration.ofMillis(1))).isFalse();
+      }
+      queue.enqueueEvent(LOG, "c".getBytes(UTF_8));
+      assertThat(queue.waitUntilSent(Duration.ofMillis(50))).isFalse();
+      setOffline(false);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+    }
+    assertThat(server.getPayloads()).containsExactly("a", "b", "c");
   }
 
   private static void copyFiles(Path source, Path target) throws IOException {

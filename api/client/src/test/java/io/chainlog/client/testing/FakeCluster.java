@@ -2,6 +2,7 @@ package io.chainlog.client.testing;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
@@ -164,7 +165,11 @@ public final class FakeCluster {
     } else if (request instanceof Request.GetTopic topic) {
       return topics.containsKey(topic.name())
           ? new Response.Topic(
-              id, topic.name(), topics.get(topic.name()).stream().map(this::getRoute).toList())
+              id,
+              topic.name(),
+              topics.get(topic.name()).stream().map(this::getRoute).toList(),
+              KeyHashType.CRC32C,
+              1L + topics.get(topic.name()).get(0))
           : refuseRequest(request, ErrorCode.UNKNOWN_TOPIC);
     } else if (request instanceof Request.GetRoute route) {
       return new Response.Route(id, getRoute(route.logId()));

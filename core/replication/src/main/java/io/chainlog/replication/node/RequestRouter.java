@@ -138,7 +138,8 @@ final class RequestRouter {
               query.correlationId(),
               topic.name(),
               topic.logIds().stream().map(table::createRoute).toList(),
-              topic.keyHash()));
+              topic.keyHash(),
+              topic.topicId()));
     }
   }
 

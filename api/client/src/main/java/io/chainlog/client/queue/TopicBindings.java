@@ -1,0 +1,73 @@
+package io.chainlog.client.queue;
+
+import io.chainlog.platform.DurableFiles;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The queue's file {@code topics}, with a property {@code NAME=TOPIC_ID,START_POSITION} for each
+ * topic that the queue has resolved.
+ */
+final class TopicBindings {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicBindings.class);
+
+  /**
+   * The topic that a name last denoted.
+   *
+   * @param topicId 0 if it is unknown
+   * @param startPosition events before it belong to a former topic of this name
+   */
+  record Binding(long topicId, long startPosition) {}
+
+  private final Path file;
+  private final Map<String, Binding> bindings = new HashMap<>();
+
+  /** Without a journal the file is deleted, because a new journal has unrelated positions. */
+  TopicBindings(Path queueDirectory, boolean hasJournal) throws IOException {
+    file = queueDirectory.resolve("topics");
+    if (!hasJournal) {
+      Files.deleteIfExists(file);
+    } else if (Files.exists(file)) {
+      readBindings();
+    }
+  }
+
+  Binding getBinding(String topic) {
+    return bindings.getOrDefault(topic, new Binding(0, 0));
+  }
+
+  /** Returns once {@code binding} is durable. */
+  void saveBinding(String topic, Binding binding) throws IOException {
+    if (binding.equals(bindings.put(topic, binding))) {
+      return;
+    }
+    var properties = new Properties();
+    bindings.forEach(
+        (name, value) ->
+            properties.setProperty(name, value.topicId() + "," + value.startPosition()));
+    var text = new ByteArrayOutputStream();
+    properties.store(text, null);
+    DurableFiles.writeFile(file, text.toByteArray());
+  }
+
+  private void readBindings() throws IOException {
+    var properties = new Properties();
+    try {
+      properties.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+      for (String name : properties.stringPropertyNames()) {
+        String[] fields = properties.getProperty(name).split(",", 2);
+        bindings.put(name, new Binding(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      LOGGER.error("{} is damaged; events go to the topics that now have their names", file, e);
+    }
+  }
+}
