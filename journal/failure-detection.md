@@ -74,3 +74,14 @@ plain removal of a crashed tail, probably because the standby must first receive
 
 4,096 idle logs on four nodes take 0.37 cores on the nodes and 0.17 on the controller leader (one run, on a loaded machine). The leader took 0.53
 while it examined every idle log each second.
+
+## Paths that stopped a log for good
+
+A reading of the source against the rule that no single fault may stop a log found three cases, and the simulator a fourth. `ReachabilityScenarioTest` has each.
+
+| Fault | Why nothing reacted | Change |
+| --- | --- | --- |
+| Nodes cannot reach the controller leader, while the other controllers can | Raft keeps that leader, and after 3 s no head admits appends. | A follower campaigns when most nodes tell it that no leader answers. A rule in the leader was rejected: it cannot distinguish this from stopped nodes, so the role would circulate during every large outage. |
+| A head's polls arrive and the replies do not | It counted as live. | Polls say whether replies arrive. |
+| A link's round trip stays at 600 ms | After two minutes that was its baseline, so the member rejoined. No lease outlasts such a round trip, and nothing uncommitted showed a stall. | The baseline is at most 250 ms. |
+| Clients cannot reach the head, and another member is cut off intermittently | Each delay of the chain discarded the clients' reports. | A delay only stops their clock. |

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One controller, without threads, I/O or clocks. A driver supplies the consensus log and the
@@ -29,9 +31,12 @@ import org.jspecify.annotations.Nullable;
  * interval.
  */
 public final class ControllerCore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerCore.class);
+
   private final Scheduler scheduler;
   private final ControllerEnvironment environment;
   private final RequestCounts requestCounts = new RequestCounts();
+  private final TakeoverRule takeoverRule = new TakeoverRule();
 
   /** The open connections that were told that this controller does not lead. */
   private final Set<PollConnection> redirectedConnections = new LinkedHashSet<>();
@@ -54,13 +59,25 @@ public final class ControllerCore {
       return;
     }
     redirectedConnections.add(connection);
-    connection.sendReply(
-        new PollReply.NotLeader(
-            environment.getControllers().stream()
-                .filter(ControllerStatus::leader)
-                .map(ControllerStatus::address)
-                .findFirst()
-                .orElse("")));
+    List<ControllerStatus> controllers = environment.getControllers();
+    String leaderAddress =
+        controllers.stream()
+            .filter(ControllerStatus::leader)
+            .map(ControllerStatus::address)
+            .findFirst()
+            .orElse("");
+    connection.sendReply(new PollReply.NotLeader(leaderAddress));
+    int rank =
+        controllers.stream()
+            .filter(controller -> !controller.leader())
+            .map(ControllerStatus::id)
+            .toList()
+            .indexOf(environment.getControllerId());
+    long nowMs = Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000);
+    if (rank >= 0 && takeoverRule.recordPoll(poll, state, leaderAddress, rank, nowMs)) {
+      LOGGER.warn("Most nodes get no answer from leader={}; starting an election", leaderAddress);
+      environment.startElection();
+    }
   }
 
   public void handleConnectionClose(PollConnection connection) {

@@ -12,6 +12,14 @@ public interface ControllerEnvironment {
    */
   void submitCommand(byte[] command);
 
+  /** Makes this follower campaign, although the leader still reaches the other controllers. */
+  default void startElection() {}
+
+  /** Returns this controller's id in {@link #getControllers}, or empty if it never campaigns. */
+  default String getControllerId() {
+    return "";
+  }
+
   /** Returns the group's members in a stable order, with the leader marked if one is known. */
   List<ControllerStatus> getControllers();
 

@@ -364,6 +364,7 @@ final class ModelNode implements PollConnection {
         stopping,
         diskFull,
         majorityContact,
+        true,
         getFreeBytes(),
         extraDelayMs,
         NodeDelay.UNKNOWN,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableVersion the version of the node's copy of the table, or 0
  * @param stopping whether the process waits to leave its chains so that it can exit
  * @param majorityContact whether a recent poll was confirmed, without which a head admits nothing
+ * @param leaderContact whether a leader has recently answered a poll, even without confirming it
  * @param extraDelayMs how much later than usual the next poll may follow, because the node is idle
  * @param suspicions at most one for each peer
  * @param replicas a report for every replica on the node's disk
@@ -27,6 +28,7 @@ public record Poll(
     boolean stopping,
     boolean diskFull,
     boolean majorityContact,
+    boolean leaderContact,
     long freeDiskBytes,
     int extraDelayMs,
     NodeDelay delay,
@@ -47,6 +49,7 @@ public record Poll(
         stopping,
         diskFull,
         majorityContact,
+        leaderContact,
         freeDiskBytes,
         extraDelayMs,
         delay,

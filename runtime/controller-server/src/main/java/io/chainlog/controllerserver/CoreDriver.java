@@ -192,6 +192,16 @@ final class CoreDriver implements ReplicatedState {
     }
 
     @Override
+    public void startElection() {
+      runInBackground(getReplica()::startElection);
+    }
+
+    @Override
+    public String getControllerId() {
+      return getReplica().getId();
+    }
+
+    @Override
     public boolean usesStandbys() {
       return usesStandbys;
     }

@@ -145,6 +145,7 @@ class ControllerServerTest {
                   false,
                   false,
                   true,
+                  true,
                   1L << 40,
                   0,
                   NodeDelay.UNKNOWN,

@@ -94,6 +94,7 @@ class CrashDetectionTest {
               false,
               false,
               true,
+              true,
               0,
               0,
               NodeDelay.UNKNOWN,

@@ -58,9 +58,12 @@ final class NodeSession {
     // Only a failure changes an idle log, and a node may have thousands of those.
     hasChanged |= next.suspicions().stream().anyMatch(this::isNewFailure);
     boolean affectsBusyLogs = !next.suspicions().equals(poll.suspicions());
+    // A process that gets no replies learns no epoch and loses its majority, like a silent one.
+    if (next.leaderContact() || nowMs - pollArrivalMs >= Timeouts.LIVE_MS) {
+      pollTimeMs = nowMs;
+    }
     poll = next;
     pollArrivalMs = nowMs;
-    pollTimeMs = nowMs;
     Map<Integer, ReplicaTracker> previous = replicas;
     replicas = LinkedHashMap.newLinkedHashMap(next.replicas().size());
     for (ReplicaReport report : next.replicas()) {

@@ -344,6 +344,7 @@ class LogPlannerTest {
             condition == Condition.STOPPING,
             false,
             true,
+            true,
             1L << 40,
             0,
             NodeDelay.UNKNOWN,

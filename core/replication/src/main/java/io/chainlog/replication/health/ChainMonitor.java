@@ -57,6 +57,7 @@ public final class ChainMonitor {
     this.scheduler = scheduler;
     this.pollRequester = pollRequester;
     this.lateClients = new LateClients(scheduler.getMonotonicNanos());
+    this.lastTickNanos = scheduler.getMonotonicNanos();
     this.lastRequestNanos = scheduler.getMonotonicNanos() - IDLE_DELAY_NANOS;
   }
 
@@ -147,12 +148,12 @@ public final class ChainMonitor {
    * @param isChainDelayed whether a commit is overdue, which makes clients late under any head
    */
   public void handleTick(boolean isChainDelayed, long nowNanos) {
+    if (isChainDelayed) {
+      lateClients.discountChainDelay(nowNanos - lastTickNanos);
+    }
     lastTickNanos = nowNanos;
     updateState(nowNanos);
     markPeersIfBusy();
-    if (isChainDelayed) {
-      lateClients.clearEvidence();
-    }
     lateClients.handleTick(peerMonitor.getReconnects().isStormActive(), nowNanos);
     if (complaint != lateClients.getComplaint()) {
       complaint = lateClients.getComplaint();

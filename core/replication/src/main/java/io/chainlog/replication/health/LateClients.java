@@ -65,12 +65,20 @@ final class LateClients {
     hasUnservedReport = false;
   }
 
-  /** Discards the evidence, because a delay within the chain explains it. */
   void clearEvidence() {
-    windowClients.clear();
+    discountChainDelay(0);
     routeQueryCounts.clear();
-    crowdedWindowCount = 0;
     hasUnservedReport = false;
+  }
+
+  /**
+   * A delay within the chain explains late clients only while it lasts. If it discarded all
+   * evidence, an intermittent fault of another member would protect an unreachable head.
+   */
+  void discountChainDelay(long delayNanos) {
+    windowClients.clear();
+    crowdedWindowCount = 0;
+    firstUnservedNanos += delayNanos;
   }
 
   void setWatcherCount(int count) {

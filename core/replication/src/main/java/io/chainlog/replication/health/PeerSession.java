@@ -15,10 +15,19 @@ final class PeerSession {
   /** The baseline before the first reply, which allows for a connection and its TLS handshake. */
   private static final long CONNECT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A head gets no lease over a link with twice this round trip, however normal that has become.
+   */
+  private static final long MAX_BASELINE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final NodeIdentity peer;
   private final SendTimes sendTimes = new SendTimes(256);
   private final DelayStatistics statistics = new DelayStatistics();
   private long answeredSequence;
+
+  /** The last probe that may have waited for the connection's handshake. */
+  private long lastConnectingSequence;
+
   private long oldestUnansweredNanos;
   private long baselineStartNanos;
   private long currentMinimumNanos = CONNECT_NANOS;
@@ -53,6 +62,9 @@ final class PeerSession {
   boolean recordReply(PeerMessage.ProbeReply reply, long nowNanos) {
     if (reply.sequence() <= answeredSequence || !sendTimes.hasSequence(reply.sequence())) {
       return false;
+    }
+    if (answeredSequence == 0) {
+      lastConnectingSequence = sendTimes.getLastSequence();
     }
     answeredSequence = reply.sequence();
     oldestUnansweredNanos = sendTimes.getSendNanos(answeredSequence + 1);
@@ -109,7 +121,11 @@ final class PeerSession {
       baselineNanos = currentMinimumNanos;
       currentMinimumNanos = CONNECT_NANOS;
     }
-    currentMinimumNanos = Math.min(currentMinimumNanos, roundTripNanos);
-    baselineNanos = Math.min(baselineNanos, roundTripNanos);
+    long sampleNanos =
+        answeredSequence > lastConnectingSequence
+            ? Math.min(roundTripNanos, MAX_BASELINE_NANOS)
+            : roundTripNanos;
+    currentMinimumNanos = Math.min(currentMinimumNanos, sampleNanos);
+    baselineNanos = Math.min(baselineNanos, sampleNanos);
   }
 }

@@ -43,6 +43,10 @@ final class ControllerPoller {
 
   private static final long URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
+
+  /** Two intervals of an idle node. */
+  private static final long REPLY_TIMEOUT_NANOS = 2 * IDLE_INTERVAL_NANOS;
+
   private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Scheduler scheduler;
@@ -53,6 +57,7 @@ final class ControllerPoller {
   private String leaderAddress;
   private boolean leaderConnected;
   private long lastPollNanos;
+  private long lastReplyNanos;
 
   /** When each controller last accepted a poll or was named as the leader, during a search. */
   private final Map<String, Long> candidateNanos = new LinkedHashMap<>();
@@ -92,6 +97,7 @@ final class ControllerPoller {
     this.lastPollNanos = scheduler.getMonotonicNanos() - POLL_INTERVAL_NANOS;
     this.confirmedNanos = scheduler.getMonotonicNanos() - 2 * MAJORITY_TIMEOUT_NANOS;
     this.leaderContactNanos = confirmedNanos;
+    this.lastReplyNanos = scheduler.getMonotonicNanos();
   }
 
   long getLastSequence() {
@@ -119,6 +125,10 @@ final class ControllerPoller {
   /** Returns whether a majority has confirmed a poll that was sent in the last 3 seconds. */
   boolean hasMajorityContact() {
     return scheduler.getMonotonicNanos() - confirmedNanos < MAJORITY_TIMEOUT_NANOS;
+  }
+
+  boolean hasLeaderContact() {
+    return scheduler.getMonotonicNanos() - lastReplyNanos < REPLY_TIMEOUT_NANOS;
   }
 
   long getConfirmedSequence() {
@@ -163,6 +173,7 @@ final class ControllerPoller {
   }
 
   void handleConfirmation(String address, long sequence) {
+    lastReplyNanos = scheduler.getMonotonicNanos();
     if (sequence > confirmedSequence && sendTimes.hasSequence(sequence)) {
       confirmedSequence = sequence;
       confirmedNanos = sendTimes.getSendNanos(sequence);

@@ -271,6 +271,7 @@ public final class NodeCore {
         stopping,
         store.isDiskFull(),
         poller.hasMajorityContact(),
+        poller.hasLeaderContact(),
         store.getFreeDiskBytes(),
         poller.getExtraDelayMs(),
         getDelays().getDelay(),

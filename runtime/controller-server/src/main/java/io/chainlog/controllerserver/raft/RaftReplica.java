@@ -315,6 +315,21 @@ public final class RaftReplica implements Closeable {
     }
   }
 
+  public String getId() {
+    return config.id();
+  }
+
+  /** If this replica is a follower that may vote, it campaigns against the present leader. */
+  public void startElection() {
+    try {
+      if (division.getInfo().isFollower() && voter.isCaughtUp()) {
+        voter.startElection(voter.getLastEntry());
+      }
+    } catch (IOException exception) {
+      LOGGER.warn("Cannot start an election: {}", exception.toString());
+    }
+  }
+
   /** If this replica leads, makes its most advanced follower the leader. */
   public CompletableFuture<Void> transferLeadership() {
     DivisionInfo info = division.getInfo();

@@ -53,6 +53,7 @@ public final class SyntheticNode {
         false,
         false,
         true,
+        true,
         1L << 42,
         0,
         NodeDelay.UNKNOWN,

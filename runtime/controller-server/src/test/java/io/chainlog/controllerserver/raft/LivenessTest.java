@@ -45,6 +45,20 @@ class LivenessTest {
   }
 
   @Test
+  void electsFollowerThatCampaignsAgainstAWorkingLeader() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      TestReplica follower = group.getReplica(group.findFollowers().getFirst());
+
+      follower.replica.startElection();
+
+      TestGroup.waitUntil(follower::isLeader);
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
   void refillsFollowerBehindHalfOpenConnection() throws IOException {
     try (var group = new TestGroup(root, 3)) {
       group.startProxies();

@@ -91,6 +91,12 @@ public final class ConsensusModel {
     }
   }
 
+  void electCandidate(SimulatedController candidate) {
+    if (!candidate.equals(leader) && reachesMajority(candidate)) {
+      installLeader(candidate);
+    }
+  }
+
   SimulatedController getController(String name) {
     return controllers.stream().filter(each -> each.getName().equals(name)).findAny().orElseThrow();
   }

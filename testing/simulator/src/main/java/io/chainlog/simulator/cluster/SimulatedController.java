@@ -112,6 +112,16 @@ public final class SimulatedController implements ControllerEnvironment {
   }
 
   @Override
+  public void startElection() {
+    cluster.getLoop().schedule(0, () -> consensus.electCandidate(this));
+  }
+
+  @Override
+  public String getControllerId() {
+    return name;
+  }
+
+  @Override
   public long generateRandomLong() {
     return cluster.getLoop().getRandom().nextLong();
   }

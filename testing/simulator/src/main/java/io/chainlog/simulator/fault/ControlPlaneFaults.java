@@ -119,6 +119,7 @@ final class ControlPlaneFaults {
             false,
             false,
             false,
+            true,
             1L << 40,
             0,
             NodeDelay.UNKNOWN,

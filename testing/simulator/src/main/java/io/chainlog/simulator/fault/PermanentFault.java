@@ -9,9 +9,6 @@ import java.util.List;
 /**
  * A fault of one member that is never undone. Healing every fault would hide a controller that
  * removes the wrong member or keeps choosing the faulty one.
- *
- * <p>A poll and its reply share a TCP connection. When nothing comes back, not even TCP's
- * acknowledgements, the node's socket times out, and its polls are lost too.
  */
 public enum PermanentFault {
   POWER_LOSS,
@@ -26,9 +23,6 @@ public enum PermanentFault {
   NO_TRAFFIC_TO_CONTROLLERS,
   NO_TRAFFIC_FROM_CLIENTS,
   NO_TRAFFIC_TO_ONE_NODE;
-
-  /** The {@code TCP_USER_TIMEOUT} of a node's outgoing connections. */
-  private static final long TCP_TIMEOUT_NANOS = EventLoop.convertMillis(1500);
 
   /** Returns whether logs can commit, and clients can bootstrap, without any one node. */
   public static boolean isTolerable(SimulatedCluster cluster) {
@@ -53,15 +47,10 @@ public enum PermanentFault {
       case FULL_DISK -> node.fillDisk(loop.drawLogUniform(1, 1 << 20) - 1);
       case NO_OUTBOUND_TRAFFIC -> network.dropMessages((from, _, _) -> from.equals(name));
 
-      case NO_INBOUND_TRAFFIC -> {
-        network.dropMessages((_, to, _) -> to.equals(name));
-        dropPollsAfterTcpTimeout(cluster, name);
-      }
-      case NO_TRAFFIC_FROM_CONTROLLERS -> {
-        network.dropMessages(
-            (from, to, _) -> to.equals(name) && SimulatedCluster.isController(from));
-        dropPollsAfterTcpTimeout(cluster, name);
-      }
+      case NO_INBOUND_TRAFFIC -> network.dropMessages((_, to, _) -> to.equals(name));
+      case NO_TRAFFIC_FROM_CONTROLLERS ->
+          network.dropMessages(
+              (from, to, _) -> to.equals(name) && SimulatedCluster.isController(from));
       case NO_TRAFFIC_TO_NODES ->
           network.dropMessages((from, to, _) -> from.equals(name) && SimulatedCluster.isNode(to));
       case NO_TRAFFIC_FROM_NODES ->
@@ -79,10 +68,6 @@ public enum PermanentFault {
               Network.matchLink(name, loop.drawElement(listLiveNodes(cluster)).getName()));
     }
     return node;
-  }
-
-  private static void dropPollsAfterTcpTimeout(SimulatedCluster cluster, String name) {
-    cluster.getLoop().schedule(TCP_TIMEOUT_NANOS, () -> dropPolls(cluster, name));
   }
 
   private static void dropPolls(SimulatedCluster cluster, String name) {
