@@ -38,6 +38,7 @@ public final class RangeCopier {
   private final CopySources sources;
   private final GapWriter gapWriter;
   private final RateMeter copiedBytes;
+  private final CopyLimiter limiter;
   private final List<CopyStream> streams = new ArrayList<>();
 
   /** Null while the replica has no role. */
@@ -54,7 +55,6 @@ public final class RangeCopier {
   private long copiedEntryCount;
   private long lastFetchId;
   private long fetchTimeoutNanos = FETCH_TIMEOUT_NANOS;
-  private long limitedUntilNanos;
 
   public RangeCopier(CopyServices services) {
     this.services = services;
@@ -65,7 +65,7 @@ public final class RangeCopier {
             services.log(), services.messenger(), services.scheduler(), services.table());
     this.gapWriter = new GapWriter(log, services.clock());
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
-    this.limitedUntilNanos = services.scheduler().getMonotonicNanos();
+    this.limiter = new CopyLimiter(services.scheduler().getMonotonicNanos());
   }
 
   public void setConfiguration(@Nullable ChainConfiguration configuration) {
@@ -191,7 +191,7 @@ public final class RangeCopier {
       return CopyProgress.Blocker.NO_SOURCE;
     } else if (services.store().isDiskFull()) {
       return CopyProgress.Blocker.DISK_FULL;
-    } else if (limitedUntilNanos - services.scheduler().getMonotonicNanos() > 0) {
+    } else if (computeLimitWaitNanos() > 0) {
       return CopyProgress.Blocker.COPY_LIMIT;
     } else if (streams.isEmpty() && !selectedRanges.isEmpty()) {
       return CopyProgress.Blocker.QUEUED;
@@ -266,12 +266,20 @@ public final class RangeCopier {
     }
   }
 
+  private long computeLimitWaitNanos() {
+    return limiter.computeWaitNanos(
+        services.table().getCopyLimitBytesPerSecond(), services.scheduler().getMonotonicNanos());
+  }
+
   private void scheduleFetch(CopyStream stream) {
-    long waitNanos = limitedUntilNanos - services.scheduler().getMonotonicNanos();
+    long waitNanos = computeLimitWaitNanos();
     if (!streams.contains(stream) || stream.countEntries() <= 0 || services.store().isDiskFull()) {
       closeStream(stream);
     } else if (waitNanos > 0) {
-      services.scheduler().schedule(waitNanos, () -> scheduleFetch(stream));
+      // The limit may change during the wait.
+      services
+          .scheduler()
+          .schedule(Math.min(waitNanos, Ticks.TICK_NANOS), () -> scheduleFetch(stream));
     } else {
       pacer.submitFetch(() -> sendFetch(stream));
     }
@@ -320,16 +328,10 @@ public final class RangeCopier {
     long byteCount = RecordBatch.countBytes(batches);
     copiedBytes.addAmount(byteCount);
     copiedEntryCount += batches.getLast().getEndOffset() - batches.getFirst().getFirstOffset();
-    long limit = services.table().getCopyLimitBytesPerSecond();
-    if (limit > 0) {
-      // Unused time counts for up to one tick, so that the time of a fetch does not lower the rate.
-      long remainingDelayNanos =
-          Math.max(limitedUntilNanos - services.scheduler().getMonotonicNanos(), -Ticks.TICK_NANOS);
-      limitedUntilNanos =
-          services.scheduler().getMonotonicNanos()
-              + remainingDelayNanos
-              + (long) (byteCount * 1e9 / limit);
-    }
+    limiter.recordCopy(
+        byteCount,
+        services.table().getCopyLimitBytesPerSecond(),
+        services.scheduler().getMonotonicNanos());
     log.fillBatches(
         batches,
         () -> {

@@ -80,6 +80,21 @@ class CopyScenarioTest extends Scenario {
     assertRecovery();
   }
 
+  @RepeatedTest(REPETITION_COUNT)
+  void resumesCopyAsSoonAsItsLimitIsRaised() {
+    SimulatedNode nodeD = joinWithBlockedCopy(20);
+    operator.sendRequest(new AdminRequest.SetCopyLimit(100));
+    runFor(1_000);
+    network.removeRule(copyBlocker);
+    runFor(3_000);
+    assertThat(getReplica(nodeD).getStoredBytes()).isBetween(100_000L, 3_000_000L);
+
+    operator.sendRequest(new AdminRequest.SetCopyLimit(loop.drawChance(0.5) ? 0 : 100_000_000));
+    runFor(3_000);
+
+    assertThat(getReplica(nodeD).getMissingRanges()).isEmpty();
+  }
+
   private SimulatedNode joinWithBlockedCopy(int entryCount) {
     startChain(3);
     appendLargeEntries(entryCount);
