@@ -11,12 +11,13 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Protobuf fields that controllers add to the messages of Ratis, which ignores them. Every request
- * carries the sender's group id. A status query and its reply are JSON on a vote request and its
+ * carries the sender's group id and incarnation. A status query and its reply are JSON on a vote request and its
  * reply, so they use the connections, and the TLS, that an election will need.
  */
 final class RpcExtensions {
   private static final int GROUP_ID_FIELD = 1000;
   private static final int STATUS_FIELD = 1001;
+  private static final int INCARNATION_FIELD = 1002;
   private static final JsonMapper MAPPER = new JsonMapper();
 
   /**
@@ -37,7 +38,21 @@ final class RpcExtensions {
   }
 
   static long getGroupId(RaftRpcRequestProto header) {
-    List<Long> values = header.getUnknownFields().getField(GROUP_ID_FIELD).getFixed64List();
+    return getLongField(header, GROUP_ID_FIELD);
+  }
+
+  static UnknownFieldSet encodeIncarnation(long incarnation) {
+    var field = UnknownFieldSet.Field.newBuilder().addFixed64(incarnation).build();
+    return UnknownFieldSet.newBuilder().addField(INCARNATION_FIELD, field).build();
+  }
+
+  /** Returns the incarnation in a request's header or a status reply. Release 1.0.0 sends 0. */
+  static long getIncarnation(Message message) {
+    return getLongField(message, INCARNATION_FIELD);
+  }
+
+  private static long getLongField(Message message, int fieldNumber) {
+    List<Long> values = message.getUnknownFields().getField(fieldNumber).getFixed64List();
     return values.isEmpty() ? 0 : values.getFirst();
   }
 

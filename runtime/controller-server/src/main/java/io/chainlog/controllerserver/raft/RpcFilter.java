@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class RpcFilter {
   private final ControllerInstrumentation instrumentation;
   private final LeaderWatch leaderWatch = new LeaderWatch();
+  private final SenderVerifier verifier = new SenderVerifier();
   private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
 
   /** The Raft log takes one writer, and a replaced stream may still deliver requests. */
@@ -97,7 +98,7 @@ final class RpcFilter {
   RaftRpcRequestProto prepareHeader(RaftRpcRequestProto header) {
     try {
       instrumentation.interceptRaftRequest();
-      return RpcExtensions.addGroupId(header, getVoter().getGroupId());
+      return RpcExtensions.addGroupId(header, getVoter().getGroupId()).toBuilder().mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation())).build();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -109,7 +110,9 @@ final class RpcFilter {
       throws IOException {
     LocalVoter voter = getVoter();
     if (RpcExtensions.decodeStatus(request, StatusQuery.class).isPresent()) {
-      return callPeer(rpc, request);
+      RequestVoteReplyProto status = callPeer(rpc, request);
+      verifier.recordReply(request.getServerRequest().getReplyId().toStringUtf8(), RpcExtensions.getIncarnation(status));
+      return status;
     }
     if (stateStalled || !voter.testFilter(allowsVote(request))) {
       return createRefusal(request);
@@ -130,9 +133,14 @@ final class RpcFilter {
     instrumentation.interceptRaftRequest();
     LocalVoter voter = getVoter();
     Optional<StatusQuery> query = RpcExtensions.decodeStatus(request, StatusQuery.class);
+    // Any other query changes nothing, and is how a sender is verified.
+    if (query.isEmpty() || query.get().catchingUp()) {
+      verifier.checkSender(voter, request.getServerRequest());
+    }
     if (query.isPresent()) {
       return createRefusal(request).toBuilder()
           .setUnknownFields(RpcExtensions.encodeStatus(answerQuery(voter, query.get())))
+.mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
           .build();
     }
     if (!voter.testFilter(allowsSender(request.getServerRequest()).and(allowsVote(request)))) {
@@ -197,6 +205,7 @@ final class RpcFilter {
   private LocalVoter admitLeader(RaftRpcRequestProto header, long term) throws IOException {
     instrumentation.interceptRaftRequest();
     LocalVoter voter = getVoter();
+    verifier.checkSender(voter, header);
     if (!voter.testFilter(allowsSender(header).and(filter -> filter.allowsAppend(term)))) {
       throw new IOException(
           "the startup filter refuses term=%d from group=%d"

@@ -58,7 +58,7 @@ final class StatusClient implements AutoCloseable {
     return ids.stream()
         .distinct()
         .filter(id -> !id.equals(query.sender().id()))
-        .map(id -> executor.submit(() -> queryPeer(query, RaftPeerId.valueOf(id), id)))
+        .map(id -> executor.submit(() -> queryPeer(server, query, RaftPeerId.valueOf(id), id)))
         .toList();
   }
 
@@ -75,7 +75,7 @@ final class StatusClient implements AutoCloseable {
         () -> {
           while (true) {
             try {
-              return queryPeer(query, channelId, peer.id());
+              return queryPeer(server, query, channelId, peer.id());
             } catch (IOException exception) {
               // Resets the backoff of the channel for the next attempt.
               server.getServerRpc().handleException(channelId, exception, true);
@@ -94,7 +94,7 @@ final class StatusClient implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private PeerStatus queryPeer(StatusQuery query, RaftPeerId channelId, String peerId)
+  static PeerStatus queryPeer(RaftServer server, StatusQuery query, RaftPeerId channelId, String peerId)
       throws IOException {
     var request =
         RequestVoteRequestProto.newBuilder()

@@ -179,7 +179,7 @@ final class TestGroup implements AutoCloseable {
     }
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
+  static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Files.copy(file, target.resolve(source.relativize(file)));

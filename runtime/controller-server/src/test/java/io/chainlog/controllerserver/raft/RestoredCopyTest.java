@@ -1,0 +1,57 @@
+package io.chainlog.controllerserver.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerPeer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A controller of a restored copy, which has the original's ids and a log of a higher term. */
+class RestoredCopyTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCopyWithAddressesOfOriginals(boolean isOriginalRunning, @TempDir Path root)
+      throws IOException {
+    try (var original = new TestGroup(root.resolve("original"), 3)) {
+      original.startAll();
+      original.commitCommands(3);
+      original.assertNothingLost();
+      original.stopAll();
+      TestGroup.copyDirectory(root.resolve("original"), root.resolve("copy"));
+      original.startAll();
+      original.assertNothingLost();
+
+      var copy = new TestGroup(root.resolve("copy"), 3);
+      for (int election = 0; election < 4; election++) {
+        try (copy) {
+          copy.startAll();
+          copy.commitCommands(1);
+        }
+      }
+      var peers = new ArrayList<>(original.peers);
+      ControllerPeer intruder = copy.peers.getFirst();
+      peers.set(0, intruder);
+      if (!isOriginalRunning) {
+        original.stopReplica(intruder.id());
+      }
+      var config =
+          new ControllerConfig(
+              intruder.id(), copy.getDirectory(intruder.id()), peers, "", "", copy.security);
+      try (var replica = new TestReplica(config, TestGroup.SNAPSHOT_INTERVAL_ENTRIES)) {
+        replica.replica.joinGroup();
+        TestGroup.createWait()
+            .during(Duration.ofSeconds(3))
+            .failFast(() -> replica.replica.getStatus().caughtUp())
+            .until(() -> true);
+        original.assertNothingLost();
+        assertThat(replica.replica.getStatus().waitReason()).contains("no reply from");
+      }
+    }
+  }
+}
