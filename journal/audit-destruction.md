@@ -99,9 +99,8 @@ Three losses came from reading. Each was reproduced on real processes, and not a
 
 ### Open
 
-- Empty controllers cannot distinguish a node of a restored copy. From reading, its replicas win an adoption if their epochs are higher.
-  The catalog would need the list of leadership ids.
-- From reading, a rebuilt replica can still displace intact members under its old node id, or if no member has the highest request ids.
+- Empty controllers could not distinguish a node of a restored copy, and a rebuilt replica could still displace intact members. Both are fixed;
+  see [identity](identity.md).
 - A member that regains a range between `accept-data-loss` and its copy of the gap serves the entry, while the others report it lost and status
   is `WHOLE`. This violates P3, and was reproduced in 2 of 2 runs, with a restart and with a pause. It is fixed: see [regained entries](lost-ranges-and-deletion.md#regained-entries).
 

@@ -80,10 +80,10 @@ Restores under load in the simulator found three more defects. A node that had l
 id and blocked the adoption. A head that finished a sync after its recovery report counted as diverged. One copy's node was a
 majority of one while no other node polled.
 
+[Identity](identity.md) has the later rules for copies.
+
 ## Not solved
 
-- A *controller* of a restored copy keeps the group id unless `controller restore` has run on it, so the original's controllers do
-  not refuse it if it is given their addresses.
 - Copying old directories back to all controllers, without `controller restore`, is noticed only through nodes that know more.
 - A node that joined after the backup is unknown if every node that stored it is also lost. The preview says that entries which
   the listed nodes lack are lost.

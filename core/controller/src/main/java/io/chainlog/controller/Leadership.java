@@ -148,8 +148,11 @@ final class Leadership {
       }
       return;
     }
-    clock.recordPoll(poll, nowMs);
-    published.publishClock(clock.getEstimate());
+    // The clock of a node with another history must not move the time by which retention trims.
+    if (refusal == null || guard.isHalted()) {
+      clock.recordPoll(poll, nowMs);
+      published.publishClock(clock.getEstimate());
+    }
     if (refusal == null) {
       getReconciler().getRegistry().handlePoll(connection, poll, nowMs);
     } else {

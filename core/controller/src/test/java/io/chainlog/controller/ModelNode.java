@@ -1,6 +1,6 @@
 package io.chainlog.controller;
 
-import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
@@ -49,6 +49,7 @@ final class ModelNode implements PollConnection {
     boolean complete = true;
     boolean diverged;
     boolean damagedSuffix;
+    boolean rebuilt;
     long commitLag;
     long retentionOffset;
   }
@@ -61,6 +62,7 @@ final class ModelNode implements PollConnection {
   final Set<String> unreachableNodes = new HashSet<>();
 
   NodeIdentity identity;
+  String host;
   String rack = "";
   boolean running;
   boolean paused;
@@ -84,8 +86,7 @@ final class ModelNode implements PollConnection {
   long confirmedSequence;
   String rejection;
   long clockSkewMs;
-  TableStamp stamp = TableStamp.NONE;
-  Catalog catalog;
+  CatalogRecord.Stored catalog;
   ClusterTime clusterTime = ClusterTime.UNKNOWN;
   final Map<String, NodeDescriptor> knownNodes = new TreeMap<>();
 
@@ -99,6 +100,7 @@ final class ModelNode implements PollConnection {
   ModelNode(ModelCluster cluster, String id) {
     this.cluster = cluster;
     this.id = id;
+    host = id;
     identity = new NodeIdentity(id, cluster.generateRandomLong(), 0);
     msSincePoll = Math.floorMod(identity.storageId(), 100);
     cluster.scheduler.scheduleMs(STEP_MS, this::runStep);
@@ -136,7 +138,6 @@ final class ModelNode implements PollConnection {
     identity = new NodeIdentity(id, cluster.generateRandomLong(), 0);
     replicas.clear();
     clusterId = 0;
-    stamp = TableStamp.NONE;
     catalog = null;
   }
 
@@ -160,11 +161,13 @@ final class ModelNode implements PollConnection {
           && update.baseVersion() <= tableVersion
           && tableVersion < update.version()) {
         tableVersion = update.version();
-        stamp = update.getStamp();
+        catalog = CatalogRecord.applyUpdate(identity.storageId(), catalog, update);
         update.nodes().forEach(node -> knownNodes.put(node.identity().nodeId(), node));
         if (update.catalog() != null) {
-          catalog = update.catalog();
-          catalog.deletedTopics().forEach(topic -> topic.logIds().forEach(replicas::remove));
+          update
+              .catalog()
+              .deletedTopics()
+              .forEach(topic -> topic.logIds().forEach(replicas::remove));
         }
         update.chains().forEach(this::applyChain);
       }
@@ -229,6 +232,7 @@ final class ModelNode implements PollConnection {
         replica.status = Status.ACTIVE;
         replica.position = new LogPosition(chain.epoch(), cluster.endOffset);
         replica.damagedSuffix = false;
+        replica.rebuilt = false;
       } else if (replica.status != Status.ACTIVE) {
         replica.status = Status.ACTIVATING;
       }
@@ -354,8 +358,9 @@ final class ModelNode implements PollConnection {
                         copyBlocker,
                         false),
                     busy ? ChainActivity.BUSY : ChainActivity.IDLE,
-                    List.of())));
-    var descriptor = new NodeDescriptor(identity, id + ":1", id + ":2", "", "", rack);
+                    List.of(),
+                    replica.rebuilt)));
+    var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", "", rack);
     return new Poll(
         clusterId,
         descriptor,
@@ -371,7 +376,7 @@ final class ModelNode implements PollConnection {
         suspicions,
         reports,
         cluster.scheduler.getWallClockMillis() + clockSkewMs,
-        stamp,
+        catalog == null ? TableStamp.NONE : catalog.getStamp(),
         catalogRequested ? catalog : null);
   }
 }

@@ -6,8 +6,12 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.StateCodec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
   private static final long LOG_BYTES = 4L << 30;
@@ -22,6 +26,18 @@ class RecoveryTest {
 
   private void killChain() {
     List.of(head, middle, tail).forEach(ModelNode::killProcess);
+  }
+
+  private void startOnRebuiltDirectory(ModelNode node, long endOffset, long commitOffset) {
+    var replica = new ModelNode.Replica();
+    replica.position = new LogPosition(1, endOffset);
+    replica.commitLag = endOffset - commitOffset;
+    replica.storedBytes = LOG_BYTES;
+    replica.damagedSuffix = true;
+    replica.rebuilt = true;
+    node.wipeDisk();
+    node.replicas.put(0, replica);
+    node.startProcess();
   }
 
   private void assertWaiting(String expectedResolution) {
@@ -54,13 +70,7 @@ class RecoveryTest {
   @Test
   void prefersIntactMembersToLongerRebuiltReplica() {
     killChain();
-    var rebuiltReplica = new ModelNode.Replica();
-    rebuiltReplica.position = new LogPosition(1, cluster.endOffset + 10);
-    rebuiltReplica.commitLag = 10;
-    rebuiltReplica.storedBytes = LOG_BYTES;
-    rebuiltReplica.damagedSuffix = true;
-    spare.replicas.put(0, rebuiltReplica);
-    spare.startProcess();
+    startOnRebuiltDirectory(spare, 1010, 1000);
     head.wipeDisk();
     head.startProcess();
     assertWaiting(tail.id);
@@ -70,6 +80,63 @@ class RecoveryTest {
     cluster.waitUntil(5000, () -> cluster.getLog().active());
 
     assertThat(cluster.getMember(0)).isSameAs(middle);
+  }
+
+  @Test
+  void makesIntactMemberReferenceIfOnlyRebuiltReplicaHasRequestIds() {
+    killChain();
+    startOnRebuiltDirectory(head, 1000, 1000);
+    cluster.runFor(2000);
+    for (ModelNode member : List.of(middle, tail)) {
+      member.replicas.get(0).complete = false;
+      member.replicas.get(0).storedBytes = 0;
+      member.startProcess();
+    }
+    cluster.waitUntil(20_000, () -> cluster.getLog().active());
+    assertThat(cluster.getMember(0)).isNotSameAs(head);
+  }
+
+  @Test
+  void waitsForAcceptanceIfRebuiltReplicaProvesLaterCommit() {
+    killChain();
+    startOnRebuiltDirectory(head, 1500, 1500);
+    tail.wipeDisk();
+    tail.startProcess();
+    cluster.runFor(2000);
+    middle.startProcess();
+    assertWaiting("accept-data-loss");
+    cluster.endOffset = 1500;
+    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.waitUntilWhole(20_000);
+    assertThat(cluster.getMember(0)).isSameAs(head);
+  }
+
+  @Test
+  void acceptsLossFromIntactMemberThatReachesCommitOffsetOfRebuiltReplica() {
+    killChain();
+    startOnRebuiltDirectory(head, 1010, 1000);
+    middle.startProcess();
+    assertWaiting(tail.id);
+    cluster.sendAdmin(ACCEPT_LOSS);
+    assertThat(cluster.getMember(0)).isSameAs(middle);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 1010})
+  void neverResumesAdoptedLogFromRebuiltReplica(long rebuiltCommitOffset) {
+    killChain();
+    startOnRebuiltDirectory(head, 1010, rebuiltCommitOffset);
+    cluster.runFor(2000);
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    List.of(middle, tail).forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false));
+    if (rebuiltCommitOffset > cluster.endOffset) {
+      assertWaiting("accept-data-loss");
+    } else {
+      cluster.waitUntil(5000, () -> cluster.getLog().active());
+      assertThat(cluster.getMember(0)).isNotSameAs(head);
+    }
   }
 
   @Test

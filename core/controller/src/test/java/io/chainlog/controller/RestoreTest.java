@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Controllers whose table is, or may be, older than the nodes' state. */
 class RestoreTest {
-  private static final AdminRequest ADOPT = new AdminRequest.AdoptNodeState(false);
+  private static final AdminRequest ADOPT = new AdminRequest.AdoptNodeState(List.of(), false);
 
   private final ModelCluster cluster = ModelCluster.startCluster(4, 1, 0);
   private final ModelNode head = cluster.getMember(0);
@@ -31,6 +32,27 @@ class RestoreTest {
     cluster.restoreId++;
     cluster.replaceLeader(snapshot);
     cluster.runFor(5000);
+  }
+
+  private void loseControllerDisks() {
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+  }
+
+  /** Restarts the node as its copy at another address, which has followed the copy's leader. */
+  private void startRestoredCopy(ModelNode node) {
+    var copyLeadership = new TableStamp(node.catalog.version() + 1, 42);
+    node.killProcess();
+    node.catalog =
+        new CatalogRecord.Stored(
+            node.catalog.storageId(),
+            copyLeadership.version() + 10,
+            node.catalog.lineage().addLeaderships(List.of(copyLeadership)),
+            copyLeadership.leadershipId(),
+            node.catalog.catalog());
+    node.replicas.computeIfAbsent(0, _ -> new ModelNode.Replica()).position =
+        new LogPosition(99, 1000);
+    node.host = "copy-of-" + node.id;
+    node.startProcess();
   }
 
   private void assertRefusal(AdminRequest request, String expectedFragment) {
@@ -70,7 +92,6 @@ class RestoreTest {
     cluster.waitUntilWhole(1000);
     for (ModelNode node : cluster.nodes) {
       node.catalog = null;
-      node.stamp = TableStamp.NONE;
       node.startProcess();
     }
     restoreControllers(oldSnapshot);
@@ -196,7 +217,7 @@ class RestoreTest {
     long clusterId = head.clusterId;
     cluster.nodes.forEach(ModelNode::startProcess);
     tail.killProcess();
-    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    loseControllerDisks();
     cluster.runFor(5000);
 
     assertRefusal(ADOPT, tail.id);
@@ -250,37 +271,147 @@ class RestoreTest {
     tail.killProcess();
     cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
     cluster.runFor(500);
-    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    loseControllerDisks();
     tail.startProcess();
     cluster.runFor(10_000);
 
-    var preview = (AdminResponse.Result) cluster.sendAdmin(new AdminRequest.AdoptNodeState(true));
+    var preview =
+        (AdminResponse.Result) cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), true));
 
     assertThat(preview.effects()).anyMatch(effect -> effect.startsWith("Topic events is deleted"));
   }
 
   @Test
-  void refusesAdoptionOfDeletionThatMostNodesLack() {
+  void refusesAdoptionOfDeletionInRestoredCopy() {
     List<ModelNode> members = List.of(head, middle, tail);
-    members.forEach(ModelNode::killProcess);
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.replaceLeader(oldSnapshot);
+    spare.startProcess();
+    cluster.runFor(2000);
     cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
     cluster.runFor(500);
-    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+
+    loseControllerDisks();
     members.forEach(ModelNode::startProcess);
     cluster.runFor(10_000);
-    assertRefusal(ADOPT, "is deleted only on the nodes [" + spare.id + "]");
+    assertRefusal(ADOPT, "the nodes [" + spare.id + " at ");
     restoreControllers(oldSnapshot);
-    assertRefusal(ADOPT, "is deleted only on the nodes [" + spare.id + "]");
+    assertRefusal(ADOPT, "the nodes [" + spare.id + " at ");
 
-    for (ModelNode node : members) {
-      node.catalog = null;
-      node.stamp = TableStamp.NONE;
-      node.startProcess();
+    assertRefusal(new AdminRequest.AdoptNodeState(List.of("unknown"), false), "unknown");
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(spare.id), false));
+    assertThat(cluster.listTopics()).isEmpty();
+  }
+
+  @Test
+  void neverAdoptsNodeOfRestoredCopyWithHigherEpoch() {
+    startRestoredCopy(tail);
+    loseControllerDisks();
+    cluster.runFor(5000);
+    assertRefusal(ADOPT, "the nodes [%s at %s:1] last started".formatted(tail.id, tail.host));
+
+    tail.killProcess();
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getChanges()).noneMatch(change -> change.reason().contains("epoch 99"));
+
+    tail.startProcess();
+    cluster.runFor(2000);
+    assertThat(tail.rejection).contains(tail.id, "restored copy");
+  }
+
+  @Test
+  void refusesAdoptionOfOriginalAmongMajorityOfCopies() {
+    CatalogRecord.Stored backup = head.catalog;
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 1000, 0, false));
+    cluster.runFor(500);
+    for (ModelNode node : List.of(head, middle, spare)) {
+      node.catalog = backup;
+      startRestoredCopy(node);
     }
+    loseControllerDisks();
+    cluster.runFor(5000);
+    assertRefusal(ADOPT, "[%s at %s:1] have another history".formatted(tail.id, tail.id));
+  }
+
+  @Test
+  void refusesAdoptionWhileTwoProcessesUseOneNodeId() {
+    loseControllerDisks();
+    cluster.runFor(5000);
+    var copy = new ModelNode(cluster, tail.id);
+    copy.clusterId = tail.clusterId;
+    copy.catalog = tail.catalog;
+    startRestoredCopy(copy);
+    cluster.runFor(500);
+    assertRefusal(ADOPT, "[%s at %s:1] use the ids of other".formatted(copy.id, copy.host));
+
+    copy.killProcess();
     cluster.runFor(2000);
     cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+  }
 
-    assertThat(cluster.listTopics()).isEmpty();
+  @Test
+  void adoptsMinorityThatRanThroughTheLastElection() {
+    List<ModelNode> members = List.of(head, middle, tail);
+    members.forEach(ModelNode::killProcess);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(500);
+    loseControllerDisks();
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void adoptsNodeThatHasCatalogButNoClusterId() {
+    spare.clusterId = 0;
+    spare.startProcess();
+    loseControllerDisks();
+    cluster.runFor(5000);
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void adoptsOnlyNodeWithDataAmongEmptyNodes() {
+    for (ModelNode node : List.of(middle, tail, spare)) {
+      node.wipeDisk();
+      node.startProcess();
+    }
+    loseControllerDisks();
+    cluster.runFor(5000);
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getStatus().clusterId()).isEqualTo(head.clusterId);
+    assertThat(cluster.getMember(0)).isSameAs(head);
+  }
+
+  @Test
+  void rejectsCopiesOfMostNodesWithoutHalt() {
+    List<ModelNode> copies = List.of(head, middle, tail);
+    copies.forEach(this::startRestoredCopy);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().halt()).isEmpty();
+    assertThat(copies)
+        .allSatisfy(copy -> assertThat(copy.rejection).contains(copy.host, "restored copy"));
+  }
+
+  @Test
+  void haltsIfMostNodesHaveFollowedLeaderThatRollbackLost() {
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(500);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+    cluster.replaceLeader(oldSnapshot);
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().halt()).contains("have another history than the controllers");
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
   }
 
   private ModelNode createAndDeleteTopicOnNewNode() {
@@ -365,7 +496,7 @@ class RestoreTest {
         .containsExactly(LogStatus.ReplicaState.DIVERGED);
 
     // A later rebuild neither waits for the diverged replica nor forgets that it has diverged.
-    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    loseControllerDisks();
     cluster.runFor(5000);
     List.of(tail, spare)
         .forEach(node -> cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)));
@@ -395,11 +526,7 @@ class RestoreTest {
   void rejectsNodeOfRestoredCopyAndKeepsDeciding() {
     spare.killProcess();
     cluster.runFor(2000);
-    spare.startProcess();
-    spare.stamp = new TableStamp(spare.stamp.version() + 10, 42);
-    spare.replicas.computeIfAbsent(0, _ -> new ModelNode.Replica()).position =
-        new LogPosition(99, 1000);
-
+    startRestoredCopy(spare);
     cluster.runFor(2000);
 
     assertThat(spare.rejection).contains(spare.id, "restored copy");
@@ -426,7 +553,7 @@ class RestoreTest {
   void rebuildsTableWithNodeThatHasJoinedTheEmptyControllers() {
     tail.wipeDisk();
     tail.startProcess();
-    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    loseControllerDisks();
     cluster.runFor(5000);
     assertThat(tail.clusterId).isNotIn(0L, head.clusterId);
 
@@ -440,8 +567,8 @@ class RestoreTest {
   void keepsDecidingWhileOnlyNodeOfRestoredCopyPolls() {
     cluster.nodes.forEach(ModelNode::killProcess);
     cluster.replaceLeader(cluster.core.createSnapshot());
-    spare.startProcess();
-    spare.stamp = new TableStamp(spare.stamp.version() + 10, 42);
+    startRestoredCopy(spare);
+    spare.host = spare.id;
 
     cluster.runFor(5000);
 

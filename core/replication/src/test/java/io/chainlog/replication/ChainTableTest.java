@@ -30,7 +30,7 @@ class ChainTableTest {
             List.of(),
             0,
             0,
-            0,
+            List.of(),
             null));
   }
 
@@ -92,7 +92,7 @@ class ChainTableTest {
             List.of(),
             0,
             0,
-            0,
+            List.of(),
             null));
   }
 }

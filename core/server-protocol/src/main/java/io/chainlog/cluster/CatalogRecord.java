@@ -16,9 +16,39 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogRecord {
   MessageCodec<CatalogRecord> CODEC = new MessageCodec<>(CatalogRecord.class);
 
-  /** The catalog of the data directory {@code storageId}, as of {@code stamp}. */
+  /**
+   * The catalog of the data directory {@code storageId}, as of table {@code version}.
+   *
+   * @param registrationLeadershipId the first leader that the directory's last process followed. In
+   *     a restored copy of a cluster, this is always a leader that the original does not know.
+   */
   @Tag(1)
-  record Stored(long storageId, TableStamp stamp, Catalog catalog) implements CatalogRecord {}
+  record Stored(
+      long storageId, long version, Lineage lineage, long registrationLeadershipId, Catalog catalog)
+      implements CatalogRecord {
+
+    public TableStamp getStamp() {
+      return new TableStamp(version, lineage.getLeadershipId());
+    }
+  }
+
+  /** Returns the record after the table has applied {@code update}, or null without a catalog. */
+  static @Nullable Stored applyUpdate(
+      long storageId, @Nullable Stored previous, TableUpdate update) {
+    Catalog catalog = update.catalog();
+    if (previous != null && update.baseVersion() > 0) {
+      return new Stored(
+          storageId,
+          update.version(),
+          previous.lineage().addLeaderships(update.leaderships()),
+          previous.registrationLeadershipId(),
+          catalog != null ? catalog : previous.catalog());
+    }
+    var lineage = new Lineage(update.leaderships());
+    return catalog == null
+        ? null
+        : new Stored(storageId, update.version(), lineage, lineage.getLeadershipId(), catalog);
+  }
 
   static byte[] encodeRecord(Stored stored) {
     ByteBuf output = Unpooled.buffer().writeInt(0);

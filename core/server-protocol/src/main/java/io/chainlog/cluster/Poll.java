@@ -36,7 +36,7 @@ public record Poll(
     List<ReplicaReport> replicas,
     long wallClockMs,
     TableStamp stamp,
-    @Nullable Catalog catalog) {
+    CatalogRecord.@Nullable Stored catalog) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 

@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ import java.util.List;
  * @param tornSuffix whether recovery discarded a partial write, which was probably never synced
  * @param retentionOffset from a head: the offset to which the topic's retention would trim
  * @param gapRanges the offsets for which it stores gaps
+ * @param rebuilt whether its epoch history is from {@code node rebuild}, and may be inexact
  */
 public record ReplicaReport(
     int logId,
@@ -36,10 +38,23 @@ public record ReplicaReport(
     long appendsPerSecond,
     CopyProgress copy,
     ChainActivity activity,
-    List<OffsetRange> gapRanges) {
+    List<OffsetRange> gapRanges,
+    boolean rebuilt) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;
+
+  /**
+   * Orders replicas by how much of the log they have. A rebuilt one counts only up to its commit
+   * offset, and is below an intact one at that position.
+   */
+  public static final Comparator<ReplicaReport> LENGTH_ORDER =
+      Comparator.comparing(ReplicaReport::getProvenPosition)
+          .thenComparing(report -> !report.rebuilt);
+
+  private LogPosition getProvenPosition() {
+    return rebuilt ? new LogPosition(durablePosition.epoch(), commitOffset) : durablePosition;
+  }
 
   /** Returns the committed offsets that the report proves to be held. */
   public List<OffsetRange> listCommittedRanges() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param controllerAddresses the addresses at which the current controllers take polls
  * @param copyLimitBytesPerSecond the cap on each replica's copy rate, or 0 for none
  * @param topicGeneration a topic name denotes the same logs for as long as this value is unchanged
- * @param leadershipId see {@link TableStamp}
+ * @param leaderships the part of the {@link Lineage} that began after {@code baseVersion}
  * @param catalog null if it has not changed
  */
 @Broadcast
@@ -25,9 +25,5 @@ public record TableUpdate(
     List<String> controllerAddresses,
     long copyLimitBytesPerSecond,
     long topicGeneration,
-    long leadershipId,
-    @Nullable Catalog catalog) {
-  public TableStamp getStamp() {
-    return new TableStamp(version, leadershipId);
-  }
-}
+    List<TableStamp> leaderships,
+    @Nullable Catalog catalog) {}

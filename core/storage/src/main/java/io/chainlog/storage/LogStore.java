@@ -146,6 +146,12 @@ public interface LogStore extends RequestIndex {
    */
   boolean hasTornSuffix();
 
+  /**
+   * Returns whether {@code node rebuild} has derived the epoch history, which may be inexact, and
+   * {@link #clearDamagedSuffix} has not been called since.
+   */
+  boolean isRebuilt();
+
   /** Records that the log again holds all committed entries that a damaged or torn suffix held. */
   void clearDamagedSuffix();
 

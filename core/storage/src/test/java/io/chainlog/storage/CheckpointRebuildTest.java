@@ -94,6 +94,22 @@ final class CheckpointRebuildTest {
   }
 
   @Test
+  void keepsNewStorageIdAndRebuiltFlagAcrossRestarts() throws IOException {
+    fixture.appendUpTo(getLog(), 5);
+    long sourceStorageId = fixture.store.getStorageId();
+    rebuildAndRestart(/* assumesComplete= */ false);
+    long storageId = fixture.store.getStorageId();
+    endStreamFile();
+    assertThat(fixture.store.getStorageId()).isEqualTo(storageId).isNotEqualTo(sourceStorageId);
+    assertThat(getLog().isRebuilt()).isTrue();
+
+    getLog().clearDamagedSuffix();
+    fixture.runFor(5000);
+    endStreamFile();
+    assertThat(getLog().isRebuilt()).isFalse();
+  }
+
+  @Test
   void losesOnlyTheDamagedBatch() throws IOException {
     fixture.appendUpTo(getLog(), 60);
     getLog().commitTo(60);

@@ -60,7 +60,7 @@ final class TestController extends ScriptedController {
               table.controllerAddresses(),
               table.copyLimitBytesPerSecond(),
               topicGeneration,
-              0,
+              List.of(),
               null);
       message =
           new ControlMessage.PollResponse(

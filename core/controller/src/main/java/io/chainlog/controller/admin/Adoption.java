@@ -1,10 +1,13 @@
 package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
@@ -27,6 +30,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Rebuilds a stale or empty table from the nodes' catalogs and replicas. One instance plans one
@@ -95,7 +99,8 @@ public final class Adoption {
    */
   AdminOutcome planAdoption(long clusterTimeMs, long leadershipId, boolean preview) {
     var merge = new TopicMerge(state, catalog, reports.keySet());
-    changes.add(new Change.SkipTableVersions(knownVersion + SKIPPED_NUMBER_COUNT));
+    changes.add(
+        new Change.SkipTableVersions(knownVersion + SKIPPED_NUMBER_COUNT, listLeadershipIds()));
     changes.add(new Change.StartLeadership(leadershipId));
     updateSettings(clusterTimeMs, Math.max(merge.getNextLogId(), catalog.nextLogId()));
     registerNodes();
@@ -113,6 +118,21 @@ public final class Adoption {
       }
     }
     return AdminOutcome.createResult(preview, changes, effects);
+  }
+
+  /** A node that returns from any other leader may be one of a restored copy, and is rejected. */
+  private List<Long> listLeadershipIds() {
+    Stream<Lineage> nodeLineages =
+        guard.listObservations().stream()
+            .map(StaleStateGuard.Observation::catalog)
+            .filter(Objects::nonNull)
+            .map(CatalogRecord.Stored::lineage);
+    return Stream.concat(nodeLineages, Stream.of(state.getLineage()))
+        .distinct()
+        .flatMap(lineage -> lineage.leaderships().stream())
+        .map(TableStamp::leadershipId)
+        .distinct()
+        .toList();
   }
 
   private void updateSettings(long clusterTimeMs, int nextLogId) {
@@ -194,6 +214,13 @@ public final class Adoption {
                 witness.getValue().status() == ReplicaReport.Status.DIVERGED
                     || losses.stream()
                         .anyMatch(loss -> loss.hasDiscarded(witness.getKey(), witness.getValue())));
+    // Only an accepted loss resumes a log from a rebuilt replica.
+    boolean isLongestRebuilt =
+        witnesses.values().stream()
+            .max(ReplicaReport.LENGTH_ORDER)
+            .filter(ReplicaReport::rebuilt)
+            .isPresent();
+    witnesses.values().removeIf(report -> isLongestRebuilt || report.rebuilt());
     long lastEpoch =
         Math.max(
             knownEpoch + SKIPPED_NUMBER_COUNT,
@@ -215,7 +242,7 @@ public final class Adoption {
     LogRecord log = editor.setDataLosses(losses).buildLog();
     if (witnesses.isEmpty()) {
       effects.add(
-          "Log %s has no replica on these nodes. It waits until its loss is accepted."
+          "Log %s has no replica on these nodes, or its longest one is rebuilt. It waits until its loss is accepted."
               .formatted(log.formatName()));
     }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));

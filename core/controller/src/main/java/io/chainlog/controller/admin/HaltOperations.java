@@ -3,7 +3,6 @@ package io.chainlog.controller.admin;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.planning.NodeView;
-import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.ClusterState;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -23,10 +22,7 @@ public final class HaltOperations {
   public AdminOutcome planRequest(AdminRequest request, long clusterTimeMs, LongSupplier random) {
     boolean isCatalogMissing =
         guard.listObservations().stream()
-            .anyMatch(
-                observation ->
-                    observation.needsCatalog()
-                        && nowMs - observation.timeMs() < Timeouts.UNREACHABLE_MS);
+            .anyMatch(observation -> observation.needsCatalog() && observation.isRecent(nowMs));
     if (!guard.hasObservedNodes(nowMs) || isCatalogMissing) {
       return AdminOutcome.createAnswer(
           new AdminResponse.Failure(
@@ -36,6 +32,7 @@ public final class HaltOperations {
       return switch (request) {
         case AdminRequest.AdoptNodeState adopt -> {
           checkNoNodeMissing();
+          new ForkDetector(state, guard, nowMs).checkSingleHistory(adopt.trustedNodes());
           TombstoneConflicts.checkTombstones(state, guard);
           yield new Adoption(state, guard, nowMs)
               .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());

@@ -19,6 +19,13 @@ record HistoryConflict(Kind kind, String description) {
     OTHER_CLUSTER
   }
 
+  String formatRejection() {
+    return kind == Kind.FORKED
+        ? description
+            + "; if instead the controllers are from a backup, stop them and run: chainlog controller restore"
+        : description;
+  }
+
   static @Nullable HistoryConflict findConflict(ClusterState state, Poll poll) {
     String nodeId = poll.node().identity().nodeId();
     long clusterId = state.getSettings().clusterId();
@@ -33,9 +40,8 @@ record HistoryConflict(Kind kind, String description) {
     }
     TableStamp stamp = poll.stamp();
     long version = Math.max(stamp.version(), poll.tableVersion());
-    var issuer = state.getLeaderships().floorEntry(stamp.version());
-    boolean isStampForeign = issuer != null && issuer.getValue() != stamp.leadershipId();
-    if (isStampForeign && !state.getLeaderships().containsValue(stamp.leadershipId())) {
+    boolean isStampForeign = !state.getLineage().containsStamp(stamp);
+    if (isStampForeign && !state.getLineage().containsLeadership(stamp.leadershipId())) {
       return new HistoryConflict(
           Kind.FORKED,
           "node %s at %s has table version %d from a leader that these controllers do not know, as in a restored copy of the cluster"

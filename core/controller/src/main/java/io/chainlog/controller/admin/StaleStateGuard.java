@@ -1,6 +1,8 @@
 package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -15,6 +17,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,10 +37,11 @@ import org.slf4j.LoggerFactory;
  *       more than the table.
  *   <li>If a node proves that decisions were lost. That halt is part of the replicated state, so it
  *       outlasts both the leader and that node.
- *   <li>While most nodes have another history, as when every controller has lost its disk.
+ *   <li>While most nodes have another history, as when every controller has lost its disk. A table
+ *       with logs counts only the nodes at its own addresses, because a copy runs elsewhere.
  * </ul>
  *
- * An {@link Adoption} ends every halt. A minority of nodes with another history is rejected.
+ * An {@link Adoption} ends every halt. Without a halt, a node with another history is rejected.
  */
 public final class StaleStateGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(StaleStateGuard.class);
@@ -44,7 +49,23 @@ public final class StaleStateGuard {
 
   /** The latest poll of a node, and the catalog that its process has sent. */
   record Observation(
-      Poll poll, long timeMs, @Nullable HistoryConflict conflict, @Nullable Catalog catalog) {
+      Poll poll,
+      long timeMs,
+      @Nullable HistoryConflict conflict,
+      CatalogRecord.@Nullable Stored catalog) {
+    String getNodeId() {
+      return poll.node().identity().nodeId();
+    }
+
+    /** A directory that has lost its stream file has no cluster id, but still has a catalog. */
+    boolean mayBelongTo(long clusterId) {
+      return poll.clusterId() == clusterId || poll.clusterId() == 0;
+    }
+
+    boolean isRecent(long nowMs) {
+      return nowMs - timeMs < Timeouts.UNREACHABLE_MS;
+    }
+
     boolean needsCatalog() {
       return conflict != null && catalog == null && poll.stamp().version() > 0;
     }
@@ -55,10 +76,13 @@ public final class StaleStateGuard {
   /** By node id, since the start of the halt. */
   private final SortedMap<String, Observation> observations = new TreeMap<>();
 
+  /** The processes that poll under the node id of an observed one, by that id. */
+  private final SortedMap<String, Observation> duplicates = new TreeMap<>();
+
   private final Set<String> consistentNodeIds = new HashSet<>();
 
-  /** The conflicts of the nodes with another history, by node id. */
-  private final SortedMap<String, HistoryConflict> foreignNodes = new TreeMap<>();
+  /** The nodes that count against the table, by node id. */
+  private final SortedMap<String, Observation> foreignNodes = new TreeMap<>();
 
   private RestoreRecord restore = RestoreRecord.NONE;
   private long restoreId;
@@ -99,13 +123,23 @@ public final class StaleStateGuard {
       restore = committed;
       newerState = restore.newerState();
     }
+    // The catalog of a lost node no longer counts: it may be that of a restored copy.
+    observations.values().removeIf(observation -> isLost(observation, nowMs));
     followTransition(wasHalted, nowMs);
+  }
+
+  private boolean isLost(Observation observation, long nowMs) {
+    NodeRecord node = state.findNode(observation.getNodeId());
+    return node != null
+        && node.presence() == NodeRecord.Presence.LOST
+        && !observation.isRecent(nowMs);
   }
 
   private void followTransition(boolean wasHalted, long nowMs) {
     if (wasHalted != isHalted()) {
       observationStartMs = nowMs;
       observations.clear();
+      duplicates.clear();
       if (isHalted()) {
         LOGGER.error("This leader stops deciding: {}; see chainlog cluster status", getReason());
       }
@@ -123,18 +157,20 @@ public final class StaleStateGuard {
     boolean wasHalted = isHalted();
     if (conflict == null) {
       consistentNodeIds.add(identity.nodeId());
+      foreignNodes.remove(identity.nodeId());
     } else if (hasOtherLiveOwner && !wasHalted) {
       return new PollReply.Rejected(identity.incarnation(), conflict.description());
-    } else if (conflict.kind() != HistoryConflict.Kind.NEWER) {
-      foreignNodes.put(identity.nodeId(), conflict);
-    } else if (newerState.isEmpty()) {
-      newerState = conflict.description();
+    } else if (conflict.kind() == HistoryConflict.Kind.NEWER) {
+      newerState = newerState.isEmpty() ? conflict.description() : newerState;
+    } else if (mayBeOriginal(poll.node())) {
+      foreignNodes.put(identity.nodeId(), new Observation(poll, nowMs, conflict, null));
     }
     boolean areMostPollersForeign = foreignNodes.size() > consistentNodeIds.size();
     isOutnumbered =
-        areMostPollersForeign
-            && (isOutnumbered
-                || (hasObservedNodes(nowMs) && 2L * foreignNodes.size() > countExpectedNodes()));
+        (isOutnumbered || hasObservedNodes(nowMs))
+            && (hasOnlyForeignData(nowMs)
+                || (areMostPollersForeign
+                    && (isOutnumbered || 2L * foreignNodes.size() > countExpectedNodes())));
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
       return new PollReply.Halted(recordObservation(poll, conflict, nowMs));
@@ -143,9 +179,28 @@ public final class StaleStateGuard {
       return null;
     }
     // Controllers without a topic may have lost their disks, and then need this node's data.
-    return hasObservedNodes(nowMs) && !areMostPollersForeign && !state.getLogIds().isEmpty()
-        ? new PollReply.Rejected(identity.incarnation(), conflict.description())
+    boolean mayBeNeeded =
+        state.getLogIds().isEmpty() || (areMostPollersForeign && mayBeOriginal(poll.node()));
+    return hasObservedNodes(nowMs) && !mayBeNeeded
+        ? new PollReply.Rejected(identity.incarnation(), conflict.formatRejection())
         : new PollReply.Halted(false);
+  }
+
+  /** No number of empty nodes confirms a table without logs against a node with replicas. */
+  private boolean hasOnlyForeignData(long nowMs) {
+    return state.getLogIds().isEmpty()
+        && foreignNodes.values().stream()
+            .anyMatch(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty());
+  }
+
+  /** Returns whether the process may be the node that the table means, and not a copy of it. */
+  private boolean mayBeOriginal(NodeDescriptor process) {
+    NodeRecord node = state.findNode(process.identity().nodeId());
+    return state.getLogIds().isEmpty()
+        || (node != null
+            && !consistentNodeIds.contains(process.identity().nodeId())
+            && (node.descriptor().peerAddress().equals(process.peerAddress())
+                || node.descriptor().clientAddress().equals(process.clientAddress())));
   }
 
   private long countExpectedNodes() {
@@ -158,15 +213,17 @@ public final class StaleStateGuard {
   private boolean recordObservation(Poll poll, @Nullable HistoryConflict conflict, long nowMs) {
     NodeIdentity identity = poll.node().identity();
     Observation previous = observations.get(identity.nodeId());
-    Catalog catalog = poll.catalog();
+    CatalogRecord.Stored catalog = poll.catalog();
     if (previous != null && previous.poll().node().identity().equals(identity)) {
       catalog = catalog != null ? catalog : previous.catalog();
     } else if (previous != null && nowMs - previous.timeMs() < Timeouts.LIVE_MS) {
       // Of two processes with one node id, the first counts for as long as it polls.
+      duplicates.put(identity.nodeId(), new Observation(poll, nowMs, conflict, null));
       return false;
     }
     var observation = new Observation(poll, nowMs, conflict, catalog);
     observations.put(identity.nodeId(), observation);
+    duplicates.values().removeIf(duplicate -> duplicate.poll().node().identity().equals(identity));
     return observation.needsCatalog();
   }
 
@@ -205,8 +262,8 @@ public final class StaleStateGuard {
       return newerState;
     }
     return isOutnumbered
-        ? "most nodes have another history than the controllers: "
-            + foreignNodes.firstEntry().getValue().description()
+        ? "most nodes with data have another history than the controllers: "
+            + Objects.requireNonNull(foreignNodes.firstEntry().getValue().conflict()).description()
         : "the controllers were restored, and their table may be older than the nodes' state";
   }
 
@@ -221,13 +278,17 @@ public final class StaleStateGuard {
         + ADOPT_COMMAND;
   }
 
-  /** Returns the cluster to adopt: that of most nodes if the table is empty, else the table's. */
+  /**
+   * Returns the cluster to adopt: that of most foreign nodes if the table is empty, else the
+   * table's.
+   */
   long selectClusterId() {
     long ownId = state.getSettings().clusterId();
     if (!state.getLogIds().isEmpty()) {
       return ownId;
     }
     return observations.values().stream()
+        .filter(observation -> observation.conflict() != null)
         .map(observation -> observation.poll().clusterId())
         .filter(clusterId -> clusterId != 0)
         .collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()))
@@ -242,18 +303,25 @@ public final class StaleStateGuard {
   List<Observation> listObservations() {
     long clusterId = selectClusterId();
     return observations.values().stream()
-        .filter(
-            observation ->
-                observation.conflict() == null || observation.poll().clusterId() == clusterId)
+        .filter(observation -> observation.conflict() == null || observation.mayBelongTo(clusterId))
         .toList();
   }
 
-  /** Returns the newest catalog that is not older than the table. */
-  Catalog selectCatalog() {
+  List<Observation> listDuplicates(long nowMs) {
+    return duplicates.values().stream().filter(duplicate -> duplicate.isRecent(nowMs)).toList();
+  }
+
+  /** Returns the node with the newest catalog that is not older than the table. */
+  Optional<Observation> selectNewestNode() {
     return listObservations().stream()
         .filter(observation -> observation.conflict() != null && observation.catalog() != null)
-        .max(Comparator.comparingLong(observation -> observation.poll().stamp().version()))
+        .max(Comparator.comparingLong(observation -> observation.poll().stamp().version()));
+  }
+
+  Catalog selectCatalog() {
+    return selectNewestNode()
         .map(Observation::catalog)
+        .map(CatalogRecord.Stored::catalog)
         .orElseGet(state::createCatalog);
   }
 

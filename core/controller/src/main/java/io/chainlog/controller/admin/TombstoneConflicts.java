@@ -1,14 +1,11 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.cluster.Catalog;
-import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.ClusterState;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -34,44 +31,11 @@ final class TombstoneConflicts {
         .forEach(topic -> topic.logIds().forEach(logId -> tombstonesByLogId.put(logId, topic)));
     checkTopics(state.getTopics(), tombstonesByLogId);
     for (StaleStateGuard.Observation observation : guard.listObservations()) {
-      Catalog catalog = observation.catalog();
-      if (catalog != null) {
-        checkTopics(catalog.topics(), tombstonesByLogId);
+      CatalogRecord.Stored stored = observation.catalog();
+      if (stored != null) {
+        checkTopics(stored.catalog().topics(), tombstonesByLogId);
       }
     }
-    guard.selectCatalog().deletedTopics().forEach(topic -> checkMajority(state, guard, topic));
-  }
-
-  /** The newest catalog may be that of a node of a restored copy, in which the topic is deleted. */
-  private static void checkMajority(
-      ClusterState state, StaleStateGuard guard, TopicDescriptor tombstone) {
-    var nodeIdsWithTombstone = new ArrayList<String>();
-    var nodeIdsWithTopic = new ArrayList<String>();
-    Set<Integer> logIds = Set.copyOf(tombstone.logIds());
-    boolean hasReplica = false;
-    for (StaleStateGuard.Observation observation : guard.listObservations()) {
-      Poll poll = observation.poll();
-      Catalog catalog = observation.catalog();
-      hasReplica |= poll.replicas().stream().anyMatch(report -> logIds.contains(report.logId()));
-      if (catalog != null && containsTopic(catalog.deletedTopics(), tombstone)) {
-        nodeIdsWithTombstone.add(poll.node().identity().nodeId());
-      } else if (poll.stamp().version() > 0
-          && containsTopic(catalog != null ? catalog.topics() : state.getTopics(), tombstone)) {
-        // A node that agrees with the table sends no catalog.
-        nodeIdsWithTopic.add(poll.node().identity().nodeId());
-      }
-    }
-    if (hasReplica && nodeIdsWithTopic.size() > nodeIdsWithTombstone.size()) {
-      throw AdminException.rejectState(
-          ("topic %s is deleted only on the nodes %s; if they belong to a restored copy, stop them"
-                  + " and restart the controllers; to confirm the deletion, restart the nodes %s"
-                  + " without their file 'catalog'")
-              .formatted(tombstone.name(), nodeIdsWithTombstone, nodeIdsWithTopic));
-    }
-  }
-
-  private static boolean containsTopic(List<TopicDescriptor> topics, TopicDescriptor topic) {
-    return topics.stream().anyMatch(other -> other.topicId() == topic.topicId());
   }
 
   private static void checkTopics(

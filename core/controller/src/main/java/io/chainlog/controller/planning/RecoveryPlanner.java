@@ -54,10 +54,7 @@ public final class RecoveryPlanner {
     CoverageRule.Result result = evaluateReports(replica -> rankAvoidance(replica) == 0);
     if (!(result instanceof CoverageRule.Covered)) {
       // After repeated fences, every holder may be avoided.
-      result = evaluateReports(replica -> !isFailedHead(replica) && !mayBeRebuilt(replica));
-    }
-    if (!(result instanceof CoverageRule.Covered)) {
-      result = evaluateReports(replica -> !mayBeRebuilt(replica));
+      result = evaluateReports(replica -> !isFailedHead(replica));
     }
     if (!(result instanceof CoverageRule.Covered)) {
       result = evaluateAllReports();
@@ -71,7 +68,7 @@ public final class RecoveryPlanner {
     }
     ReplicaView reference =
         reporters.stream()
-            .filter(replica -> getPosition(replica).equals(position))
+            .filter(replica -> !isUnproven(replica) && getPosition(replica).equals(position))
             .min(
                 Comparator.comparingInt(this::rankAvoidance)
                     .thenComparingInt(this::rankCompleteness))
@@ -81,16 +78,17 @@ public final class RecoveryPlanner {
   }
 
   private int rankAvoidance(ReplicaView replica) {
-    if (mayBeRebuilt(replica)) {
-      return 3;
-    }
     return isFailedHead(replica) ? 2 : replica.avoided() ? 1 : 0;
   }
 
-  /** A rebuilt replica has an inexact epoch history. As head, it makes intact members diverge. */
-  private boolean mayBeRebuilt(ReplicaView replica) {
+  /**
+   * A rebuilt replica has an inexact epoch history, so as head or reference it makes intact members
+   * diverge. Its storage id is new, and enters an epoch only after it has aligned with a head or an
+   * operator has accepted a loss.
+   */
+  private boolean isUnproven(ReplicaView replica) {
     return replica.report() != null
-        && replica.report().damagedSuffix()
+        && replica.report().rebuilt()
         && !view.log().dependsOnStorage(replica.getIdentity());
   }
 
@@ -107,7 +105,8 @@ public final class RecoveryPlanner {
   public @Nullable ReplicaView findLongestReplica() {
     return reporters.stream()
         .min(
-            Comparator.comparing(this::getPosition)
+            Comparator.comparing(
+                    ReplicaView::report, Comparator.nullsFirst(ReplicaReport.LENGTH_ORDER))
                 .reversed()
                 .thenComparingInt(this::rankCompleteness))
         .orElse(null);
@@ -120,7 +119,8 @@ public final class RecoveryPlanner {
   /** Returns the preferred head at or past {@code position}. */
   public @Nullable ReplicaView findHead(LogPosition position) {
     return reporters.stream()
-        .filter(replica -> canBeHead(replica) && !getPosition(replica).isBefore(position))
+        .filter(replica -> canBeHead(replica) && !isUnproven(replica))
+        .filter(replica -> !getPosition(replica).isBefore(position))
         .min(
             Comparator.comparingInt(this::rankAvoidance)
                 .thenComparing(replica -> replica.node().isStopping())
@@ -129,11 +129,21 @@ public final class RecoveryPlanner {
   }
 
   private CoverageRule.Result evaluateReports(Predicate<ReplicaView> isIncluded) {
+    // A rebuilt replica cannot lead, but it still proves that its entries have committed.
+    long commitOffset =
+        reporters.stream()
+            .filter(this::isUnproven)
+            .mapToLong(replica -> createReport(replica).commitOffset())
+            .reduce(view.recordedCommitOffset(), Math::max);
     return CoverageRule.evaluateReports(
         view.log().epochs(),
-        reporters.stream().filter(isIncluded).map(this::createReport).toList(),
+        reporters.stream()
+            .filter(isIncluded)
+            .filter(replica -> !isUnproven(replica))
+            .map(this::createReport)
+            .toList(),
         this::isDiskLost,
-        view.recordedCommitOffset());
+        commitOffset);
   }
 
   private Change.@Nullable PutLog planEpoch(LogPosition position) {

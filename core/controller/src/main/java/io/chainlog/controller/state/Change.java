@@ -1,5 +1,6 @@
 package io.chainlog.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
@@ -34,10 +35,12 @@ public sealed interface Change {
   record ResetCommitOffset(int logId, long commitOffset) implements Change {}
 
   /**
-   * Skips the table versions up to {@code version}, which a lost history may have used. A stamp
-   * from before the skip conflicts with nothing.
+   * Skips the table versions up to {@code version}, which a lost history may have used. From then
+   * on, no earlier stamp of {@code inheritedLeadershipIds} conflicts with the table.
    */
-  record SkipTableVersions(long version) implements Change {}
+  record SkipTableVersions(
+      long version, @JsonProperty(defaultValue = "[]") List<Long> inheritedLeadershipIds)
+      implements Change {}
 
   /**
    * Why a log gets a new epoch.

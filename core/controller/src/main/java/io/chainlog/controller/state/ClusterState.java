@@ -1,6 +1,7 @@
 package io.chainlog.controller.state;
 
 import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
 
   private static final int MAX_ADMIN_CHANGES = 1000;
-  private static final int MAX_LEADERSHIPS = 4096;
 
   private final NavigableMap<String, Versioned<NodeRecord>> nodes = new TreeMap<>();
   private final NavigableMap<String, Versioned<TopicDescriptor>> topics = new TreeMap<>();
@@ -30,9 +30,6 @@ public final class ClusterState {
 
   /** Tombstones, by first log id. The log ids of a topic are consecutive. */
   private final NavigableMap<Integer, TopicDescriptor> deletedTopics = new TreeMap<>();
-
-  /** The most recent leadership ids, by the first table version of each. */
-  private final NavigableMap<Long, Long> leaderships = new TreeMap<>();
 
   private final Revisions revisions = new Revisions();
   private final Deque<AdminChange> adminChanges = new ArrayDeque<>();
@@ -51,6 +48,7 @@ public final class ClusterState {
   /** The table version at which the {@link Catalog} last changed. */
   private long catalogVersion;
 
+  private Lineage lineage = Lineage.EMPTY;
   private long recordedTimeMs;
 
   /** Increases with each command that changed what nodes see. */
@@ -63,7 +61,7 @@ public final class ClusterState {
     state.revisions.restoreSnapshot(snapshot);
     state.catalogVersion = snapshot.catalogVersion();
     state.recordedTimeMs = snapshot.recordedTimeMs();
-    state.leaderships.putAll(snapshot.leaderships());
+    state.lineage = new Lineage(snapshot.leaderships());
     state.adminChanges.addAll(snapshot.adminChanges());
     snapshot.deletedTopics().forEach(state::deleteTopic);
     state.tableVersion = snapshot.tableVersion();
@@ -96,7 +94,7 @@ public final class ClusterState {
         revisions.copyStagedChanges(),
         List.copyOf(deletedTopics.values()),
         catalogVersion,
-        new TreeMap<>(leaderships),
+        lineage.leaderships(),
         recordedTimeMs,
         getAdminChanges());
   }
@@ -160,14 +158,14 @@ public final class ClusterState {
       case Change.PutSettings put -> settings = put.settings();
       case Change.SkipTableVersions skip -> {
         tableVersion = Math.max(tableVersion, skip.version());
-        leaderships.clear();
+        lineage =
+            new Lineage(
+                skip.inheritedLeadershipIds().stream()
+                    .map(leadershipId -> new TableStamp(tableVersion, leadershipId))
+                    .toList());
       }
-      case Change.StartLeadership(long leadershipId) -> {
-        leaderships.put(version, leadershipId);
-        if (leaderships.size() > MAX_LEADERSHIPS) {
-          leaderships.pollFirstEntry();
-        }
-      }
+      case Change.StartLeadership(long leadershipId) ->
+          lineage = lineage.addLeaderships(List.of(new TableStamp(version, leadershipId)));
       case Change.RecordAdminChange(AdminChange adminChange) -> {
         adminChanges.add(adminChange);
         if (adminChanges.size() > MAX_ADMIN_CHANGES) {
@@ -232,12 +230,15 @@ public final class ClusterState {
       if (catalog == null || catalog.version() != catalogVersion) {
         catalog = new Versioned<>(createCatalog(), catalogVersion);
       }
-      var stamp =
-          new TableStamp(
-              tableVersion, leaderships.isEmpty() ? 0 : leaderships.lastEntry().getValue());
       table =
           new TableSnapshot(
-              stamp, settings, nodes.values(), topics.values(), logs.values(), catalog);
+              tableVersion,
+              lineage,
+              settings,
+              nodes.values(),
+              topics.values(),
+              logs.values(),
+              catalog);
     }
     return table;
   }
@@ -262,9 +263,8 @@ public final class ClusterState {
         losses);
   }
 
-  /** Returns the retained leadership ids, by the first table version of each. */
-  public NavigableMap<Long, Long> getLeaderships() {
-    return Collections.unmodifiableNavigableMap(leaderships);
+  public Lineage getLineage() {
+    return lineage;
   }
 
   /** Returns the last cluster time at which the cluster is known to have run, or 0. */

@@ -1,6 +1,7 @@
 package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -25,6 +26,6 @@ public record Snapshot(
     @JsonProperty(defaultValue = "[]") List<Change> stagedChanges,
     @JsonProperty(defaultValue = "[]") List<TopicDescriptor> deletedTopics,
     @JsonProperty(defaultValue = "0") long catalogVersion,
-    @JsonProperty(defaultValue = "{}") Map<Long, Long> leaderships,
+    @JsonProperty(defaultValue = "[]") List<TableStamp> leaderships,
     @JsonProperty(defaultValue = "0") long recordedTimeMs,
     @JsonProperty(defaultValue = "[]") List<AdminChange> adminChanges) {}

@@ -1,7 +1,7 @@
 package io.chainlog.controller.state;
 
 import io.chainlog.cluster.Catalog;
-import io.chainlog.cluster.TableStamp;
+import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import java.util.Collection;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One version of the chain table, from which any thread can make updates for nodes. */
 public final class TableSnapshot {
   private final long version;
-  private final long leadershipId;
+  private final Lineage lineage;
   private final Versioned<Catalog> catalog;
   private final ClusterSettings settings;
   private final List<Versioned<NodeRecord>> nodes;
@@ -24,14 +24,15 @@ public final class TableSnapshot {
   private final Map<Long, TableUpdate> cachedUpdates = new ConcurrentHashMap<>();
 
   TableSnapshot(
-      TableStamp stamp,
+      long version,
+      Lineage lineage,
       ClusterSettings settings,
       Collection<Versioned<NodeRecord>> nodes,
       Collection<Versioned<TopicDescriptor>> topics,
       Collection<Versioned<LogRecord>> logs,
       Versioned<Catalog> catalog) {
-    version = stamp.version();
-    leadershipId = stamp.leadershipId();
+    this.version = version;
+    this.lineage = lineage;
     this.catalog = catalog;
     this.settings = settings;
     this.nodes = List.copyOf(nodes);
@@ -67,7 +68,7 @@ public final class TableSnapshot {
         settings.controllerAddresses(),
         settings.copyLimitBytesPerSecond(),
         settings.restore().topicGeneration(),
-        leadershipId,
+        lineage.listLeadershipsAfter(baseVersion),
         baseVersion == 0 || catalog.version() > baseVersion ? catalog.value() : null);
   }
 }

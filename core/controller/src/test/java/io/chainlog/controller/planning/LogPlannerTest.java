@@ -334,7 +334,8 @@ class LogPlannerTest {
             0,
             CopyProgress.NONE,
             ChainActivity.BUSY,
-            List.of());
+            List.of(),
+            false);
     var poll =
         new Poll(
             1,

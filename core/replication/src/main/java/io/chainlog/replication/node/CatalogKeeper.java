@@ -14,38 +14,35 @@ import org.jspecify.annotations.Nullable;
 final class CatalogKeeper {
   private final CatalogFile file;
   private final long storageId;
-  private @Nullable Catalog catalog;
-  private TableStamp stamp = TableStamp.NONE;
+  private CatalogRecord.@Nullable Stored stored;
 
   CatalogKeeper(CatalogFile file, long storageId) {
     this.file = file;
     this.storageId = storageId;
-    CatalogRecord.Stored stored = CatalogRecord.decodeRecord(file.getInitialContent());
-    if (stored != null && stored.storageId() == storageId) {
-      catalog = stored.catalog();
-      stamp = stored.stamp();
-    }
+    CatalogRecord.Stored content = CatalogRecord.decodeRecord(file.getInitialContent());
+    stored = content != null && content.storageId() == storageId ? content : null;
   }
 
-  /** Follows an update that the table has applied. Only a new catalog or leader causes a write. */
+  /** Follows an update that the table has applied. A new version alone causes no write. */
   void recordUpdate(TableUpdate update) {
-    Catalog next = update.catalog() != null ? update.catalog() : catalog;
+    CatalogRecord.Stored next = CatalogRecord.applyUpdate(storageId, stored, update);
     if (next == null) {
       return;
     }
-    if (!next.equals(catalog) || update.leadershipId() != stamp.leadershipId()) {
-      file.replaceContent(
-          CatalogRecord.encodeRecord(new CatalogRecord.Stored(storageId, update.getStamp(), next)));
+    if (stored == null
+        || !next.catalog().equals(stored.catalog())
+        || !next.lineage().equals(stored.lineage())
+        || next.registrationLeadershipId() != stored.registrationLeadershipId()) {
+      file.replaceContent(CatalogRecord.encodeRecord(next));
     }
-    catalog = next;
-    stamp = update.getStamp();
+    stored = next;
   }
 
   TableStamp getStamp() {
-    return stamp;
+    return stored == null ? TableStamp.NONE : stored.getStamp();
   }
 
-  @Nullable Catalog findCatalog() {
-    return catalog;
+  CatalogRecord.@Nullable Stored findCatalog() {
+    return stored;
   }
 }

@@ -323,7 +323,8 @@ final class Replica {
         parts.getAppender().computeAppendsPerSecond(),
         copier.createProgress(),
         createActivity(),
-        log.getGapRanges());
+        log.getGapRanges(),
+        log.isRebuilt());
   }
 
   private ChainActivity createActivity() {

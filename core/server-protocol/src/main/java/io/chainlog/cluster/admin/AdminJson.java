@@ -31,9 +31,12 @@ public final class AdminJson {
   /** Decodes a request, or throws {@link MalformedDataException}. */
   public static AdminRequest decodeRequest(String json) {
     ObjectNode request = decodeJson(json, ObjectNode.class);
-    // Release 1.0.0 did not have this key.
+    // Release 1.0.0 did not have these keys.
     if (request.has("min_resume_offset")) {
       request.putIfAbsent("max_lost_entries", request.numberNode(0));
+    }
+    if (request.path("type").asString("").equals("AdoptNodeState")) {
+      request.putIfAbsent("trusted_nodes", request.arrayNode());
     }
     return decodeJson(request.toString(), AdminRequest.class);
   }

@@ -3,6 +3,7 @@ package io.chainlog.cluster.admin;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.chainlog.protocol.KeyHashType;
+import java.util.List;
 
 /**
  * An operator's request to the controller leader. Any request may be answered by {@link
@@ -118,8 +119,10 @@ public sealed interface AdminRequest {
   /**
    * Ends the halt of controllers that were restored from a log older than the nodes' state. Every
    * log is fenced above the epochs that nodes know. Each node must poll or have been declared lost.
+   *
+   * @param trustedNodes the ids of nodes that look like those of a restored copy, but are not
    */
-  record AdoptNodeState(boolean preview) implements AdminRequest {}
+  record AdoptNodeState(List<String> trustedNodes, boolean preview) implements AdminRequest {}
 
   /**
    * Replaces one member of the Raft group. The controller server executes it.

@@ -35,6 +35,7 @@ record Checkpoint(
     int nextIndexId,
     List<LogSnapshot> logs,
     String nodeId,
+    long registeredStorageId,
     List<Long> abandonedStorageIds,
     List<StoreFile> obsoleteDataFiles) {
   /**
@@ -49,6 +50,7 @@ record Checkpoint(
   private static final int MAX_ITEM_BYTES = 64;
   private static final int DAMAGED_SUFFIX_FLAG = 1;
   private static final int TORN_SUFFIX_FLAG = 2;
+  private static final int REBUILT_FLAG = 4;
 
   record LogSnapshot(
       int logId,
@@ -59,6 +61,7 @@ record Checkpoint(
       long trimmedTimestampMs,
       boolean damagedSuffix,
       boolean tornSuffix,
+      boolean rebuilt,
       LogClients.Snapshot clients,
       EpochHistory history,
       List<OffsetRange> uncoveredRanges,
@@ -76,6 +79,7 @@ record Checkpoint(
           log.trimmedTimestampMs,
           log.damagedSuffix,
           log.tornSuffix,
+          log.rebuilt,
           log.clients.takeSnapshot(),
           log.history,
           log.uncoveredOffsets.listRanges(),
@@ -119,9 +123,10 @@ record Checkpoint(
     writeList(writer, logs, (log, buffer) -> writeLog(writer, log, buffer, fileIndexes));
     byte[] nodeIdBytes = nodeId.getBytes(UTF_8);
     writer
-        .beginItem(Integer.BYTES + nodeIdBytes.length)
+        .beginItem(Integer.BYTES + nodeIdBytes.length + Long.BYTES)
         .putInt(nodeIdBytes.length)
-        .put(nodeIdBytes);
+        .put(nodeIdBytes)
+        .putLong(registeredStorageId);
     writeList(writer, abandonedStorageIds, (storageId, buffer) -> buffer.putLong(storageId));
     writeList(writer, obsoleteDataFiles, Checkpoint::encodeDataFileName);
     writer.finishFile();
@@ -172,7 +177,8 @@ record Checkpoint(
     header.put(
         (byte)
             ((log.damagedSuffix ? DAMAGED_SUFFIX_FLAG : 0)
-                | (log.tornSuffix ? TORN_SUFFIX_FLAG : 0)));
+                | (log.tornSuffix ? TORN_SUFFIX_FLAG : 0)
+                | (log.rebuilt ? REBUILT_FLAG : 0)));
     writeList(writer, log.history.listMarkersAfter(0), Checkpoint::encodeMarker);
     writeRanges(writer, log.uncoveredRanges);
     writer
@@ -213,6 +219,7 @@ record Checkpoint(
     var nodeId = new byte[item.getInt()];
     item.get(nodeId);
     state.nodeId = new String(nodeId, UTF_8);
+    state.registeredStorageId = item.getLong();
     state.abandonedStorageIds.addAll(readList(reader, ByteBuffer::getLong));
     state.obsoleteDataFiles.addAll(readList(reader, buffer -> decodeDataFileName(state, buffer)));
   }
@@ -253,6 +260,7 @@ record Checkpoint(
     log.lastTimestampMs = lastTimestampMs;
     log.damagedSuffix = (suffixFlags & DAMAGED_SUFFIX_FLAG) != 0;
     log.tornSuffix = (suffixFlags & TORN_SUFFIX_FLAG) != 0;
+    log.rebuilt = (suffixFlags & REBUILT_FLAG) != 0;
     log.history = EpochHistory.EMPTY.addMarkers(markers);
     uncoveredRanges.forEach(
         range -> log.uncoveredOffsets.addRange(range.fromOffset(), range.toOffset()));

@@ -67,6 +67,7 @@ final class CheckpointJob {
             state.nextIndexId,
             logs,
             state.nodeId,
+            state.registeredStorageId,
             List.copyOf(state.abandonedStorageIds),
             List.copyOf(state.obsoleteDataFiles));
     this.obsoleteFiles = List.copyOf(state.retiredFiles);

@@ -51,6 +51,8 @@ public final class CheckpointRebuilder {
       RandomGenerator random)
       throws IOException {
     var rebuilder = new CheckpointRebuilder(directory, dataFiles.getFirst().storageId());
+    // Under the former id, it would count as the member's disk, also for the logs that it lacks.
+    rebuilder.state.registeredStorageId = random.nextLong(1, Long.MAX_VALUE);
     for (StoreFile file : dataFiles) {
       rebuilder.collectEvidence(file);
     }
@@ -112,6 +114,7 @@ public final class CheckpointRebuilder {
     log.commitTo(result.commitOffset());
     log.endOffset = result.endOffset();
     log.damagedSuffix = true;
+    log.rebuilt = true;
   }
 
   /** Writes the index at once, so that only one file's rows are in memory. */

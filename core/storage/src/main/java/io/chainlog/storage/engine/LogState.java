@@ -46,6 +46,10 @@ final class LogState {
   long uncommittedBytes;
   boolean damagedSuffix;
   boolean tornSuffix;
+
+  /** Implies {@code damagedSuffix}, and is cleared with it. */
+  boolean rebuilt;
+
   private final HintIndex hints;
   private final ClientIndex clientIndex;
 
@@ -71,6 +75,7 @@ final class LogState {
 
   void clearSuffixFlags() {
     damagedSuffix = false;
+    rebuilt = false;
     tornSuffix = false;
   }
 

@@ -258,6 +258,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public boolean isRebuilt() {
+    return state.rebuilt;
+  }
+
+  @Override
   public void clearDamagedSuffix() {
     if (state.damagedSuffix || state.tornSuffix) {
       queueRecord(RecordType.REPAIRED, 0, 0);

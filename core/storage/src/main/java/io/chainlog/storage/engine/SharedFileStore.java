@@ -142,7 +142,7 @@ public final class SharedFileStore implements NodeStore {
 
   @Override
   public long getStorageId() {
-    return state.storageId;
+    return state.registeredStorageId;
   }
 
   @Override

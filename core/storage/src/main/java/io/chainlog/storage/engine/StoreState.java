@@ -52,6 +52,9 @@ final class StoreState {
   /** The node that the directory belongs to. Format version 1 stores none. */
   String nodeId = "";
 
+  /** The id by which the controllers know the directory. Only a rebuild makes it differ. */
+  long registeredStorageId;
+
   long clusterId;
 
   /** The stream file to which records are appended. */
@@ -68,6 +71,7 @@ final class StoreState {
 
   StoreState(long storageId) {
     this.storageId = storageId;
+    this.registeredStorageId = storageId;
     this.clients = new ClientIndex(storageId);
   }
 

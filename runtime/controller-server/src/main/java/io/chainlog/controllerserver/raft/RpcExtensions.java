@@ -11,8 +11,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Protobuf fields that controllers add to the messages of Ratis, which ignores them. Every request
- * carries the sender's group id and incarnation. A status query and its reply are JSON on a vote request and its
- * reply, so they use the connections, and the TLS, that an election will need.
+ * carries the sender's group id and incarnation. A status query and its reply are JSON on a vote
+ * request and its reply, so they use the connections, and the TLS, that an election will need.
  */
 final class RpcExtensions {
   private static final int GROUP_ID_FIELD = 1000;

@@ -98,7 +98,9 @@ final class RpcFilter {
   RaftRpcRequestProto prepareHeader(RaftRpcRequestProto header) {
     try {
       instrumentation.interceptRaftRequest();
-      return RpcExtensions.addGroupId(header, getVoter().getGroupId()).toBuilder().mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation())).build();
+      return RpcExtensions.addGroupId(header, getVoter().getGroupId()).toBuilder()
+          .mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
+          .build();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -111,7 +113,9 @@ final class RpcFilter {
     LocalVoter voter = getVoter();
     if (RpcExtensions.decodeStatus(request, StatusQuery.class).isPresent()) {
       RequestVoteReplyProto status = callPeer(rpc, request);
-      verifier.recordReply(request.getServerRequest().getReplyId().toStringUtf8(), RpcExtensions.getIncarnation(status));
+      verifier.recordReply(
+          request.getServerRequest().getReplyId().toStringUtf8(),
+          RpcExtensions.getIncarnation(status));
       return status;
     }
     if (stateStalled || !voter.testFilter(allowsVote(request))) {
@@ -140,7 +144,7 @@ final class RpcFilter {
     if (query.isPresent()) {
       return createRefusal(request).toBuilder()
           .setUnknownFields(RpcExtensions.encodeStatus(answerQuery(voter, query.get())))
-.mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
+          .mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
           .build();
     }
     if (!voter.testFilter(allowsSender(request.getServerRequest()).and(allowsVote(request)))) {

@@ -94,7 +94,8 @@ final class StatusClient implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  static PeerStatus queryPeer(RaftServer server, StatusQuery query, RaftPeerId channelId, String peerId)
+  static PeerStatus queryPeer(
+      RaftServer server, StatusQuery query, RaftPeerId channelId, String peerId)
       throws IOException {
     var request =
         RequestVoteRequestProto.newBuilder()

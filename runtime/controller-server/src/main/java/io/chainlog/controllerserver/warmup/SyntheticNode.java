@@ -114,7 +114,8 @@ public final class SyntheticNode {
         1000,
         CopyProgress.NONE,
         ChainActivity.BUSY,
-        List.of());
+        List.of(),
+        false);
   }
 
   private List<Suspicion> listSuspicions() {

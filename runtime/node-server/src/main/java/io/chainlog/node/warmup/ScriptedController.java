@@ -99,7 +99,8 @@ public class ScriptedController implements AutoCloseable {
             .toList();
     List<NodeDescriptor> nodes = polls.values().stream().map(Poll::node).toList();
     table =
-        new TableUpdate(0, version, nodes, topics, chains, List.of(getAddress()), 0, 0, 0, null);
+        new TableUpdate(
+            0, version, nodes, topics, chains, List.of(getAddress()), 0, 0, List.of(), null);
     pushReplies();
   }
 

@@ -129,7 +129,7 @@ public final class Operator {
               node ->
                   node.state() == NodeStatus.State.DOWN && cluster.getNode(node.id()).isDestroyed())
           .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
-      sendRequest(new AdminRequest.AdoptNodeState(false));
+      sendRequest(new AdminRequest.AdoptNodeState(List.of(), false));
       return;
     }
     if (!received.halt().isEmpty()) {

@@ -18,7 +18,6 @@ import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.SimulatedProcess;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +35,6 @@ final class ControlPlaneFaults {
 
   /** Only one machine of a run has a wrong clock. */
   private @Nullable LongConsumer clockStepper;
-
-  /**
-   * Only one node of a run has a copy: copies of most nodes halt a leader that no original polls.
-   */
-  private @Nullable SimulatedNode copiedNode;
 
   ControlPlaneFaults(SimulatedCluster cluster, Operator operator, FaultTimeline timeline) {
     this.cluster = cluster;
@@ -89,9 +83,7 @@ final class ControlPlaneFaults {
   /**
    * Polls as a copy of the node's directory does: under another name, or from a restored cluster.
    */
-  void pollAsCopy(SimulatedNode candidate) {
-    SimulatedNode node = Objects.requireNonNullElse(copiedNode, candidate);
-    copiedNode = node;
+  void pollAsCopy(SimulatedNode node) {
     NodeProcess process = node.findProcess();
     if (process == null || process.getCore().getTable().getVersion() == 0) {
       return;

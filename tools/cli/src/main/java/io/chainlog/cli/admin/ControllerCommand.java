@@ -14,6 +14,8 @@ import io.chainlog.server.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,11 +57,21 @@ public final class ControllerCommand {
       name = "adopt-node-state",
       description = "Rebuild a stale or empty chain table from the nodes.")
   void adoptNodeState(
+      @Option(
+              names = "--trust-nodes",
+              paramLabel = "ID",
+              split = ",",
+              description =
+                  "Nodes that the command takes for those of a restored copy, but that are not.")
+          @Nullable List<String> trustedNodes,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
     SilentNodeProbe.checkNodesStopped(connection, _ -> true);
-    connection.sendChange(new AdminRequest.AdoptNodeState(change.isPreview()), output);
+    connection.sendChange(
+        new AdminRequest.AdoptNodeState(
+            Objects.requireNonNullElse(trustedNodes, List.of()), change.isPreview()),
+        output);
   }
 
   @Command(

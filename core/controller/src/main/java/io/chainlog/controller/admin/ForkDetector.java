@@ -1,0 +1,108 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.Lineage;
+import io.chainlog.controller.admin.StaleStateGuard.Observation;
+import io.chainlog.controller.state.ClusterState;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Refuses an adoption of nodes that may not share one history. A cluster and its restored copy
+ * issue the same epochs and log ids for different entries, so the higher epoch proves nothing.
+ */
+final class ForkDetector {
+  private final ClusterState state;
+  private final StaleStateGuard guard;
+  private final long nowMs;
+
+  /** The nodes that have state of the cluster to adopt. */
+  private final List<Observation> voters;
+
+  ForkDetector(ClusterState state, StaleStateGuard guard, long nowMs) {
+    this.state = state;
+    this.guard = guard;
+    this.nowMs = nowMs;
+    long clusterId = guard.selectClusterId();
+    voters =
+        guard.listObservations().stream()
+            .filter(node -> node.mayBelongTo(clusterId))
+            .filter(node -> node.poll().stamp().version() > 0 || !node.poll().replicas().isEmpty())
+            .toList();
+  }
+
+  /** {@code trustedNodeIds} are the nodes that an operator has declared to be no copies. */
+  void checkSingleHistory(List<String> trustedNodeIds) {
+    List<Observation> duplicates = guard.listDuplicates(nowMs);
+    if (!duplicates.isEmpty()) {
+      throw AdminException.rejectState(
+          "the nodes %s use the ids of other running nodes; stop those of a restored copy"
+              .formatted(formatNodes(duplicates)));
+    }
+    for (String nodeId : trustedNodeIds) {
+      if (guard.viewNodes(nowMs).stream().noneMatch(node -> node.getId().equals(nodeId))) {
+        throw AdminException.rejectNode(nodeId);
+      }
+    }
+    // A node that agrees with the table sends no catalog.
+    List<Observation> suspects =
+        voters.stream()
+            .filter(node -> node.conflict() != null && node.catalog() != null)
+            .filter(node -> !trustedNodeIds.contains(node.getNodeId()))
+            .toList();
+    rejectNodes(
+        suspects.stream().filter(node -> !hasKnownRegistration(node)).toList(),
+        "last started under a controller leader that most nodes do not know");
+    guard
+        .selectNewestNode()
+        .ifPresent(
+            newest ->
+                rejectNodes(
+                    suspects.stream()
+                        .filter(
+                            node ->
+                                !getCatalog(newest).lineage().containsStamp(node.poll().stamp()))
+                        .toList(),
+                    "have another history than " + formatNodes(List.of(newest))));
+  }
+
+  /**
+   * If the original has elected no leader since the backup, its nodes merely seem to have missed
+   * the copy's election. Only their number distinguishes the two cases.
+   */
+  private boolean hasKnownRegistration(Observation node) {
+    long leadershipId = getCatalog(node).registrationLeadershipId();
+    return state.getLineage().containsLeadership(leadershipId)
+        || 2
+                * voters.stream()
+                    .filter(voter -> getLineage(voter).containsLeadership(leadershipId))
+                    .count()
+            > voters.size();
+  }
+
+  private static Lineage getLineage(Observation node) {
+    return node.catalog() == null ? Lineage.EMPTY : getCatalog(node).lineage();
+  }
+
+  private static CatalogRecord.Stored getCatalog(Observation node) {
+    return Objects.requireNonNull(node.catalog());
+  }
+
+  private static void rejectNodes(List<Observation> nodes, String reason) {
+    if (!nodes.isEmpty()) {
+      throw AdminException.rejectState(
+          ("the nodes %s %s; replace the nodes of a restored copy by the originals, or stop them and"
+                  + " declare them lost; if no copy exists, add --trust-nodes %s")
+              .formatted(
+                  formatNodes(nodes),
+                  reason,
+                  String.join(",", nodes.stream().map(Observation::getNodeId).toList())));
+    }
+  }
+
+  private static List<String> formatNodes(List<Observation> nodes) {
+    return nodes.stream()
+        .map(node -> node.getNodeId() + " at " + node.poll().node().clientAddress())
+        .toList();
+  }
+}
