@@ -165,6 +165,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot compact a checkpoint log, which therefore grows. Its log names the cause."
+      - alert: ChainlogKafkaProducerRefused
+        expr: increase(chainlog_kafka_errors_total{code="policy_violation"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a Kafka producer's records. Its log names the setting to change."
       - alert: ChainlogProcessNotReady
         expr: up{job="chainlog"} == 0 or chainlog_node_ready == 0 or chainlog_controller_ready == 0
         for: 2m

@@ -129,6 +129,8 @@ tests:
       - {series: 'chainlog_node_refusals_total{job="chainlog", instance="n2", code="not_head"}', values: 0+10x60}
       - {series: 'chainlog_reader_lag_entries{job="chainlog", reader="stopped"}', values: 2e5+1e3x60}
       - {series: 'chainlog_reader_lag_entries{job="chainlog", reader="replaying"}', values: 9e5-1e3x60}
+      - {series: 'chainlog_kafka_errors_total{job="chainlog", code="policy_violation"}', values: 0+1x60}
+      - {series: 'chainlog_kafka_errors_total{job="chainlog", code="not_coordinator"}', values: 0+1x60}
       - {series: 'chainlog_checkpoint_uncompacted_logs{job="chainlog", instance="n1"}', values: 1+0x60}
       - {series: 'chainlog_checkpoint_uncompacted_logs{job="chainlog", instance="n2"}', values: 1+0x5 0+0x55}
     promql_expr_test:
@@ -142,4 +144,5 @@ tests:
           - {labels: '{alertname="ChainlogSlowAppends"}', value: 1}
           - {labels: '{alertname="ChainlogOverloaded"}', value: 1}
           - {labels: '{alertname="ChainlogReaderFallsBehind"}', value: 1}
+          - {labels: '{alertname="ChainlogKafkaProducerRefused"}', value: 1}
           - {labels: '{alertname="ChainlogCheckpointsNotCompacted"}', value: 1}

@@ -16,6 +16,7 @@ import io.chainlog.kafka.group.MembershipApis;
 import io.chainlog.kafka.group.OffsetApis;
 import io.chainlog.kafka.server.ApiTable;
 import io.chainlog.kafka.server.KafkaListener;
+import io.chainlog.kafka.server.KafkaMetrics;
 import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.security.SecurityContext;
@@ -46,6 +47,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /** A node's port for Kafka clients. It serves them through the native client. */
 public final class KafkaGateway implements AutoCloseable {
   private final EventLoopGroup group = EventLoops.createGroup("kafka", 1);
+  private final KafkaMetrics metrics = new KafkaMetrics();
   private final KafkaConfig config;
   private final ClusterAccess cluster;
   private final MemoryGate produceMemory;
@@ -67,9 +69,13 @@ public final class KafkaGateway implements AutoCloseable {
     var topicAdmin = new TopicAdmin(cluster);
     addDataApis(apis);
     addTopicApis(apis, new TopicApis(topicAdmin));
-    addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin));
-    new KafkaListener(apis, cluster, security, produceMemory, maxConnectionCount)
+    addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin, metrics));
+    new KafkaListener(apis, cluster, security, produceMemory, metrics, maxConnectionCount)
         .startListening(config.address());
+  }
+
+  public KafkaMetrics getMetrics() {
+    return metrics;
   }
 
   @Override

@@ -198,6 +198,11 @@ public final class NodeServer implements AutoCloseable {
           new KafkaGateway(
               kafka, clients::getClient, new KafkaViewCache(runtime, driver.getCore())::getView);
       resources.push(gateway);
+      metricSources.add(
+          metrics -> {
+            gateway.getMetrics().visitGauges(metrics::addGauge);
+            gateway.getMetrics().visitCounters(metrics::addCounter);
+          });
       gateway.startListening(security, config.computeConnectionLimits().kafkaLimit());
     }
     ListenAddress httpAddress = config.httpAddress();

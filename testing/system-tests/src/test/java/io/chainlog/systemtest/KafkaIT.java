@@ -17,9 +17,13 @@ import io.chainlog.systemtest.support.KafkaLoad;
 import io.chainlog.transport.HostPort;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,14 +32,21 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka's Java client and kcat against a running cluster. */
 final class KafkaIT {
@@ -111,6 +122,9 @@ final class KafkaIT {
             "ffffffff0003",
             "0000000e00030001000000010000" + "7fffffff",
             "0000000803e7000000000001",
+            // A Produce of 9 MB with 1.5 million topics, which would exhaust the heap.
+            "%08x00000003000000010000ffffffff00000000%08x".formatted(22 + 9_000_000, 1_500_000)
+                + "000000000000".repeat(1_500_000),
             // A Fetch that names one partition twice.
             "00000046000100040000000100"
                 + "00ffffffff000000000000000100100000"
@@ -176,6 +190,67 @@ final class KafkaIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(classes = {RangeAssignor.class, CooperativeStickyAssignor.class})
+  void startsAGroupAtTheBeginningOfARecreatedTopic(Class<?> assignor) throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    var consumerSettings = new HashMap<>(settings);
+    consumerSettings.putAll(
+        Map.of(
+            "group.id",
+            "billing",
+            "auto.offset.reset",
+            "earliest",
+            "enable.auto.commit",
+            false,
+            "partition.assignment.strategy",
+            assignor.getName()));
+    try (Admin admin = Admin.create(settings);
+        var consumer =
+            new KafkaConsumer<>(
+                consumerSettings, new StringDeserializer(), new StringDeserializer())) {
+      produceRecord(Map.of(), "old");
+      consumer.subscribe(List.of(PARTITION.topic()));
+      waitForKey(consumer, "old");
+      consumer.commitSync();
+
+      admin.deleteTopics(List.of(PARTITION.topic())).all().get();
+      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      produceRecord(Map.of(), "first");
+      produceRecord(Map.of(), "second");
+
+      assertThatThrownBy(() -> consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1))))
+          .isInstanceOf(CommitFailedException.class);
+      assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
+          .isEmpty();
+      waitForKey(consumer, "first");
+      // The offset equals the last one in the deleted topic, and must be stored nevertheless.
+      consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1)));
+      assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
+          .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1)));
+    }
+  }
+
+  @Test
+  void refusesProducersAsNotLeaderWithoutTheControllers() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    try (var producer = createProducer(Map.of())) {
+      var record = new ProducerRecord<>(PARTITION.topic(), "parcel-1", "scan");
+      producer.send(record).get();
+      LocalProcess controller = cluster.getControllers().getFirst();
+      controller.pauseProcess();
+      Clusters.createWait("the loss of contact")
+          .until(() -> readMetrics().contains("chainlog_node_ready 0"));
+
+      var result = producer.send(record);
+
+      Clusters.createWait("the refusal")
+          .until(() -> readMetrics().contains("api=\"produce\",code=\"not_leader_or_follower\""));
+      controller.resumeProcess();
+      assertThat(result.get().offset()).isEqualTo(1);
+    }
+  }
+
   @Test
   void enforcesCredentialsOverSasl() throws Exception {
     startCluster(createOptions(directory, 1, 1).setSecure(true));
@@ -215,6 +290,22 @@ final class KafkaIT {
   private void startCluster(LocalClusterOptions.Builder options) {
     cluster = LocalCluster.startCluster(options.setControllerCount(1).setServesKafka(true).build());
     settings.put("bootstrap.servers", cluster.getKafkaBootstrap());
+  }
+
+  private static void waitForKey(KafkaConsumer<String, String> consumer, String key) {
+    Clusters.createWait("the record with key=" + key)
+        .pollInSameThread()
+        .until(
+            () ->
+                consumer.poll(Duration.ofMillis(100)).records(PARTITION).stream()
+                    .anyMatch(record -> record.key().equals(key)));
+  }
+
+  private String readMetrics() throws IOException {
+    URI uri = URI.create("http://" + cluster.getNodes().getFirst().getHttpAddress() + "/metrics");
+    try (InputStream input = uri.toURL().openStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   private LocalProcess findHead(String topic) {

@@ -2,11 +2,8 @@ package io.chainlog.client.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainlog.client.ChainlogClient;
-import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
-import io.chainlog.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,12 +27,10 @@ final class CheckpointLister {
 
   private record LogPosition(LogName log, ReadPosition position) {}
 
-  private final ChainlogClient client;
   private final CheckpointTopic topic;
   private final CheckpointedLogs logs;
 
-  CheckpointLister(ChainlogClient client, CheckpointTopic topic, CheckpointedLogs logs) {
-    this.client = client;
+  CheckpointLister(CheckpointTopic topic, CheckpointedLogs logs) {
     this.topic = topic;
     this.logs = logs;
   }
@@ -103,30 +98,20 @@ final class CheckpointLister {
           .filter(filter)
           .ifPresent(id -> parsedIds.put(clientId, id));
     }
-    return queryDistinct(parsedIds.values().stream().map(CheckpointId::log), this::findLogId)
+    return queryDistinct(
+            parsedIds.values().stream().map(id -> id.log().topic()), logs::findCurrentLogIds)
         .thenApply(
-            logIds -> {
+            logIdsByTopic -> {
               Map<CheckpointId, String> currentIds = new TreeMap<>(ORDER);
               parsedIds.forEach(
                   (clientId, id) -> {
-                    if (id.formatClientId(requireNonNull(logIds.get(id.log()))).equals(clientId)) {
+                    List<Integer> logIds = requireNonNull(logIdsByTopic.get(id.log().topic()));
+                    if (id.log().index() < logIds.size()
+                        && id.formatClientId(logIds.get(id.log().index())).equals(clientId)) {
                       currentIds.put(id, clientId);
                     }
                   });
               return currentIds;
-            });
-  }
-
-  /** Returns -1 if the log does not exist. */
-  private CompletableFuture<Integer> findLogId(LogName log) {
-    return client
-        .getLogId(log)
-        .exceptionallyCompose(
-            failure -> {
-              ErrorCode code = ChainlogException.findErrorCode(failure);
-              return code == ErrorCode.UNKNOWN_TOPIC || code == ErrorCode.UNKNOWN_LOG
-                  ? CompletableFuture.completedFuture(-1)
-                  : CompletableFuture.failedFuture(failure);
             });
   }
 

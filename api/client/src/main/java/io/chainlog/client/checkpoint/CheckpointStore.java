@@ -44,7 +44,15 @@ public final class CheckpointStore {
     this.client = client;
     this.topic = new CheckpointTopic(client, checkpointTopic);
     this.logs = new CheckpointedLogs(client);
-    this.lister = new CheckpointLister(client, topic, logs);
+    this.lister = new CheckpointLister(topic, logs);
+  }
+
+  /**
+   * Makes loads and saves for {@code log} fail with {@code UNKNOWN_TOPIC} unless it has {@code
+   * logId}. Otherwise the first of them determines the id.
+   */
+  public void pinLogId(LogName log, int logId) {
+    logs.pinLogId(log, logId);
   }
 
   /** Returns the offset of {@link #loadPosition}. */

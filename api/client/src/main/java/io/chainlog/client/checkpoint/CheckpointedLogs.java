@@ -6,6 +6,8 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +46,17 @@ final class CheckpointedLogs {
   CompletableFuture<String> findCurrentClientId(CheckpointId id) {
     return queryLog(reader -> reader.getRoutes(id.log().topic()))
         .thenCompose(routes -> findClientId(id));
+  }
+
+  /** Asks a node for the ids of a topic's logs. Returns none if the topic does not exist. */
+  CompletableFuture<List<Integer>> findCurrentLogIds(String topic) {
+    return queryLog(reader -> reader.getRoutes(topic))
+        .thenApply(routes -> routes.stream().map(LogRoute::logId).toList())
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.UNKNOWN_TOPIC
+                    ? CompletableFuture.completedFuture(List.of())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Adds the fingerprint to a plain offset, and fails if that is past the end of the log. */
@@ -110,7 +123,7 @@ final class CheckpointedLogs {
     return ChainlogException.findErrorCode(failure) == ErrorCode.PERMISSION_DENIED;
   }
 
-  private int pinLogId(LogName log, int logId) {
+  int pinLogId(LogName log, int logId) {
     int pinnedLogId = pinnedLogIds.computeIfAbsent(log, unused -> logId);
     if (pinnedLogId != logId) {
       throw new ChainlogException(

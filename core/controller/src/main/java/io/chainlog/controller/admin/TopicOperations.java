@@ -14,12 +14,10 @@ import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Admin requests about a topic. */
 final class TopicOperations {
-  private static final Pattern TOPIC_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,127}");
   private static final int MAX_LOGS_PER_TOPIC = 4096;
   private static final int MAX_LOGS = 16_384;
   private static final int MAX_CHAIN_LENGTH = 7;
@@ -143,9 +141,9 @@ final class TopicOperations {
   }
 
   private static void validateRequest(AdminRequest.CreateTopic request) {
-    if (!TOPIC_NAME.matcher(request.topic()).matches()) {
+    if (!TopicNames.PATTERN.matcher(request.topic()).matches()) {
       throw AdminException.rejectArgument(
-          "topic name '%.140s' does not match %s".formatted(request.topic(), TOPIC_NAME));
+          "topic name '%.140s' does not match %s".formatted(request.topic(), TopicNames.PATTERN));
     }
     AdminException.checkRange("log_count", request.logCount(), 1, MAX_LOGS_PER_TOPIC);
     AdminException.checkRange("chain_length", request.chainLength(), 1, MAX_CHAIN_LENGTH);

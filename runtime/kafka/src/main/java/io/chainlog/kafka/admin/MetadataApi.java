@@ -66,7 +66,12 @@ public final class MetadataApi {
       return description.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }
     if (topic == null) {
-      return description.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+      // Clients wait for an unknown topic, which is futile if its name is invalid.
+      return description.setErrorCode(
+          (TopicNames.PATTERN.matcher(name).matches()
+                  ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                  : Errors.INVALID_TOPIC_EXCEPTION)
+              .code());
     }
     for (int partition = 0; partition < topic.logIds().size(); partition++) {
       List<Integer> replicaIds =

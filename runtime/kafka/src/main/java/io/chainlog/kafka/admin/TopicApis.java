@@ -4,6 +4,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,10 @@ public final class TopicApis {
     exchange.getPrincipal().checkAction(Permissions.Action.ADMIN, topic.name());
     if (exchange.getView().findTopic(topic.name()) != null) {
       throw Errors.TOPIC_ALREADY_EXISTS.exception();
+    }
+    if (!TopicNames.PATTERN.matcher(topic.name()).matches()) {
+      throw Errors.INVALID_TOPIC_EXCEPTION.exception(
+          "a topic name must match " + TopicNames.PATTERN);
     }
     if (!topic.assignments().isEmpty()) {
       throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(

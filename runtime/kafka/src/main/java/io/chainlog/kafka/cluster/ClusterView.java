@@ -120,6 +120,19 @@ public final class ClusterView {
     return !replicas.isEmpty() && replicas.getFirst().nodeId().equals(localNodeId);
   }
 
+  public boolean isLocalLeader(LogName log) {
+    TopicDescriptor topic = topics.get(log.topic());
+    return topic != null
+        && log.index() < topic.logIds().size()
+        && isLocalLeader(topic, log.index());
+  }
+
+  /** Returns the id of a topic, which changes when it is created again, or -1 if there is none. */
+  public long findTopicId(String name) {
+    TopicDescriptor topic = topics.get(name);
+    return topic == null ? -1 : topic.topicId();
+  }
+
   /** Returns the topic of a partition that this node leads, or throws {@link ApiException}. */
   public TopicDescriptor checkLeadership(LogName log) {
     TopicDescriptor topic = topics.get(log.topic());

@@ -59,7 +59,7 @@ public final class ListOffsetsApi {
   private CompletableFuture<ListOffsetsPartitionResponse> findOffset(
       KafkaExchange exchange, LogName log, long timestampMs) {
     exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
-    exchange.getView().checkLeadership(log);
+    exchange.checkLeadership(log);
     exchange.checkFirstMention(log);
     ChainlogClient client = cluster.getClient();
     if (timestampMs == LATEST || timestampMs == EARLIEST) {

@@ -68,7 +68,7 @@ final class PartitionFetch {
     return Results.callAsync(
             () -> {
               exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
-              exchange.getView().checkLeadership(log);
+              exchange.checkLeadership(log);
               return client.getOffsetRange(log);
             })
         .thenAccept(

@@ -42,6 +42,9 @@ public final class ProduceApi {
   /** A request's further batches are retried once its entries have this size. */
   private static final int MAX_REQUEST_ENTRY_BYTES = 16 << 20;
 
+  /** What a partition holds until the response is written, even if it is refused. */
+  private static final int PARTITION_OVERHEAD_BYTES = 512;
+
   private static final AttributeKey<SequencedMap<StreamKey, ProducerStream>> STREAMS =
       AttributeKey.valueOf("producerStreams");
 
@@ -98,6 +101,7 @@ public final class ProduceApi {
   private CompletableFuture<PartitionProduceResponse> produceToPartition(
       KafkaExchange exchange, String topic, PartitionProduceData partition, short acks) {
     var response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
+    requestBytes += PARTITION_OVERHEAD_BYTES;
     if (acks < -1 || acks > 1) {
       return CompletableFuture.completedFuture(
           response.setErrorCode(Errors.INVALID_REQUIRED_ACKS.code()));
@@ -131,7 +135,11 @@ public final class ProduceApi {
     if (log.topic().equals(TopicNames.CHECKPOINTS)) {
       throw Errors.INVALID_TOPIC_EXCEPTION.exception("the topic is internal");
     }
-    TopicDescriptor topic = exchange.getView().checkLeadership(log);
+    TopicDescriptor topic = exchange.checkLeadership(log);
+    if (!exchange.getView().isCurrent()) {
+      // Only this code makes every client ask another broker for the leader.
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the node has no contact with the controllers");
+    }
     exchange.checkFirstMention(log);
     if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
       throw Errors.NOT_ENOUGH_REPLICAS.exception(

@@ -14,6 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** The one record batch of a partition in a Produce request. Methods throw {@link ApiException}. */
 final class ProducedBatch {
@@ -64,6 +65,7 @@ final class ProducedBatch {
               + (long) header.countOrNull() * (EntryFormat.HEADER_BYTES + clientId.length);
       var entries = new ByteArrayOutputStream((int) Math.min(expectedBytes, maxBytes));
       for (int index = 0; index < header.countOrNull(); index++) {
+        checkHeaderBytes(input);
         byte[] entry =
             convertRecord(DefaultRecord.readFrom(input, 0, 0, 0, null), clientId, keyChecker);
         if (entries.size() + entry.length > maxBytes) {
@@ -81,6 +83,30 @@ final class ProducedBatch {
     } catch (IOException | RuntimeException e) {
       throw Errors.INVALID_RECORD.exception("the batch cannot be decoded: " + e.getMessage());
     }
+  }
+
+  /** The codec allocates objects for each header, before the limit of an entry can be checked. */
+  private static void checkHeaderBytes(ByteBuffer input) {
+    int startIndex = input.position();
+    int endIndex = ByteUtils.readVarint(input) + input.position();
+    if (endIndex - startIndex > EntryFormat.MAX_EXTENSION_BYTES) {
+      // The attributes, the timestamp and the offset precede the key and the value.
+      input.get();
+      ByteUtils.readVarlong(input);
+      ByteUtils.readVarint(input);
+      skipField(input);
+      skipField(input);
+      if (endIndex - input.position() > EntryFormat.MAX_EXTENSION_BYTES) {
+        throw Errors.MESSAGE_TOO_LARGE.exception(
+            "a record has headerBytes=" + (endIndex - input.position()));
+      }
+    }
+    input.position(startIndex);
+  }
+
+  private static void skipField(ByteBuffer input) {
+    int byteCount = Math.max(0, ByteUtils.readVarint(input));
+    input.position(input.position() + byteCount);
   }
 
   private static byte[] convertRecord(

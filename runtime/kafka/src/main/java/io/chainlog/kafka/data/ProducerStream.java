@@ -8,6 +8,7 @@ import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,21 @@ import org.jspecify.annotations.Nullable;
  * needs; this object only saves queries. Confined to the gateway's loop.
  */
 final class ProducerStream {
+  /**
+   * While another node leads the log, the sequence can advance so far that the cached id selects
+   * the wrong wrap count. That takes 2^30 records.
+   */
+  private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private final ClusterAccess cluster;
   private final LogName log;
   private final String clientId;
 
   /** The highest request id that is known to be committed, or null before the first query. */
   private @Nullable CompletableFuture<Long> highestRequestId;
+
+  /** When {@code highestRequestId} was last queried or raised. */
+  private long confirmationNanos;
 
   private CompletableFuture<Long> lastResult = CompletableFuture.completedFuture(0L);
 
@@ -46,7 +56,10 @@ final class ProducerStream {
 
   /** Appends {@code entries} at consecutive offsets, and returns the first offset. */
   CompletableFuture<Long> appendBatch(short epoch, int sequence, byte[] entries) {
-    if (highestRequestId == null || highestRequestId.isCompletedExceptionally()) {
+    if (highestRequestId == null
+        || highestRequestId.isCompletedExceptionally()
+        || System.nanoTime() - confirmationNanos > MAX_IDLE_NANOS) {
+      confirmationNanos = System.nanoTime();
       highestRequestId = cluster.getClient().getHighestRequestId(log, clientId);
     }
     CompletableFuture<Long> previousResult = lastResult;
@@ -80,6 +93,7 @@ final class ProducerStream {
                         .thenCompose(_ -> attempt.get()))
         .thenApplyAsync(
             offset -> {
+              confirmationNanos = System.nanoTime();
               highestRequestId =
                   requireNonNull(highestRequestId)
                       .thenApply(highestId -> Math.max(highestId, requestId));

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
@@ -69,6 +70,7 @@ final class ConsumerGroup {
   /** The deadline of each member id that was issued and has not joined yet. */
   private final Map<String, Long> issuedMemberIds = new HashMap<>();
 
+  private ToLongFunction<String> topicIdFinder = _ -> -1;
   private State state;
   private int generation;
   private String protocolType;
@@ -98,6 +100,15 @@ final class ConsumerGroup {
   long estimateBytes() {
     return members.values().stream().mapToLong(GroupMember::estimateBytes).sum()
         + issuedMemberIds.keySet().stream().mapToLong(String::length).sum();
+  }
+
+  /**
+   * Precedes each request. It removes the members whose topic was deleted and created again: only a
+   * removed consumer discards its positions, which it would otherwise commit for the new topic.
+   */
+  void applyTopicIds(ToLongFunction<String> newTopicIdFinder) {
+    topicIdFinder = newTopicIdFinder;
+    removeMembers(member -> member.hasReplacedTopic(topicIdFinder));
   }
 
   /** With {@code requiresMemberId}, a new dynamic member first gets its id and then joins again. */
@@ -285,6 +296,7 @@ final class ConsumerGroup {
     members.remove(previous.memberId);
     previous.failRequests(Errors.FENCED_INSTANCE_ID, clockMs.getAsLong());
     successor.assignment = previous.assignment;
+    successor.topicIds = previous.topicIds;
     return true;
   }
 
@@ -384,7 +396,9 @@ final class ConsumerGroup {
     members
         .values()
         .forEach(
-            member -> member.assignment = assignments.getOrDefault(member.memberId, new byte[0]));
+            member ->
+                member.setAssignment(
+                    assignments.getOrDefault(member.memberId, new byte[0]), topicIdFinder));
     writeSnapshot(
         State.COMPLETING,
         () -> {

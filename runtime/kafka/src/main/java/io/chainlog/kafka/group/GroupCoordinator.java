@@ -11,6 +11,7 @@ import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
+import io.chainlog.kafka.server.KafkaMetrics;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
@@ -70,6 +71,7 @@ public final class GroupCoordinator {
 
   private final ClusterAccess cluster;
   private final TopicAdmin topicAdmin;
+  private final KafkaMetrics metrics;
   private final Map<String, Slot> slots = new HashMap<>();
   private @Nullable CompletableFuture<ClusterView> topicCreation;
   private boolean isTickScheduled;
@@ -77,7 +79,8 @@ public final class GroupCoordinator {
   /** Computed at each tick, and raised by the requests since. */
   private long estimatedBytes;
 
-  public GroupCoordinator(ClusterAccess cluster, TopicAdmin topicAdmin) {
+  public GroupCoordinator(ClusterAccess cluster, TopicAdmin topicAdmin, KafkaMetrics metrics) {
+    this.metrics = metrics;
     this.cluster = cluster;
     this.topicAdmin = topicAdmin;
   }
@@ -160,7 +163,11 @@ public final class GroupCoordinator {
           Slot slot = slots.computeIfAbsent(groupId, this::loadGroup);
           slot.lastRequestMs = getNowMs();
           scheduleTick();
-          return slot.group.thenCompose(operation);
+          return slot.group.thenCompose(
+              group -> {
+                group.membership().applyTopicIds(exchange.getView()::findTopicId);
+                return operation.apply(group);
+              });
         });
   }
 
@@ -267,7 +274,8 @@ public final class GroupCoordinator {
             failure -> handleStoreFailure(groupId, slot, failure));
     ConsumerGroup.SnapshotWriter writer =
         (snapshot, callback) -> {
-          var _ = store.writeSnapshot(snapshot).thenRun(callback);
+          var _ =
+              store.writeSnapshot(snapshot).thenRun(callback).thenRun(metrics::recordAssignment);
         };
     var _ =
         store
@@ -329,6 +337,7 @@ public final class GroupCoordinator {
                     GROUP_OVERHEAD_BYTES + membership.map(ConsumerGroup::estimateBytes).orElse(0L);
               }
             });
+    metrics.setGroupCount(slots.size());
     scheduleTick();
   }
 }

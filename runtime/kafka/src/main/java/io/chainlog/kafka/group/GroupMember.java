@@ -5,6 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -24,6 +27,10 @@ final class GroupMember {
   final String memberId;
   final Identity identity;
   byte[] assignment = {};
+
+  /** The ids of the topics in which the member may have positions, or -1 for a missing topic. */
+  Map<String, Long> topicIds = Map.of();
+
   @Nullable CompletableFuture<JoinGroupResponseData> pendingJoin;
   @Nullable CompletableFuture<SyncGroupResponseData> pendingSync;
 
@@ -43,6 +50,7 @@ final class GroupMember {
     var member = new GroupMember(stored.memberId(), stored.identity());
     member.protocols = Map.of(protocolName, ByteBuffer.wrap(stored.metadata()));
     member.assignment = stored.assignment();
+    member.topicIds = stored.topicIds();
     member.sessionTimeoutMs = stored.sessionTimeoutMs();
     member.rebalanceTimeoutMs = stored.rebalanceTimeoutMs();
     member.renewSession(nowMs);
@@ -56,7 +64,28 @@ final class GroupMember {
         sessionTimeoutMs,
         rebalanceTimeoutMs,
         getMetadata(protocolName),
-        assignment);
+        assignment,
+        topicIds);
+  }
+
+  /** A member still commits the partitions that {@code newAssignment} revokes. */
+  void setAssignment(byte[] newAssignment, ToLongFunction<String> topicIdFinder) {
+    topicIds =
+        Stream.of(assignment, newAssignment)
+            .flatMap(bytes -> AssignedTopics.listTopics(bytes).stream())
+            .distinct()
+            .collect(Collectors.toMap(name -> name, topicIdFinder::applyAsLong));
+    assignment = newAssignment;
+  }
+
+  /** Returns whether the name of an assigned topic denotes another topic now. */
+  boolean hasReplacedTopic(ToLongFunction<String> topicIdFinder) {
+    return topicIds.entrySet().stream()
+        .anyMatch(
+            topic -> {
+              long currentId = topicIdFinder.applyAsLong(topic.getKey());
+              return currentId >= 0 && currentId != topic.getValue();
+            });
   }
 
   /**
@@ -93,6 +122,7 @@ final class GroupMember {
     return OVERHEAD_BYTES
         + memberId.length()
         + assignment.length
+        + topicIds.size() * OVERHEAD_BYTES
         + protocols.entrySet().stream()
             .mapToLong(
                 protocol ->

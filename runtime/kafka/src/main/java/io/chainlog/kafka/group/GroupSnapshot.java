@@ -1,6 +1,7 @@
 package io.chainlog.kafka.group;
 
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -23,7 +24,8 @@ record GroupSnapshot(
       int sessionTimeoutMs,
       int rebalanceTimeoutMs,
       byte[] metadata,
-      byte[] assignment) {}
+      byte[] assignment,
+      Map<String, Long> topicIds) {}
 
   static GroupSnapshot createEmpty(String groupId) {
     return new GroupSnapshot(groupId, 0, 0, "", "", "", List.of());

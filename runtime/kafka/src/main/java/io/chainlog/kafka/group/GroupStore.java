@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +35,23 @@ import org.jspecify.annotations.Nullable;
 final class GroupStore {
   private record Commit(long offset, String metadata, CompletableFuture<Void> completion) {}
 
+  /** The group's checkpoint in one log. It never applies to a later log with the same name. */
+  private static final class LogOffsets {
+    final CheckpointStore checkpoints;
+    final CheckpointId id;
+    final int logId;
+
+    /** A load waits for it, so a new owner sees its predecessor's commit. */
+    @Nullable Commit lastCommit;
+
+    LogOffsets(ChainlogClient client, CheckpointId id, int logId) {
+      this.id = id;
+      this.logId = logId;
+      checkpoints = new CheckpointStore(client);
+      checkpoints.pinLogId(id.log(), logId);
+    }
+  }
+
   private final Executor loop;
   private final CheckpointTopic registers;
   private final ChainlogClient client;
@@ -42,10 +60,7 @@ final class GroupStore {
   private final String register;
   private final long writerId = new SecureRandom().nextLong();
 
-  /** The latest commit of each log. A load waits for it, so a new owner sees its predecessor's. */
-  private final Map<LogName, Commit> lastCommits = new HashMap<>();
-
-  private CheckpointStore checkpoints;
+  private final Map<LogName, LogOffsets> offsetsByLog = new HashMap<>();
 
   private GroupSnapshot lastSnapshot;
   private long requestId = Request.NO_REQUEST_ID;
@@ -58,7 +73,6 @@ final class GroupStore {
     this.failureListener = failureListener;
     this.loop = loop;
     registers = new CheckpointTopic(client, TopicNames.CHECKPOINTS);
-    checkpoints = new CheckpointStore(client);
     checkpointName = GroupNames.toCheckpointName(groupId);
     register = GroupNames.toRegister(groupId);
     lastSnapshot = GroupSnapshot.createEmpty(groupId);
@@ -80,8 +94,9 @@ final class GroupStore {
 
   /** Members repeat unchanged offsets every few seconds, and those commits are skipped. */
   CompletableFuture<Void> commitOffset(
-      LogName log, long offset, String metadata, boolean isMember) {
-    Commit last = lastCommits.get(log);
+      LogName log, int logId, long offset, String metadata, boolean isMember) {
+    LogOffsets offsets = getLogOffsets(log, logId);
+    Commit last = offsets.lastCommit;
     if (isMember
         && last != null
         && last.offset() == offset
@@ -91,62 +106,75 @@ final class GroupStore {
     }
     CompletableFuture<Boolean> takeover =
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
-    var id = new CheckpointId(checkpointName, log);
     CompletableFuture<Void> completion =
         runAfterCommit(
-            last,
+            offsets,
             () ->
-                takeover.thenCompose(_ -> saveOffset(id, ReadPosition.ofOffset(offset), metadata)));
-    lastCommits.put(log, new Commit(offset, metadata, completion));
+                takeover.thenCompose(
+                    _ -> saveOffset(offsets, ReadPosition.ofOffset(offset), metadata)));
+    offsets.lastCommit = new Commit(offset, metadata, completion);
     return completion;
   }
 
-  CompletableFuture<Optional<CheckpointRecord>> loadOffset(LogName log) {
-    Commit last = lastCommits.get(log);
+  CompletableFuture<Optional<CheckpointRecord>> loadOffset(LogName log, int logId) {
+    LogOffsets offsets = getLogOffsets(log, logId);
+    Commit last = offsets.lastCommit;
     return runAfterCommit(
-        last,
+        offsets,
         () -> {
           // An operator may have changed the checkpoint since, so the next commit is not skipped.
-          lastCommits.remove(log, last);
-          return checkpoints.loadRecord(new CheckpointId(checkpointName, log));
+          if (Objects.equals(offsets.lastCommit, last)) {
+            offsets.lastCommit = null;
+          }
+          return offsets.checkpoints.loadRecord(offsets.id);
         });
   }
 
   CompletableFuture<Map<CheckpointId, CheckpointRecord>> listOffsets() {
-    return checkpoints.listRecords(id -> id.name().equals(checkpointName));
+    return new CheckpointStore(client).listRecords(id -> id.name().equals(checkpointName));
+  }
+
+  private LogOffsets getLogOffsets(LogName log, int logId) {
+    LogOffsets offsets = offsetsByLog.get(log);
+    if (offsets == null || offsets.logId != logId) {
+      offsets = new LogOffsets(client, new CheckpointId(checkpointName, log), logId);
+      offsetsByLog.put(log, offsets);
+    }
+    return offsets;
   }
 
   /**
    * In Kafka the last commit wins, but only a coordinator that proves its role may undo another.
    */
   private CompletableFuture<Void> saveOffset(
-      CheckpointId id, ReadPosition position, String metadata) {
-    return checkpoints
-        .saveRecord(id, position, metadata)
+      LogOffsets offsets, ReadPosition position, String metadata) {
+    return offsets
+        .checkpoints
+        .saveRecord(offsets.id, position, metadata)
         .exceptionallyComposeAsync(
             failure ->
                 ChainlogException.findErrorCode(failure) == ErrorCode.STALE_CHECKPOINT
                     ? writeSnapshot(lastSnapshot)
-                        .thenCompose(_ -> checkpoints.resetRecord(id, position, metadata))
+                        .thenCompose(
+                            _ -> offsets.checkpoints.resetRecord(offsets.id, position, metadata))
                     : CompletableFuture.failedFuture(failure),
             loop);
   }
 
   private <T> CompletableFuture<T> runAfterCommit(
-      @Nullable Commit commit, Supplier<CompletableFuture<T>> operation) {
+      LogOffsets offsets, Supplier<CompletableFuture<T>> operation) {
+    Commit commit = offsets.lastCommit;
     return (commit == null ? CompletableFuture.allOf() : commit.completion())
         .handle((_, _) -> operation)
         .thenCompose(Supplier::get)
-        .exceptionallyComposeAsync(
-            failure -> {
-              if (ChainlogException.findErrorCode(failure) != ErrorCode.UNKNOWN_TOPIC) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              // A store refuses a topic that was deleted and created again.
-              checkpoints = new CheckpointStore(client);
-              return operation.get();
-            },
-            loop)
+        // The client may have cached the routes of a deleted topic with the same name.
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.UNKNOWN_TOPIC
+                    ? client
+                        .getRoutes(offsets.id.log().topic())
+                        .thenComposeAsync(_ -> operation.get(), loop)
+                    : CompletableFuture.failedFuture(failure))
         // The next operation on this log starts on the thread that completes this one.
         .whenCompleteAsync((_, _) -> {}, loop);
   }

@@ -117,7 +117,15 @@ public final class OffsetApis {
     if (partition.committedOffset() < 0) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     }
-    return store.commitOffset(log, partition.committedOffset(), metadata, isMember);
+    return store.commitOffset(
+        log, getLogId(exchange, log), partition.committedOffset(), metadata, isMember);
+  }
+
+  /** Returns the id in the view with which the group has checked its members' topics. */
+  private static int getLogId(KafkaExchange exchange, LogName log) {
+    return Objects.requireNonNull(exchange.getView().findTopic(log.topic()))
+        .logIds()
+        .get(log.index());
   }
 
   private static Errors convertCommitCode(ErrorCode code) {
@@ -162,7 +170,7 @@ public final class OffsetApis {
     }
     exchange.checkFirstMention(log);
     return store
-        .loadOffset(log)
+        .loadOffset(log, getLogId(exchange, log))
         .thenApply(
             record ->
                 record

@@ -24,7 +24,7 @@ final class KafkaCodec {
   static DecodedRequest decodeRequest(ByteBuffer frame) {
     ApiKeys key = ApiKeys.forId(frame.getShort(0));
     short version = frame.getShort(2);
-    var input = new ByteBufferAccessor(frame);
+    var input = new BoundedReader(frame);
     var header = new RequestHeaderData(input, key.requestHeaderVersion(version));
     ApiMessage body = key.messageType.newRequest();
     body.read(input, version);

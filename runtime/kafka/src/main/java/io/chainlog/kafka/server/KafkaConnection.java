@@ -2,6 +2,7 @@ package io.chainlog.kafka.server;
 
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.server.KafkaMetrics.CloseCause;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.InputBudget;
@@ -49,7 +50,8 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       ClusterAccess cluster,
       SecurityContext security,
       InputBudget inputBudget,
-      MemoryGate produceMemory) {}
+      MemoryGate produceMemory,
+      KafkaMetrics metrics) {}
 
   private final Channel channel;
   private final Shared shared;
@@ -69,21 +71,24 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     this.shared = shared;
     authenticator = new SaslAuthenticator(shared.security());
     inputAccount = shared.inputBudget().openAccount(this);
-    responses = new ResponseQueue(channel, this::resumeReading);
+    responses = new ResponseQueue(channel, shared.metrics(), this::resumeReading);
   }
 
   /** Closes the connection if a deadline has passed or its credential is no longer valid. */
-  void checkConnection(long nowNanos) {
+  void checkConnection(ClusterView view, long nowNanos) {
     try {
       authenticator.checkCredential();
     } catch (AuthenticationException e) {
-      closeConnection(String.valueOf(e.getMessage()));
+      closeConnection(CloseCause.UNAUTHENTICATED, String.valueOf(e.getMessage()));
     }
     if (authenticator.getPrincipal() == null
         && nowNanos - connectNanos > AUTHENTICATION_TIMEOUT_NANOS) {
-      closeConnection("timed out waiting for SASL authentication");
+      closeConnection(CloseCause.UNAUTHENTICATED, "timed out waiting for SASL authentication");
     } else if (responses.isStalled(nowNanos)) {
       closeStalledConnection();
+    } else if (responses.isObsolete(view, nowNanos)) {
+      // No error code both reports an unknown outcome and makes Java's client look for the leader.
+      closeConnection(CloseCause.NOT_LEADER, "the node has lost a partition or the controllers");
     }
   }
 
@@ -96,7 +101,8 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
 
   @Override
   public void closeStalledConnection() {
-    closeConnection("its stalled transfer holds memory that other connections need");
+    closeConnection(
+        CloseCause.STALLED, "its stalled transfer holds memory that other connections need");
   }
 
   /** Unlike the superclass, requests no further read while reading is paused. */
@@ -124,9 +130,11 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       while (channel.isActive() && decodeFrame(input)) {
         inputAccount.releaseMessage();
       }
-    } catch (AuthenticationException | RuntimeException e) {
+    } catch (AuthenticationException e) {
+      closeConnection(CloseCause.UNAUTHENTICATED, e.toString());
+    } catch (RuntimeException e) {
       // The protocol has no response to a request that cannot be parsed.
-      closeConnection(e.toString());
+      closeConnection(CloseCause.MALFORMED, e.toString());
     }
     if (channel.isActive()) {
       channel.config().setAutoRead(!hasWaitingFrame && !inputAccount.isWaiting());
@@ -142,7 +150,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
         channelRead(context, Unpooled.EMPTY_BUFFER);
       }
     } catch (Exception e) {
-      closeConnection(e.toString());
+      closeConnection(CloseCause.MALFORMED, e.toString());
     }
   }
 
@@ -166,6 +174,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     }
     var frame = new byte[frameBytes];
     input.skipBytes(KafkaCodec.LENGTH_BYTES).readBytes(frame);
+    shared.metrics().receivedBytes.add(KafkaCodec.LENGTH_BYTES + frameBytes);
     wasLastRequestProduce = isProduce;
     if (authenticator.expectsRawToken()) {
       authenticator.authenticateClient(frame);
@@ -245,7 +254,8 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     responses.addResponse(exchange, request, response);
   }
 
-  private void closeConnection(String reason) {
+  private void closeConnection(CloseCause cause, String reason) {
+    shared.metrics().recordClose(cause);
     LOGGER.info("Closing Kafka client {}: {}", channel.remoteAddress(), reason);
     var _ = channel.close();
   }

@@ -3,11 +3,14 @@ package io.chainlog.kafka.server;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.LogName;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.netty.channel.Channel;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,8 @@ public final class KafkaExchange {
   private @Nullable MemoryGate gate;
   private long heldBytes;
   private final Set<LogName> namedLogs = ConcurrentHashMap.newKeySet();
+  private final Set<LogName> ledLogs = new HashSet<>();
+  private final long startNanos = System.nanoTime();
 
   KafkaExchange(
       Channel channel, RequestHeaderData header, @Nullable Principal principal, ClusterView view) {
@@ -50,6 +55,22 @@ public final class KafkaExchange {
   /** Returns the cluster as it was when the request started. */
   public ClusterView getView() {
     return view;
+  }
+
+  /** Returns the topic of a partition that this node leads, or throws {@link ApiException}. */
+  public TopicDescriptor checkLeadership(LogName log) {
+    TopicDescriptor topic = view.checkLeadership(log);
+    ledLogs.add(log);
+    return topic;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Returns whether another node may have to answer this request by now. */
+  boolean isObsolete(ClusterView latestView) {
+    return !latestView.isCurrent() || !ledLogs.stream().allMatch(latestView::isLocalLeader);
   }
 
   /** Refuses a repeated partition, so that the cluster's size bounds the work of a request. */

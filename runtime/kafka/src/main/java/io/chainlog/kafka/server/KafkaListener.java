@@ -2,6 +2,7 @@ package io.chainlog.kafka.server;
 
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
@@ -25,9 +26,11 @@ public final class KafkaListener {
       ClusterAccess cluster,
       SecurityContext security,
       MemoryGate produceMemory,
+      KafkaMetrics metrics,
       int maxConnectionCount) {
     var inputBudget = new InputBudget(MemoryBudget.getProcessBudget().getPartialInputBytes());
-    this.shared = new KafkaConnection.Shared(apis, cluster, security, inputBudget, produceMemory);
+    this.shared =
+        new KafkaConnection.Shared(apis, cluster, security, inputBudget, produceMemory, metrics);
     this.maxConnectionCount = maxConnectionCount;
   }
 
@@ -41,18 +44,37 @@ public final class KafkaListener {
 
   private void acceptChannel(Channel channel) {
     if (connections.size() >= maxConnectionCount) {
+      shared.metrics().recordClose(KafkaMetrics.CloseCause.CONNECTION_LIMIT);
       var _ = channel.close();
       return;
     }
     var connection = new KafkaConnection(channel, shared);
     connections.add(connection);
-    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    shared.metrics().connectionCount.set(connections.size());
+    var _ =
+        channel
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  connections.remove(connection);
+                  shared.metrics().connectionCount.set(connections.size());
+                });
     channel.pipeline().addLast(connection);
   }
 
   private void checkConnections() {
+    if (!connections.isEmpty()) {
+      var _ =
+          shared
+              .cluster()
+              .getView()
+              .thenAcceptAsync(this::checkConnections, shared.cluster().loop());
+    }
+  }
+
+  private void checkConnections(ClusterView view) {
     long nowNanos = System.nanoTime();
     shared.inputBudget().closeStalledConnections(nowNanos);
-    List.copyOf(connections).forEach(connection -> connection.checkConnection(nowNanos));
+    List.copyOf(connections).forEach(connection -> connection.checkConnection(view, nowNanos));
   }
 }

@@ -13,6 +13,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -77,6 +78,16 @@ class RecordConversionTest {
             Compression.of(type).build(), new SimpleRecord(new byte[2 * MAX_BYTES]));
 
     assertThatThrownBy(() -> convertBatch(records)).isInstanceOf(RecordTooLargeException.class);
+  }
+
+  @Test
+  void refusesExcessiveHeadersBeforeItDecodesThem() {
+    var headers = new RecordHeader[100_000];
+    Arrays.fill(headers, new RecordHeader("", null));
+    var record = new SimpleRecord(5, null, new byte[1], headers);
+
+    assertThatThrownBy(() -> convertBatch(MemoryRecords.withRecords(Compression.NONE, record)))
+        .hasMessage("a record has headerBytes=200003");
   }
 
   @Test
