@@ -50,6 +50,37 @@ class HttpApiTest {
   }
 
   @Test
+  void appendsAnAtomicBatchContiguouslyOrNotAtAll() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String atomic = BATCH + "&log=0&atomic=true";
+    String line = "{\"request_id\":%d,\"payload\":\"%s\"}\n";
+    String batch = line.formatted(2, "a") + line.formatted(3, "b");
+    assertThat(http.sendPost(APPEND + 1, "first")).startsWith("200");
+
+    String response = http.sendPost(atomic, batch);
+
+    assertThat(response)
+        .startsWith("200")
+        .containsSubsequence("\"offset\":1", "\n", "\"offset\":2");
+    assertThat(http.sendPost(atomic, batch)).isEqualTo(response);
+    assertThat(http.sendPost(atomic, line.formatted(0, "new") + line.formatted(1, "first")))
+        .startsWith("409")
+        .containsSubsequence("REQUEST_ID_REUSED", "\n", "REQUEST_ID_REUSED");
+    String oversized = "x".repeat(TestCluster.MAX_PAYLOAD_BYTES + 1);
+    assertThat(http.sendPost(atomic, line.formatted(4, "c") + line.formatted(5, oversized)))
+        .startsWith("413");
+    assertThat(http.sendPost(atomic, line.formatted(4, "c") + line.formatted(6, "d")))
+        .startsWith("400")
+        .contains("consecutive request ids");
+    assertThat(
+            http.sendPost(
+                atomic, line.formatted(4, "c") + "{\"request_id\":5,\"log\":1,\"payload\":\"\"}"))
+        .startsWith("400")
+        .contains("one log");
+    assertThat(http.sendGet(LOG + "latest")).contains("\"latest_offset\":3");
+  }
+
+  @Test
   void storesKeysAndHeadersAndChecksPositions() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
     assertThat(http.sendPost(APPEND.replace("log=0", "key=k&header=a%3D1&header=b") + 1, "x"))

@@ -44,7 +44,7 @@ public final class AppendEndpoints {
         new Route(
             HttpMethod.POST,
             "/v1/topics/{topic}/append-batch",
-            List.of("client_id", "log", "key"),
+            List.of("client_id", "log", "key", "atomic"),
             Route.Access.AUTHENTICATED,
             this::appendBatch));
   }
@@ -77,9 +77,19 @@ public final class AppendEndpoints {
         BatchParser.parseBatch(
             exchange.getBody(), parameters.getText("topic"), findDestination(parameters));
     exchange.respondWhenDone(
-        CompletableFuture.completedFuture(entries)
-            .thenComposeAsync(batch -> submitEntries(client, batch), client.getEventLoop()),
+        isAtomic(parameters)
+            ? AtomicBatch.appendEntries(client, entries)
+            : CompletableFuture.completedFuture(entries)
+                .thenComposeAsync(batch -> submitEntries(client, batch), client.getEventLoop()),
         results -> sendResults(exchange, client.getClientId(), results));
+  }
+
+  private static boolean isAtomic(Parameters parameters) {
+    return switch (parameters.hasParameter("atomic") ? parameters.getText("atomic") : "false") {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw HttpError.createInvalidArgument("parameter 'atomic' must be true or false");
+    };
   }
 
   /** Runs on the client's thread, where a refusal for lack of buffer space is seen at once. */
