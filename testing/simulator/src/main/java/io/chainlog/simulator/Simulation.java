@@ -66,6 +66,7 @@ public final class Simulation {
     new RecoveryCheck(cluster, operator)
         .waitUntil(() -> !cluster.getChains().isEmpty(), () -> "the topic was not created");
     SurvivorObserver.observeCluster(cluster);
+    new PlannedEpochCheck(loop, operator).checkPeriodically();
 
     if (loop.drawChance(0.5)) {
       loop.runFor(WARM_UP_NANOS);
