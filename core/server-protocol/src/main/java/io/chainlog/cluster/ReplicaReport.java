@@ -19,6 +19,8 @@ import java.util.List;
  * @param retentionOffset from a head: the offset to which the topic's retention would trim
  * @param gapRanges the offsets for which it stores gaps
  * @param rebuilt whether its epoch history is from {@code node rebuild}, and may be inexact
+ * @param endPosition the end of its log including unsynced records, which followers also receive
+ * @param hasSuspectFiles whether a file that it could not read may hold one of its missing ranges
  */
 public record ReplicaReport(
     int logId,
@@ -39,7 +41,9 @@ public record ReplicaReport(
     CopyProgress copy,
     ChainActivity activity,
     List<OffsetRange> gapRanges,
-    boolean rebuilt) {
+    boolean rebuilt,
+    LogPosition endPosition,
+    boolean hasSuspectFiles) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;

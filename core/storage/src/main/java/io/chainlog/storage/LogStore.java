@@ -152,6 +152,9 @@ public interface LogStore extends RequestIndex {
    */
   boolean isRebuilt();
 
+  /** Returns whether a missing range may be in a file that is unreadable or damaged. */
+  boolean hasSuspectFiles();
+
   /** Records that the log again holds all committed entries that a damaged or torn suffix held. */
   void clearDamagedSuffix();
 

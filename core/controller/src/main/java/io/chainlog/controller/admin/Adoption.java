@@ -258,8 +258,7 @@ public final class Adoption {
         || log.dataLosses().stream().noneMatch(Adoption::isUndecided)) {
       return change;
     }
-    ReplicaReport report = view.getReplica(log.getMemberIdentities().getFirst()).report();
-    LogPosition position = report == null ? LogPosition.ZERO : report.durablePosition();
+    LogPosition position = view.getReplica(log.getMemberIdentities().getFirst()).getEndPosition();
     List<DataLoss> losses =
         log.dataLosses().stream()
             .map(

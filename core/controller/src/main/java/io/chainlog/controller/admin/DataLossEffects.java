@@ -78,6 +78,13 @@ final class DataLossEffects {
             holder ->
                 "Node %s is not up. Its disk may hold what is given up.".formatted(holder.getId()))
         .forEach(effects::add);
+    view.replicas().values().stream()
+        .filter(ReplicaView::hasSuspectFiles)
+        .map(
+            holder ->
+                "Node %s has unreadable or damaged files that may hold what is given up. It recovers their intact entries within 5 minutes after its read errors end."
+                    .formatted(holder.getId()))
+        .forEach(effects::add);
     return effects;
   }
 

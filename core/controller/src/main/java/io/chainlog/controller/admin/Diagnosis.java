@@ -186,8 +186,13 @@ record Diagnosis(State state, String reason, String resolution) {
 
   private static String formatLossAdvice(ChainView view) {
     List<String> downIds = selectIds(view.replicas().values(), holder -> !holder.node().isLive());
-    return "if the copy is blocked, %srun: chainlog log accept-data-loss %s"
+    List<String> suspectIds = selectIds(view.replicas().values(), ReplicaView::hasSuspectFiles);
+    return "if the copy is blocked, %s%srun: chainlog log accept-data-loss %s"
         .formatted(
+            suspectIds.isEmpty()
+                ? ""
+                : "end any read errors on %s and wait 5 minutes, or "
+                    .formatted(String.join(" and ", suspectIds)),
             downIds.isEmpty() ? "" : "start " + String.join(" or ", downIds) + ", or ",
             formatLogFlags(view));
   }

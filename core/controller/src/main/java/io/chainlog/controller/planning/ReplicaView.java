@@ -1,6 +1,7 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ChainActivity;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +65,18 @@ public record ReplicaView(
     return report != null && report.complete() && report.missingRanges().isEmpty();
   }
 
+  /** Returns whether it is up, and may regain a missing range once its read errors end. */
+  public boolean hasSuspectFiles() {
+    return node.isLive() && report != null && report.hasSuspectFiles();
+  }
+
   public boolean isCopyStalled() {
     return durations.copyStallMs() >= Timeouts.COPY_STALL_MS;
+  }
+
+  /** Returns the end of its log, which may not be synced yet. */
+  public LogPosition getEndPosition() {
+    return report == null ? LogPosition.ZERO : report.endPosition();
   }
 
   public long getStoredBytes() {

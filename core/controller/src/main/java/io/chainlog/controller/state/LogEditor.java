@@ -95,13 +95,17 @@ public final class LogEditor {
     return this;
   }
 
-  /** Starts a fenced epoch in which {@code reference} defines the log, whatever was committed. */
-  public LogEditor resetToReplica(ChainMember reference, LogPosition position) {
+  /**
+   * Starts a fenced epoch in which {@code reference} defines the log, whatever was committed. It has
+   * synced up to {@code position}, and also keeps its records up to {@code endPosition}.
+   */
+  public LogEditor resetToReplica(
+      ChainMember reference, LogPosition position, LogPosition endPosition) {
     fenceEpoch().setReference(reference, position);
     copyTargets.clear();
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
-    dataLosses.add(new DataLoss(epoch, position, List.of(), List.of()));
+    dataLosses.add(new DataLoss(epoch, endPosition, List.of(), List.of()));
     List<OffsetRange> retainedOffsets = OffsetRanges.createRanges(0, position.offset());
     lostRanges = OffsetRanges.intersectRanges(lostRanges, retainedOffsets);
     acceptedLosses = OffsetRanges.intersectRanges(acceptedLosses, retainedOffsets);

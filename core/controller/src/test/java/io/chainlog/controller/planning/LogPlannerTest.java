@@ -335,7 +335,7 @@ class LogPlannerTest {
             CopyProgress.NONE,
             ChainActivity.BUSY,
             List.of(),
-            false);
+            false, new LogPosition(markerEpoch, 10), false);
     var poll =
         new Poll(
             1,

@@ -324,7 +324,9 @@ final class Replica {
         copier.createProgress(),
         createActivity(),
         log.getGapRanges(),
-        log.isRebuilt());
+        log.isRebuilt(),
+        log.getEndPosition(),
+        log.hasSuspectFiles());
   }
 
   private ChainActivity createActivity() {

@@ -263,6 +263,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public boolean hasSuspectFiles() {
+    return state.suspectRanges.overlapsAnyRange(getMissingRanges());
+  }
+
+  @Override
   public void clearDamagedSuffix() {
     if (state.damagedSuffix || state.tornSuffix) {
       queueRecord(RecordType.REPAIRED, 0, 0);

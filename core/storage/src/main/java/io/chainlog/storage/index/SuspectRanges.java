@@ -34,6 +34,16 @@ public final class SuspectRanges {
     return offsets != null && offsets.overlapsRange(fromOffset, toOffset);
   }
 
+  public boolean overlapsAnyRange(List<OffsetRange> ranges) {
+    for (RangeSet offsets : offsetsByFile.values()) {
+      if (ranges.stream()
+          .anyMatch(range -> offsets.overlapsRange(range.fromOffset(), range.toOffset()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void removeRange(long fromOffset, long toOffset) {
     offsetsByFile.values().forEach(offsets -> offsets.removeRange(fromOffset, toOffset));
     offsetsByFile.values().removeIf(RangeSet::isEmpty);

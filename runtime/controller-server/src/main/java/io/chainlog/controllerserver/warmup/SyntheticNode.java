@@ -115,7 +115,7 @@ public final class SyntheticNode {
         CopyProgress.NONE,
         ChainActivity.BUSY,
         List.of(),
-        false);
+        false, position, false);
   }
 
   private List<Suspicion> listSuspicions() {

@@ -9,6 +9,7 @@ import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,7 @@ public final class Operator {
   private boolean adoptsNodeState;
   private boolean hasRequestedTrim;
   private boolean expectsDivergence;
+  private long drainCount;
 
   public Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -63,6 +65,11 @@ public final class Operator {
   /** Sets whether it ends a halt of the controllers. Otherwise a halt fails the run. */
   public void setAdoptsNodeState(boolean adoptsNodeState) {
     this.adoptsNodeState = adoptsNodeState;
+  }
+
+  /** Returns the number of drain requests that it has sent. */
+  public long getDrainCount() {
+    return drainCount;
   }
 
   /** Returns the logs of the last status that a leader gave. */
@@ -99,6 +106,7 @@ public final class Operator {
   /** Sends a call whose trims, if it causes any, fail the run. */
   public void sendCall(AdminCall call, Consumer<AdminResponse> callback) {
     EventLoop loop = cluster.getLoop();
+    drainCount += call.request() instanceof AdminRequest.DrainNode ? 1 : 0;
     cluster
         .getConsensus()
         .getLeader()
@@ -193,11 +201,26 @@ public final class Operator {
     if (revertsMaintenance
         && log.waitReason().contains("no node that is up has")
         && cluster.getChecker().getLog(log.logId()).hasDestroyedRanges()
+        && !awaitsUnreadableFiles(log)
         && areAllNodesUp()) {
       cluster.countState(RareState.RANGE_GIVEN_UP);
       sendRequest(
           new AdminRequest.AcceptDataLoss(TOPIC, log.log(), Long.MAX_VALUE, Long.MAX_VALUE, false));
     }
+  }
+
+  /** Returns whether status names read errors, and the end of those will restore a range. */
+  private boolean awaitsUnreadableFiles(LogStatus log) {
+    ReferenceLog reference = cluster.getChecker().getLog(log.logId());
+    return log.resolution().contains("read errors")
+        && cluster.getNodes().stream()
+            .filter(SimulatedNode::isRunning)
+            .map(node -> node.getProcess().findReplica(log.logId()))
+            .anyMatch(
+                replica ->
+                    replica != null
+                        && replica.hasSuspectFiles()
+                        && !reference.selectIntactRanges(replica.getMissingRanges()).isEmpty());
   }
 
   private boolean areAllNodesUp() {

@@ -50,6 +50,13 @@ public final class ReferenceLog {
     destroyedRanges = OffsetRanges.mergeRanges(destroyedRanges, ranges);
   }
 
+  /** Returns the parts of {@code ranges} of which no fault has destroyed every copy. */
+  public List<OffsetRange> selectIntactRanges(List<OffsetRange> ranges) {
+    return OffsetRanges.subtractRanges(
+        ranges,
+        OffsetRanges.mergeRanges(destroyedRanges, OffsetRanges.createRanges(0, trimOffset)));
+  }
+
   public boolean hasDestroyedRanges() {
     return !destroyedRanges.isEmpty();
   }
@@ -131,10 +138,7 @@ public final class ReferenceLog {
     configurations.put(configuration.epoch(), configuration);
     trimOffset = Math.max(trimOffset, configuration.trimOffset());
     lostRanges = OffsetRanges.mergeRanges(lostRanges, configuration.repairs().lostRanges());
-    List<OffsetRange> intactRanges =
-        OffsetRanges.subtractRanges(
-            lostRanges,
-            OffsetRanges.mergeRanges(destroyedRanges, OffsetRanges.createRanges(0, trimOffset)));
+    List<OffsetRange> intactRanges = selectIntactRanges(lostRanges);
     if (!intactRanges.isEmpty()) {
       throw new PromiseViolationError(
           "P1", "logId=%d gave up the intact %s".formatted(logId, intactRanges));

@@ -1,9 +1,15 @@
 package io.chainlog.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.RecordDamage;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -52,6 +58,27 @@ class LastCopyScenarioTest extends Scenario {
 
     assertAppendsWait();
     assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void namesNodeWithReadErrorsBeforeItsRangeIsGivenUp() {
+    startChain(2);
+    appendPastCache();
+    failReads(nodeA);
+    nodeB.wipeDisk();
+    nodeB.startProcess();
+    waitUntil(
+        "status reports a lost range",
+        () -> operator.getLogs().getFirst().waitReason().contains("intact copy"));
+    var previews = new ArrayList<AdminResponse>();
+    operator.sendRequest(
+        new AdminRequest.AcceptDataLoss(Operator.TOPIC, LOG_ID, 0, 0, true), previews::add);
+    waitUntil("the preview has arrived", () -> !previews.isEmpty());
+
+    assertThat(operator.getLogs().getFirst().resolution())
+        .contains("end any read errors on " + nodeA.getName() + " and wait");
+    assertThat(previews.getFirst().toString())
+        .contains("Node " + nodeA.getName() + " has unreadable");
   }
 
   private static void failReads(SimulatedNode node) {
