@@ -359,7 +359,9 @@ final class ModelNode implements PollConnection {
                         false),
                     busy ? ChainActivity.BUSY : ChainActivity.IDLE,
                     List.of(),
-                    replica.rebuilt, replica.position, false)));
+                    replica.rebuilt,
+                    replica.position,
+                    false)));
     var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", "", rack);
     return new Poll(
         clusterId,

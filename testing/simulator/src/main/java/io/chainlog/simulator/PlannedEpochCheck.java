@@ -12,8 +12,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Requires that a log's epochs do not cycle unless members fail or nodes are drained. Only status has an epoch's cause,
- * so this is not part of {@code PlannersReachFixedPoint}.
+ * Requires that a log's epochs do not cycle unless members fail or nodes are drained. Only status
+ * has an epoch's cause, so this is not part of {@code PlannersReachFixedPoint}.
  */
 final class PlannedEpochCheck {
   private static final long CHECK_INTERVAL_NANOS = EventLoop.convertMillis(1000);

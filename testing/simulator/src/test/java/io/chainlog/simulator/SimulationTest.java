@@ -27,7 +27,10 @@ class SimulationTest {
         .isEmpty();
     assertThat(summary.getSeedCount()).isEqualTo(SEED_COUNT);
     var tooRareStates =
-        EnumSet.of(RareState.UNREADABLE_DIRECTORY, RareState.ALL_MEMBERS_OF_EPOCH_LOST);
+        EnumSet.of(
+            RareState.UNREADABLE_DIRECTORY,
+            RareState.ALL_MEMBERS_OF_EPOCH_LOST,
+            RareState.NODES_TRUSTED_IN_ADOPTION);
     assertThat(EnumSet.complementOf(tooRareStates))
         .allMatch(state -> summary.countSeedsInState(state) > 0);
   }

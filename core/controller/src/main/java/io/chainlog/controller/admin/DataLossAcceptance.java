@@ -103,7 +103,10 @@ final class DataLossAcceptance {
     LogRecord log =
         view.log()
             .editLog()
-            .resetToReplica(new ChainMember(identity, ChainMember.State.SYNCING), position, survivor == null ? LogPosition.ZERO : survivor.getEndPosition())
+            .resetToReplica(
+                new ChainMember(identity, ChainMember.State.SYNCING),
+                position,
+                survivor == null ? LogPosition.ZERO : survivor.getEndPosition())
             .acceptLostRanges(lost.ranges(), lost.idRanges())
             .buildLog();
     var cause =

@@ -96,8 +96,8 @@ public final class LogEditor {
   }
 
   /**
-   * Starts a fenced epoch in which {@code reference} defines the log, whatever was committed. It has
-   * synced up to {@code position}, and also keeps its records up to {@code endPosition}.
+   * Starts a fenced epoch in which {@code reference} defines the log, whatever was committed. It
+   * has synced up to {@code position}, and also keeps its records up to {@code endPosition}.
    */
   public LogEditor resetToReplica(
       ChainMember reference, LogPosition position, LogPosition endPosition) {

@@ -335,7 +335,9 @@ class LogPlannerTest {
             CopyProgress.NONE,
             ChainActivity.BUSY,
             List.of(),
-            false, new LogPosition(markerEpoch, 10), false);
+            false,
+            new LogPosition(markerEpoch, 10),
+            false);
     var poll =
         new Poll(
             1,

@@ -115,7 +115,9 @@ public final class SyntheticNode {
         CopyProgress.NONE,
         ChainActivity.BUSY,
         List.of(),
-        false, position, false);
+        false,
+        position,
+        false);
   }
 
   private List<Suspicion> listSuspicions() {

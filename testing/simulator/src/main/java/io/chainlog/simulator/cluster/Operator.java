@@ -34,6 +34,7 @@ public final class Operator {
 
   private static final Pattern LOST_EPOCH =
       Pattern.compile("no intact replica of epoch (\\d+) is left");
+  private static final Pattern TRUSTED_NODES = Pattern.compile("--trust-nodes (\\S+)");
 
   private final SimulatedCluster cluster;
   private @Nullable ClusterStatus status;
@@ -137,7 +138,7 @@ public final class Operator {
               node ->
                   node.state() == NodeStatus.State.DOWN && cluster.getNode(node.id()).isDestroyed())
           .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
-      sendRequest(new AdminRequest.AdoptNodeState(List.of(), false));
+      adoptNodeState(List.of());
       return;
     }
     if (!received.halt().isEmpty()) {
@@ -162,6 +163,22 @@ public final class Operator {
     if (revertsMaintenance) {
       revertMaintenance(received);
     }
+  }
+
+  /** No node of a copy runs during an adoption, so it trusts those that a refusal names. */
+  private void adoptNodeState(List<String> trustedNodeIds) {
+    sendRequest(
+        new AdminRequest.AdoptNodeState(trustedNodeIds, false),
+        response -> {
+          cluster.getLoop().writeTrace(() -> "OPERATOR adoption " + response);
+          if (trustedNodeIds.isEmpty() && response instanceof AdminResponse.Failure failure) {
+            Matcher matcher = TRUSTED_NODES.matcher(failure.message());
+            if (matcher.find()) {
+              cluster.countState(RareState.NODES_TRUSTED_IN_ADOPTION);
+              adoptNodeState(List.of(matcher.group(1).split(",", -1)));
+            }
+          }
+        });
   }
 
   private void revertMaintenance(ClusterStatus received) {

@@ -35,6 +35,7 @@ public enum RareState {
   NODE_DECLARED_LOST,
   /** Only a former member survived, so the log resumed on {@code log accept-data-loss}. */
   ALL_MEMBERS_OF_EPOCH_LOST,
+  NODES_TRUSTED_IN_ADOPTION,
   STALE_CONTROLLER_LEADER,
   CONTROLLER_SNAPSHOT_RESTORED
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.CatalogFile;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.RareState;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.RepeatedTest;
@@ -73,6 +75,19 @@ class ControlPlaneScenarioTest extends Scenario {
 
     assertRecovery();
     assertThat(operator.getLogs().getFirst().topic()).isEqualTo(Operator.TOPIC);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void adoptsTrustedNodeWhoseOnlyPeerHasLostItsCatalog() {
+    startChain(2);
+    operator.setAdoptsNodeState(true);
+    cluster.getConsensus().restoreLog(0);
+    nodeA.corruptFile(CatalogFile.NAME);
+    cluster.getNodes().forEach(Scenario::restartNode);
+
+    runFor(2000);
+    assertRecovery();
+    assertThat(cluster.getRareStates().getStates()).contains(RareState.NODES_TRUSTED_IN_ADOPTION);
   }
 
   @RepeatedTest(SEED_COUNT)
