@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  *  0  u32 CRC32C of all later bytes
  *  4  i64 position
  * 12  i32 byte count of the record
- * 16  u8  flags: 1 if the destination is a key, 2 if the body is an entry
+ * 16  u8  flags: 1 if the destination is a key, 2 if the body is an entry, 4 if the
+ *         destination's key differs from the entry's
  * 17  i64 the log index or key hash
  * 25  u8  topic length
- * 26  topic (UTF-8), then the body
+ * 26  topic (UTF-8); with flag 4 the i32 length and the bytes of that key; then the body
  * </pre>
  *
  * The body is an {@link EntryFormat} entry. In a record of release 1.0.0 it is the payload, and the
@@ -36,6 +37,7 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
   private static final int MAX_TOPIC_BYTES = 255;
   private static final int KEY_FLAG = 1;
   private static final int ENTRY_FLAG = 2;
+  private static final int ROUTING_KEY_FLAG = 4;
 
   /** The directory's identity file holds the client id, so records do not repeat it. */
   private static final byte[] PLACEHOLDER_CLIENT_ID = {'-'};
@@ -48,14 +50,23 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
           "topic=%s exceeds %d bytes".formatted(destination.topic(), MAX_TOPIC_BYTES));
     }
     byte[] body = entry.encodeEntry(PLACEHOLDER_CLIENT_ID);
-    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + topic.length + body.length);
+    byte[] routingKey = findRoutingKey(entry);
+    int routingKeyBytes = routingKey == null ? 0 : Integer.BYTES + routingKey.length;
+    ByteBuffer record =
+        ByteBuffer.allocate(HEADER_BYTES + topic.length + routingKeyBytes + body.length);
     record.putInt(0).putLong(position).putInt(record.capacity());
     if (destination instanceof Destination.Key key) {
-      record.put((byte) (ENTRY_FLAG | KEY_FLAG)).putLong(key.keyHash());
+      record
+          .put((byte) (ENTRY_FLAG | KEY_FLAG | (routingKey == null ? 0 : ROUTING_KEY_FLAG)))
+          .putLong(key.keyHash());
     } else {
       record.put((byte) ENTRY_FLAG).putLong(((LogName) destination).index());
     }
-    record.put((byte) topic.length).put(topic).put(body);
+    record.put((byte) topic.length).put(topic);
+    if (routingKey != null) {
+      record.putInt(routingKey.length).put(routingKey);
+    }
+    record.put(body);
     return record.putInt(0, computeChecksum(record)).array();
   }
 
@@ -85,6 +96,15 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
     long selector = record.getLong();
     var topicBytes = new byte[topicLength];
     record.position(HEADER_BYTES).get(topicBytes);
+    byte[] routingKey = null;
+    if ((flags & ROUTING_KEY_FLAG) != 0) {
+      int keyLength = record.remaining() < Integer.BYTES ? -1 : record.getInt();
+      if (keyLength < 0 || keyLength > record.remaining()) {
+        return null;
+      }
+      routingKey = new byte[keyLength];
+      record.get(routingKey);
+    }
     var body = new byte[record.remaining()];
     record.get(body);
 
@@ -104,10 +124,19 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
     var topic = new String(topicBytes, UTF_8);
     Destination destination =
         (flags & KEY_FLAG) != 0
-            ? new Destination.Key(topic, selector, extension.key())
+            ? new Destination.Key(
+                topic, selector, routingKey == null ? extension.key() : routingKey)
             : new LogName(topic, (int) selector);
     return new QueuedEvent(
         position, byteCount, new NewEntry(destination, payload, requestId, extension));
+  }
+
+  /** Returns the destination's key if it is not the stored one, else null. */
+  static byte @Nullable [] findRoutingKey(NewEntry entry) {
+    return entry.destination() instanceof Destination.Key key
+            && !Arrays.equals(key.key(), entry.extension().key())
+        ? key.key()
+        : null;
   }
 
   long getEndPosition() {

@@ -108,6 +108,7 @@ final class UndeliverableStore {
     properties.setProperty("producer_id", Long.toString(entry.extension().producerId()));
     properties.setProperty("null_value", Boolean.toString(entry.extension().hasNullValue()));
     setBytes(properties, "key", entry.extension().key());
+    setBytes(properties, "routing_key", QueuedEvent.findRoutingKey(entry));
     List<Header> headers = entry.extension().headers();
     for (int index = 0; index < headers.size(); index++) {
       properties.setProperty("header." + index + ".name", headers.get(index).name());
@@ -138,7 +139,10 @@ final class UndeliverableStore {
         properties.containsKey("log")
             ? new LogName(topic, Integer.parseInt(getText(properties, "log")))
             : new Destination.Key(
-                topic, Long.parseLong(getText(properties, "key_hash")), extension.key());
+                topic,
+                Long.parseLong(getText(properties, "key_hash")),
+                getBytes(
+                    properties, properties.containsKey("routing_key") ? "routing_key" : "key"));
     long requestId = Long.parseLong(getText(properties, "request_id"));
     byte[] payload = Files.readAllBytes(directory.resolve(requestId + PAYLOAD_SUFFIX));
     return new UndeliverableEvent(

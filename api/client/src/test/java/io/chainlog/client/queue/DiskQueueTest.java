@@ -356,6 +356,21 @@ class DiskQueueTest {
                 .isEqualTo(requestIds));
   }
 
+  /** A topic with another key hash than CRC32C selects the log from the bytes of the key. */
+  @Test
+  void keepsADestinationKeyThatDiffersFromTheStoredKey() throws Exception {
+    Destination destination = Destination.ofKey(LOG.topic(), "parcel-1");
+    byte[] oversized = new byte[FakeCluster.MAX_PAYLOAD_BYTES + 1];
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(NewEntry.of(destination, oversized).withKey(new byte[] {7}));
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+
+      NewEntry kept = queue.listUndeliverableEvents().get(0).entry();
+      assertThat(kept.destination()).isEqualTo(destination);
+      assertThat(kept.extension().key()).containsExactly(7);
+    }
+  }
+
   private void recreateTopic() {
     server.changeCluster(
         fake -> {
