@@ -25,6 +25,8 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -43,6 +45,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 
 /** A node's port for Kafka clients. It serves them through the native client. */
 public final class KafkaGateway implements AutoCloseable {
@@ -112,7 +115,8 @@ public final class KafkaGateway implements AutoCloseable {
   }
 
   private static void addTopicApis(ApiTable apis, TopicApis topics) {
-    apis.addApi(ApiKeys.METADATA, 0, 8, MetadataRequestData.class, MetadataApi::describeCluster);
+    // librdkafka accepts fewer partitions of a re-created topic only with the ids of version 10.
+    apis.addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData.class, MetadataApi::describeCluster);
     apis.addApi(ApiKeys.CREATE_TOPICS, 2, 4, CreateTopicsRequestData.class, topics::createTopics);
     apis.addApi(ApiKeys.DELETE_TOPICS, 1, 5, DeleteTopicsRequestData.class, topics::deleteTopics);
     apis.addApi(
@@ -138,6 +142,17 @@ public final class KafkaGateway implements AutoCloseable {
     apis.addApi(ApiKeys.LEAVE_GROUP, 0, 3, LeaveGroupRequestData.class, members::leaveGroup);
     apis.addApi(
         ApiKeys.DESCRIBE_GROUPS, 0, 4, DescribeGroupsRequestData.class, members::describeGroups);
+    // Unless this request is advertised, librdkafka waits for it without reporting an error.
+    apis.addApi(
+        ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+        0,
+        1,
+        ConsumerGroupHeartbeatRequestData.class,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new ConsumerGroupHeartbeatResponseData()
+                    .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+                    .setErrorMessage("chainlog needs group.protocol=classic")));
     apis.addApi(ApiKeys.LIST_GROUPS, 0, 4, ListGroupsRequestData.class, coordinator::listGroups);
     apis.addApi(ApiKeys.OFFSET_COMMIT, 2, 7, OffsetCommitRequestData.class, offsets::commitOffsets);
     apis.addApi(ApiKeys.OFFSET_FETCH, 1, 5, OffsetFetchRequestData.class, offsets::fetchOffsets);

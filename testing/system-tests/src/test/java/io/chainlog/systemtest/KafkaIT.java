@@ -39,7 +39,10 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -146,6 +149,11 @@ final class KafkaIT {
       assertThatThrownBy(producer::initTransactions)
           .hasStackTraceContaining("TransactionalIdAuthorization");
     }
+    try (var consumer = createConsumer(Map.of("group.protocol", "consumer"))) {
+      consumer.subscribe(List.of(PARTITION.topic()));
+      assertThatThrownBy(() -> consumer.poll(TIMEOUT))
+          .hasMessageContaining("group.protocol=classic");
+    }
     try (Admin admin = Admin.create(settings)) {
       NewTopic compacted =
           new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
@@ -185,6 +193,20 @@ final class KafkaIT {
                       .offset())
           .containsExactly(2L, 0L, -1L);
 
+      var groups = admin.describeConsumerGroups(List.of("night shift", "unknown")).all().get();
+      assertThat(groups.get("night shift").groupState()).isEqualTo(GroupState.EMPTY);
+      assertThat(groups.get("unknown").groupState()).isEqualTo(GroupState.DEAD);
+      Uuid topicId =
+          admin.describeTopics(List.of("default")).allTopicNames().get().get("default").topicId();
+      assertThat(
+              admin
+                  .describeTopics(TopicCollection.ofTopicIds(List.of(topicId)))
+                  .allTopicIds()
+                  .get()
+                  .get(topicId)
+                  .name())
+          .isEqualTo("default");
+
       admin.deleteTopics(List.of("default")).all().get();
       assertThat(admin.listTopics().names().get()).isEmpty();
     }
@@ -194,21 +216,9 @@ final class KafkaIT {
   @ValueSource(classes = {RangeAssignor.class, CooperativeStickyAssignor.class})
   void startsAGroupAtTheBeginningOfARecreatedTopic(Class<?> assignor) throws Exception {
     startCluster(createOptions(directory, 1, 1));
-    var consumerSettings = new HashMap<>(settings);
-    consumerSettings.putAll(
-        Map.of(
-            "group.id",
-            "billing",
-            "auto.offset.reset",
-            "earliest",
-            "enable.auto.commit",
-            false,
-            "partition.assignment.strategy",
-            assignor.getName()));
     try (Admin admin = Admin.create(settings);
         var consumer =
-            new KafkaConsumer<>(
-                consumerSettings, new StringDeserializer(), new StringDeserializer())) {
+            createConsumer(Map.of("partition.assignment.strategy", assignor.getName()))) {
       produceRecord(Map.of(), "old");
       consumer.subscribe(List.of(PARTITION.topic()));
       waitForKey(consumer, "old");
@@ -244,8 +254,9 @@ final class KafkaIT {
 
       var result = producer.send(record);
 
-      Clusters.createWait("the refusal")
-          .until(() -> readMetrics().contains("api=\"produce\",code=\"not_leader_or_follower\""));
+      // A request that starts before the gateway's view expires has its connection closed instead.
+      Clusters.createWait("the refusal or the disconnection")
+          .until(() -> readMetrics().contains("=\"not_leader"));
       controller.resumeProcess();
       assertThat(result.get().offset()).isEqualTo(1);
     }
@@ -321,6 +332,15 @@ final class KafkaIT {
     var merged = new HashMap<>(settings);
     merged.putAll(overrides);
     return new KafkaProducer<>(merged, new StringSerializer(), new StringSerializer());
+  }
+
+  private KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
+    var merged = new HashMap<>(settings);
+    merged.putAll(
+        Map.of(
+            "group.id", "billing", "auto.offset.reset", "earliest", "enable.auto.commit", false));
+    merged.putAll(overrides);
+    return new KafkaConsumer<>(merged, new StringDeserializer(), new StringDeserializer());
   }
 
   private long produceRecord(Map<String, Object> overrides, String key) throws Exception {

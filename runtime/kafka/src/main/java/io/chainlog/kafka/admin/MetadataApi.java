@@ -7,10 +7,11 @@ import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -47,12 +48,42 @@ public final class MetadataApi {
     Permissions permissions = exchange.getPrincipal().getPermissions();
     boolean listsAll =
         request.topics() == null || (exchange.getVersion() == 0 && request.topics().isEmpty());
-    Stream<String> names =
+    Stream<MetadataResponseTopic> topics =
         listsAll
-            ? view.getTopics().stream().map(TopicDescriptor::name).filter(permissions::coversTopic)
-            : request.topics().stream().map(MetadataRequestTopic::name).distinct();
-    names.forEach(name -> response.topics().add(describeTopic(view, permissions, name)));
+            ? streamVisibleTopics(view, permissions)
+                .map(topic -> describeTopic(view, permissions, topic.name()))
+            : request.topics().stream()
+                .distinct()
+                .map(
+                    topic ->
+                        topic.topicId().equals(Uuid.ZERO_UUID)
+                            ? describeTopic(
+                                view, permissions, Objects.requireNonNullElse(topic.name(), ""))
+                            : describeTopicById(view, permissions, topic.topicId()));
+    topics.forEach(response.topics()::add);
     return CompletableFuture.completedFuture(response);
+  }
+
+  private static Stream<TopicDescriptor> streamVisibleTopics(
+      ClusterView view, Permissions permissions) {
+    return view.getTopics().stream().filter(topic -> permissions.coversTopic(topic.name()));
+  }
+
+  private static Uuid createTopicId(ClusterView view, TopicDescriptor topic) {
+    return new Uuid(view.getClusterId(), topic.topicId());
+  }
+
+  private static MetadataResponseTopic describeTopicById(
+      ClusterView view, Permissions permissions, Uuid topicId) {
+    return streamVisibleTopics(view, permissions)
+        .filter(topic -> createTopicId(view, topic).equals(topicId))
+        .findAny()
+        .map(topic -> describeTopic(view, permissions, topic.name()))
+        .orElseGet(
+            () ->
+                new MetadataResponseTopic()
+                    .setTopicId(topicId)
+                    .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()));
   }
 
   private static MetadataResponseTopic describeTopic(
@@ -87,6 +118,6 @@ public final class MetadataApi {
                   .setReplicaNodes(replicaIds)
                   .setIsrNodes(replicaIds));
     }
-    return description;
+    return description.setTopicId(createTopicId(view, topic));
   }
 }

@@ -145,8 +145,13 @@ public final class TopicApis {
         new DescribeConfigsResult()
             .setResourceType(resource.resourceType())
             .setResourceName(resource.resourceName());
-    if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
+    if (resource.resourceType() == ConfigResource.Type.BROKER.id()) {
       return result;
+    }
+    if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
+      return result
+          .setErrorCode(Errors.INVALID_REQUEST.code())
+          .setErrorMessage("only topics and brokers have configs");
     }
     TopicDescriptor topic = exchange.getView().findTopic(resource.resourceName());
     if (!exchange.getPrincipal().getPermissions().coversTopic(resource.resourceName())) {

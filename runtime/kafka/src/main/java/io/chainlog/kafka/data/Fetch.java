@@ -34,6 +34,9 @@ public final class Fetch {
   /** A request with a large minimum size reads its entries again at most this often. */
   private static final int REREAD_INTERVAL_MS = 50;
 
+  /** A log that cannot answer must not delay the others until the native client's timeout. */
+  private static final int RANGE_TIMEOUT_MS = 1000;
+
   private final ClusterAccess cluster;
   private final MemoryGate memory;
   private final KafkaExchange exchange;
@@ -62,7 +65,9 @@ public final class Fetch {
   }
 
   public CompletableFuture<FetchResponseData> runFetch() {
-    return Results.mapAll(partitions, partition -> partition.queryRange(exchange))
+    CompletableFuture<Boolean> timer = cluster.startTimer(RANGE_TIMEOUT_MS);
+    return Results.mapAll(partitions, partition -> partition.queryRange(exchange, timer))
+        .whenComplete((_, _) -> timer.complete(false))
         .thenComposeAsync(
             _ ->
                 readPartitions(

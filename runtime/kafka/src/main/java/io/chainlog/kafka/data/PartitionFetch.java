@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
@@ -58,7 +59,7 @@ final class PartitionFetch {
   }
 
   /** Starts a new response with the log's range, which passes the read barrier. */
-  CompletableFuture<Void> queryRange(KafkaExchange exchange) {
+  CompletableFuture<Void> queryRange(KafkaExchange exchange, CompletableFuture<Boolean> timeout) {
     response =
         new PartitionData()
             .setPartitionIndex(log.index())
@@ -69,7 +70,11 @@ final class PartitionFetch {
             () -> {
               exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
               exchange.checkLeadership(log);
-              return client.getOffsetRange(log);
+              CompletableFuture<LogRange> range = client.getOffsetRange(log).copy();
+              var _ =
+                  timeout.thenRun(
+                      () -> range.completeExceptionally(Errors.NOT_LEADER_OR_FOLLOWER.exception()));
+              return range;
             })
         .thenAccept(
             range -> {

@@ -65,6 +65,7 @@ final class ConsumerGroup {
   private final String groupId;
   private final SnapshotWriter writer;
   private final LongSupplier clockMs;
+  private final long joinDelayMs;
   private final SequencedMap<String, GroupMember> members = new LinkedHashMap<>();
 
   /** The deadline of each member id that was issued and has not joined yet. */
@@ -78,7 +79,12 @@ final class ConsumerGroup {
   private String leaderId;
   private long rebalanceDeadlineMs;
 
-  ConsumerGroup(GroupSnapshot snapshot, SnapshotWriter writer, LongSupplier clockMs) {
+  /** Until then, the first rebalance of an empty group waits for further members. */
+  private long joinDelayEndMs = Long.MIN_VALUE;
+
+  ConsumerGroup(
+      GroupSnapshot snapshot, SnapshotWriter writer, LongSupplier clockMs, long joinDelayMs) {
+    this.joinDelayMs = joinDelayMs;
     this.groupId = snapshot.groupId();
     this.writer = writer;
     this.clockMs = clockMs;
@@ -95,6 +101,10 @@ final class ConsumerGroup {
 
   State getState() {
     return state;
+  }
+
+  boolean hasEverHadMembers() {
+    return generation > 0 || !members.isEmpty();
   }
 
   long estimateBytes() {
@@ -137,7 +147,10 @@ final class ConsumerGroup {
     } else {
       member = getMember(memberId, identity.instanceId());
     }
-    members.put(memberId, member);
+    if (members.put(memberId, member) == null
+        && (state == State.EMPTY || clockMs.getAsLong() < joinDelayEndMs)) {
+      joinDelayEndMs = clockMs.getAsLong() + joinDelayMs;
+    }
     boolean hasChanged = member.applyJoin(request, clockMs.getAsLong());
     member.failRequests(Errors.REBALANCE_IN_PROGRESS, clockMs.getAsLong());
     var response = new CompletableFuture<JoinGroupResponseData>();
@@ -207,6 +220,9 @@ final class ConsumerGroup {
                 || (hasRebalanceTimedOut
                     && member.pendingJoin == null
                     && member.pendingSync == null));
+    if (state == State.PREPARING) {
+      startRebalance();
+    }
   }
 
   void failRequests(Errors error) {
@@ -327,7 +343,9 @@ final class ConsumerGroup {
           .forEach(
               member -> member.completeSync(Errors.REBALANCE_IN_PROGRESS, clockMs.getAsLong()));
     }
-    if (members.values().stream().anyMatch(member -> member.pendingJoin == null)) {
+    if (members.values().stream().anyMatch(member -> member.pendingJoin == null)
+        || (!members.isEmpty()
+            && clockMs.getAsLong() < Math.min(joinDelayEndMs, rebalanceDeadlineMs))) {
       return;
     }
     generation++;

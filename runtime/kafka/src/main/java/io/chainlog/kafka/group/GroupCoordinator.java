@@ -45,6 +45,10 @@ public final class GroupCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupCoordinator.class);
   private static final long TICK_INTERVAL_MS = 100;
   private static final long IDLE_TIMEOUT_MS = 60_000;
+
+  /** Instances that start together need one rebalance, and not a heartbeat interval for each. */
+  private static final long JOIN_DELAY_MS = 500;
+
   private static final int MAX_GROUP_ID_LENGTH = 1024;
   private static final int GROUP_OVERHEAD_BYTES = 4096;
   private static final long MAX_TOTAL_BYTES = 32 << 20;
@@ -284,7 +288,8 @@ public final class GroupCoordinator {
                 snapshot ->
                     slot.group.complete(
                         new LoadedGroup(
-                            new ConsumerGroup(snapshot, writer, GroupCoordinator::getNowMs),
+                            new ConsumerGroup(
+                                snapshot, writer, GroupCoordinator::getNowMs, JOIN_DELAY_MS),
                             store)));
     return slot;
   }

@@ -120,13 +120,27 @@ public final class MembershipApis {
     return Results.mapAll(
             new LinkedHashSet<>(request.groups()),
             groupId ->
-                queryGroup(exchange, groupId, ConsumerGroup::describeGroup)
+                coordinator
+                    .callGroup(exchange, groupId, MembershipApis::describeGroup)
                     .exceptionally(
                         failure ->
                             new DescribedGroup()
                                 .setErrorCode(GroupCoordinator.convertFailure(failure)))
                     .thenApply(description -> description.setGroupId(groupId)))
         .thenApply(new DescribeGroupsResponseData()::setGroups);
+  }
+
+  /** A group exists once it has had members or offsets. Tools report "Dead" as an unknown group. */
+  private static CompletableFuture<DescribedGroup> describeGroup(
+      GroupCoordinator.LoadedGroup group) {
+    DescribedGroup description = group.membership().describeGroup();
+    return group.membership().hasEverHadMembers()
+        ? CompletableFuture.completedFuture(description)
+        : group
+            .store()
+            .listOffsets()
+            .thenApply(
+                offsets -> offsets.isEmpty() ? description.setGroupState("Dead") : description);
   }
 
   private void reserveRequestBytes(KafkaExchange exchange, ApiMessage request) {

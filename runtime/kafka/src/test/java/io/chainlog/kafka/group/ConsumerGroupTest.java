@@ -24,6 +24,7 @@ class ConsumerGroupTest {
   private final List<Runnable> pendingWrites = new ArrayList<>();
   private GroupSnapshot stored = GroupSnapshot.createEmpty("billing");
   private long nowMs;
+  private long joinDelayMs;
   private ConsumerGroup group = loadGroup();
 
   @Test
@@ -35,6 +36,22 @@ class ConsumerGroupTest {
     assertThat(response).isNotDone();
     completeWrites();
     assertThat(response.resultNow().assignment()).isEqualTo(member.memberId().getBytes(UTF_8));
+  }
+
+  @Test
+  void startsOneGenerationForMembersThatJoinTogether() {
+    joinDelayMs = 500;
+    group = loadGroup();
+    var first = joinGroup("", null);
+    advanceClock(400);
+    var second = joinGroup("", null);
+    advanceClock(400);
+    assertThat(first).isNotDone();
+
+    advanceClock(100);
+
+    assertThat(first.resultNow().members()).hasSize(2);
+    assertThat(second.resultNow().generationId()).isEqualTo(1);
   }
 
   @Test
@@ -119,7 +136,8 @@ class ConsumerGroupTest {
     return new ConsumerGroup(
         GroupSnapshot.decodeSnapshot(stored.encodeSnapshot(1)),
         (snapshot, callback) -> pendingWrites.addAll(List.of(() -> stored = snapshot, callback)),
-        () -> nowMs);
+        () -> nowMs,
+        joinDelayMs);
   }
 
   private JoinGroupResponseData createStableGroup(String instanceId) {
