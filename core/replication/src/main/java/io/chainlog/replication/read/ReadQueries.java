@@ -126,7 +126,7 @@ final class ReadQueries {
         };
     services
         .workScheduler()
-        .submitReplay(expectedBytes, deadlineNanos, () -> pacer.submitRead(pacedRead::getAsLong));
+        .getReplayShare().submitRead(expectedBytes, deadlineNanos, () -> pacer.submitRead(pacedRead::getAsLong));
   }
 
   private void completeRead(

@@ -7,6 +7,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.Ticks;
 import io.chainlog.replication.copy.BulkPacer;
+import io.chainlog.replication.schedule.BandwidthShare;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
@@ -28,17 +29,14 @@ final class ReplicaSubscription {
   private final ClientConnection connection;
   private final int correlationId;
   private final ReadAhead readAhead;
-  private final Runnable replayWaiter = this::pushBatches;
+  private final Runnable capacityWaiter = this::pushBatches;
   private long nextOffset;
   private long creditBytes;
   private long lastSendNanos;
   private boolean heartbeatPending;
   private boolean closed;
 
-  /**
-   * Set from the first disk read of old entries, or beside a congested chain link, until the reader
-   * has reached the end of the log.
-   */
+  /** Whether the last entries from disk were older than {@link #MAX_TAILING_LAG_MS}. */
   private boolean replaying;
 
   ReplicaSubscription(
@@ -161,18 +159,15 @@ final class ReplicaSubscription {
 
   private @Nullable List<RecordBatch> pollDiskBatches() {
     WorkScheduler work = services.workScheduler();
-    if (replaying && !work.hasReplayCapacity()) {
-      work.awaitReplayCapacity(replayWaiter);
+    BandwidthShare share = replaying ? work.getReplayShare() : work.getCatchUpShare();
+    if (!share.hasCapacity()) {
+      share.awaitCapacity(capacityWaiter);
       return null;
     }
     List<RecordBatch> batches = readAhead.pollBatches(nextOffset);
     if (batches != null && !batches.isEmpty()) {
-      replaying |=
-          log.getLastTimestampMs() - batches.getLast().getTimestampMs() > MAX_TAILING_LAG_MS
-              || work.isChainCongested();
-      if (replaying) {
-        work.recordReplay(RecordBatch.countBytes(batches));
-      }
+      share.recordBytes(RecordBatch.countBytes(batches));
+      replaying = log.getLastTimestampMs() - batches.getLast().getTimestampMs() > MAX_TAILING_LAG_MS;
     }
     return batches;
   }
@@ -199,7 +194,6 @@ final class ReplicaSubscription {
       creditBytes -= batch.getByteCount(connection.getProtocolOptions());
     }
     nextOffset = batches.getLast().getEndOffset();
-    replaying &= nextOffset < log.getCommitOffset();
     lastSendNanos = services.scheduler().getMonotonicNanos();
     connection.sendResponse(new Response.Entries(correlationId, batches, -1));
   }

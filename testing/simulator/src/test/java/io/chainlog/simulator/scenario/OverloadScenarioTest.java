@@ -76,6 +76,26 @@ class OverloadScenarioTest extends Scenario {
   }
 
   @RepeatedTest(REPETITION_COUNT)
+  void lateTailingReaderCatchesUpBesideReplaysAfterCongestion() {
+    startChain(3);
+    var heavyClient = new WireClient(cluster, "heavy");
+    sendTenMegabytesPerSecond(heavyClient, 800);
+    runFor(11_000);
+    long recentOffset = getReplica(nodeB).getCommitOffset();
+    sendTenMegabytesPerSecond(heavyClient, 400);
+    network.setBandwidth(nodeB.getName(), LINK_BYTES_PER_SECOND / 3);
+    IntStream.range(0, 3).forEach(index -> subscribeToLog(index, 0, Integer.MAX_VALUE));
+    List<Response> lateReader = subscribeToLog(3, recentOffset, Integer.MAX_VALUE);
+    sendTenMegabytesPerSecond(heavyClient, 300);
+
+    network.setBandwidth(nodeB.getName(), 2 * LINK_BYTES_PER_SECOND);
+    sendTenMegabytesPerSecond(heavyClient, 1000);
+
+    // The reader is at most 100 ms behind the 17 MB since its start offset.
+    assertThat(countBytes(lateReader)).isGreaterThan(16_000_000);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
   void middleWithASmallHeapHoldsLessThanItsHeadAdmits() {
     startChain(3);
     int heapBytes = 2 << 20;
@@ -131,6 +151,13 @@ class OverloadScenarioTest extends Scenario {
       }
     }
     return maxWaitMs;
+  }
+
+  private void sendTenMegabytesPerSecond(WireClient sender, int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 4) {
+      sendLargeAppends(sender, 1);
+      runFor(4);
+    }
   }
 
   private long countBulkAcknowledgements() {
