@@ -126,7 +126,8 @@ final class ReadQueries {
         };
     services
         .workScheduler()
-        .getReplayShare().submitRead(expectedBytes, deadlineNanos, () -> pacer.submitRead(pacedRead::getAsLong));
+        .getReplayShare()
+        .submitRead(expectedBytes, deadlineNanos, () -> pacer.submitRead(pacedRead::getAsLong));
   }
 
   private void completeRead(

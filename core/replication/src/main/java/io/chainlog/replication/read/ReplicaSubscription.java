@@ -167,7 +167,8 @@ final class ReplicaSubscription {
     List<RecordBatch> batches = readAhead.pollBatches(nextOffset);
     if (batches != null && !batches.isEmpty()) {
       share.recordBytes(RecordBatch.countBytes(batches));
-      replaying = log.getLastTimestampMs() - batches.getLast().getTimestampMs() > MAX_TAILING_LAG_MS;
+      replaying =
+          log.getLastTimestampMs() - batches.getLast().getTimestampMs() > MAX_TAILING_LAG_MS;
     }
     return batches;
   }

@@ -1,15 +1,14 @@
 package io.chainlog.replication.schedule;
 
 import io.chainlog.protocol.Scheduler;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
  * Subordinates a node's readers to its chains. Protocol messages and appends are never delayed. The
- * work for tailing readers is bounded whatever their number. Late readers get the bandwidth that the
- * chain links leave, and replays what those leave, because TCP alone would share a link equally among all connections.
+ * work for tailing readers is bounded whatever their number. Late readers get the bandwidth that
+ * the chain links leave, and replays what those leave, because TCP alone would share a link equally
+ * among all connections.
  */
 public final class WorkScheduler {
   /** A backlog of this age is congestion, and not one large batch in transmission. */
@@ -32,7 +31,11 @@ public final class WorkScheduler {
   public WorkScheduler(Scheduler scheduler, LongSupplier chainBacklogNanos) {
     this.chainBacklogNanos = chainBacklogNanos;
     catchUpShare = new BandwidthShare(scheduler, CATCH_UP_DOUBLING_NANOS, this::isChainCongested);
-    replayShare = new BandwidthShare(scheduler, REPLAY_DOUBLING_NANOS, () -> isChainCongested() || catchUpShare.hasWaiters());
+    replayShare =
+        new BandwidthShare(
+            scheduler,
+            REPLAY_DOUBLING_NANOS,
+            () -> isChainCongested() || catchUpShare.hasWaiters());
   }
 
   public boolean isChainCongested() {

@@ -116,7 +116,7 @@ final class AppendWorker {
         _ -> clients.get(random.nextInt(clients.size())).appender.dropConnections());
     for (Phase phase : workload.phases()) {
       if (phase.closedLoopWindow() > 0) {
-        scheduleTask(phase.startNanos(), () -> clients.forEach(this::fillClosedLoopWindow));
+        scheduleTask(phase.startNanos(), () -> startClosedLoop(phase));
       }
     }
     handleArrivals();
@@ -189,6 +189,14 @@ final class AppendWorker {
         .generatorDelays
         .recordNanos(clock.getTimeNanos() - intendedNanos);
     sender.submitAppend(client, client.logs[pairIndex % logsPerClient], intendedNanos);
+  }
+
+  /** Each client appends once in the phase, even if an earlier backlog outlasts it. */
+  private void startClosedLoop(Phase phase) {
+    for (LoadClient client : clients) {
+      sender.submitAppend(client, drawClientLog(client), phase.startNanos());
+      fillClosedLoopWindow(client);
+    }
   }
 
   private void fillClosedLoopWindow(LoadClient client) {
