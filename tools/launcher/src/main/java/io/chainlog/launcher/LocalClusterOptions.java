@@ -48,7 +48,8 @@ public record LocalClusterOptions(
     private final Path directory;
     private final Map<String, String> nodeSettings = new TreeMap<>();
 
-    private final List<String> nodeJvmOptions = new ArrayList<>();
+    private final Map<String, String> controllerSettings = new TreeMap<>();
+private final List<String> nodeJvmOptions = new ArrayList<>();
 
     private @Nullable Integer nodeCount;
     private @Nullable Integer controllerCount;
@@ -106,7 +107,9 @@ public record LocalClusterOptions(
       return this;
     }
 
-    public Builder putNodeSetting(String key, String value) {
+    public Builder putControllerSetting(String key, String value) { controllerSettings.put(key, value); return this; }
+
+public Builder putNodeSetting(String key, String value) {
       nodeSettings.put(key, value);
       return this;
     }
@@ -146,7 +149,7 @@ public record LocalClusterOptions(
           chainLength,
           basePort,
           new ProcessOptions(nodeMainClass, Map.copyOf(nodeSettings), List.copyOf(nodeJvmOptions)),
-          new ProcessOptions(controllerMainClass, Map.of(), List.of()),
+          new ProcessOptions(controllerMainClass, Map.copyOf(controllerSettings), List.of()),
           detached,
           development,
           secure,

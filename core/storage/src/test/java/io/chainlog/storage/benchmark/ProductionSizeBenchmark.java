@@ -17,10 +17,10 @@ import java.util.stream.Stream;
  * Measures the store alone, under {@link BenchmarkLoad}, with a percentage of the 8,000 data files
  * of a 2 TB log. It works in a new subdirectory of {@code directory}, which it deletes.
  *
- * <pre>directory percentage segmentsPerFile entriesPerSegment phaseSeconds</pre>
+ * <pre>directory percentage termCount hintCount phaseSeconds</pre>
  */
 final class ProductionSizeBenchmark {
-  private static final int FILES_PER_PERCENT = 80;
+  
   private static final int ALLOCATED_FILE_COUNT = 8;
   private static final int COPY_BATCH_ENTRIES = 250;
   private static final int COPY_ENTRIES = 1_000_000;
@@ -40,7 +40,7 @@ final class ProductionSizeBenchmark {
     int[] values = Stream.of(arguments).skip(1).mapToInt(Integer::parseInt).toArray();
     var shape =
         new ProductionStateWriter.Shape(
-            values[0] * FILES_PER_PERCENT, values[1], values[2], ALLOCATED_FILE_COUNT);
+            values[0], values[1], values[2], ALLOCATED_FILE_COUNT);
     Path path = Files.createTempDirectory(Path.of(arguments[0]), "store-");
     try {
       long startNanos = System.nanoTime();
@@ -54,19 +54,19 @@ final class ProductionSizeBenchmark {
             values[0],
             (double) (openNanos - startNanos) / 1e9,
             (double) (System.nanoTime() - openNanos) / 1e9);
-        new ProductionSizeBenchmark(node, values[3]).runPhases(shape);
+        new ProductionSizeBenchmark(node, values[3]).runPhases();
       }
     } finally {
       FileTrees.deleteTree(path);
     }
   }
 
-  private void runPhases(ProductionStateWriter.Shape shape) {
-    runPhase(log, () -> {});
-    printLatencies("steady", runPhase(log, () -> {}));
-    printLatencies("retention", runPhase(log, () -> applyRetention(shape.entriesPerSegment())));
+  private void runPhases() {
+    long middleOffset = (log.getStartOffset() + log.getEndOffset()) / 2;
+runPhase(log, () -> {}); printLatencies("steady", runPhase(log, () -> {}));
+    printLatencies("retention", runPhase(log, this::applyRetention));
     measureCopy();
-    printLatencies("trim", runPhase(log, () -> log.trimTo(shape.countEntries() / 2)));
+    printLatencies("trim", runPhase(log, () -> log.trimTo(middleOffset)));
     LogStore otherLog = node.store.openLog(ProductionStateWriter.LOG_ID + 1);
     otherLog.appendBatch(RecordBatch.createMarker(1, 0));
     printLatencies(
@@ -74,10 +74,10 @@ final class ProductionSizeBenchmark {
   }
 
   /** Makes the calls of a head under retention, and of a reader that searches a recent time. */
-  private void applyRetention(int trimmedEntryCount) {
+  private void applyRetention() {
     log.findSizeBoundary(log.getStoredBytes() - 1, _ -> {});
     log.findTimestamp(log.getLastTimestampMs(), _ -> {});
-    log.trimTo(log.getStartOffset() + trimmedEntryCount);
+    log.trimTo(log.getStartOffset() + ProductionStateWriter.ENTRIES_PER_SEGMENT);
   }
 
   /** Appends to {@code target} for one phase, and runs {@code action} once a second. */

@@ -1,5 +1,11 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.storage.format.RowFileWriter;
+import io.chainlog.storage.dedup.HintIndex;
+import io.chainlog.storage.dedup.HintRun;
+import io.chainlog.storage.io.DiskDirectory;
+import java.util.SplittableRandom;
+import java.nio.file.Path;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.RecordBatch;
@@ -17,55 +23,83 @@ import java.util.Random;
 import java.util.stream.LongStream;
 
 /**
- * Writes a log with the files, segments and clients of a production log in seconds. It bypasses the
- * stream, which needs one checkpoint for each data file. Its entries have empty payloads.
+ * Gives the empty log 0 of a stopped node the files, segments, clients, hints, offsets and epochs of a production log. It bypasses the
+ * stream, which needs one checkpoint for each data file. Only the last offsets have entries, with empty payloads. Equal arguments give equal replicas.
+ *
+ * <pre>directory nodeId percentage termCount hintCount</pre>
  */
 public final class ProductionStateWriter {
   public static final int LOG_ID = 0;
   private static final int CLIENT_COUNT = 20_000;
+  private static final int FILES_PER_PERCENT = 80;
+  private static final long FIRST_EPOCH = 100;
+  private static final long ENTRIES_PER_PERCENT = 20_000_000;
+
+  /** The log has this many regions, each with one segment in every file, as after a copy. */
+  private static final int SEGMENTS_PER_FILE = 12;
+
+  public static final int ENTRIES_PER_SEGMENT = 20;
+
+  /** The divisors of the hint count that give each run's size. The last four are due for a merge. */
+  private static final int[] HINT_RUN_DIVISORS = {4, 4, 4, 16, 16, 16, 16};
 
   /**
-   * The counts of a log. It consists of {@code segmentsPerFile} regions, each with one segment in
-   * every file, as after a copy with that many streams. A log that was appended to has 1.
+   * The counts of a log.
    *
+   * @param percentage of 2 billion offsets and 8,000 data files
+   * @param termCount the head changes
+   * @param hintCount additional hints, which match no request
    * @param allocatedFileCount the first files, which get the disk space of a full file
    */
-  public record Shape(
-      int fileCount, int segmentsPerFile, int entriesPerSegment, int allocatedFileCount) {
-    public long countEntries() {
-      return (long) fileCount * segmentsPerFile * entriesPerSegment;
-    }
+  public record Shape(int percentage, int termCount, long hintCount, int allocatedFileCount) {
+    int countFiles() { return percentage * FILES_PER_PERCENT; }
+
+    long countSegments() { return (long) countFiles() * SEGMENTS_PER_FILE; }
+
+    long getEndOffset() { return percentage * ENTRIES_PER_PERCENT; }
+
+    long getSegmentOffset(long segmentIndex) { return getEndOffset() - (countSegments() - segmentIndex) * ENTRIES_PER_SEGMENT; }
   }
 
   private ProductionStateWriter() {}
 
-  /** Creates the store of {@code nodeId} in an empty directory. */
-  public static void writeStore(String nodeId, StorageDirectory directory, Shape shape)
-      throws IOException {
-    StoreState state =
-        new Recovery(new ReadRetryDirectory(directory, System::nanoTime))
-            .recoverState(nodeId, new Random());
+  public static void main(String[] arguments) throws IOException {
+    var shape = new Shape(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]), 0);
+    try (var directory = DiskDirectory.openDirectory(Path.of(arguments[0]))) {
+      writeStore(arguments[1], directory, shape);
+    }
+  }
+
+  /** Extends the store of {@code nodeId}, or creates it in an empty directory. */
+  public static void writeStore(String nodeId, StorageDirectory directory, Shape shape) throws IOException {
+    StoreState state = new Recovery(new ReadRetryDirectory(directory, System::nanoTime)).recoverState(nodeId, new Random());
     StorageOptions options = StorageOptions.DEFAULT;
     state.clients.setCacheBytes(options.clientCacheBytes());
     LogState log = state.openLog(LOG_ID);
-    log.appendMarker(new EpochHistory.Marker(new LogPosition(1, 0), /* continuesTerm= */ false));
-    log.commitTo(shape.countEntries());
+    if (log.endOffset > 0) {
+      throw new IllegalStateException("logId=%d has endOffset=%d, expected 0".formatted(LOG_ID, log.endOffset));
+    }
+    addTerms(log, shape);
+    log.commitTo(shape.getEndOffset());
+    log.raiseStartOffset(shape.getSegmentOffset(0));
+    log.clients.coverRange(0, log.startOffset);
+    for (int divisor : HINT_RUN_DIVISORS) {
+      addHintRun(state, directory, shape.hintCount / divisor);
+    }
     var streamFile = new DataFile(state.getFile(StoreFile.Kind.STREAM, state.streamNumber));
-    for (int fileIndex = 0; fileIndex < shape.fileCount; fileIndex++) {
+    directory.createFile(streamFile.file.name());
+    for (int fileIndex = 0; fileIndex < shape.countFiles(); fileIndex++) {
       DataFile dataFile = state.addDataFile(state.allocateFile(StoreFile.Kind.COPY));
       directory.createFile(dataFile.file.name());
       directory.writeFile(dataFile.file.name(), 0, addBatches(log, dataFile, shape, fileIndex));
-      directory.syncFile(dataFile.file.name());
-      if (state.hints.getActiveHintCount() >= 10 * options.hintTableEntries()
-          || fileIndex == shape.fileCount - 1) {
-        var job = new CheckpointJob(state, streamFile, options.hintTableEntries());
-        job.writeFiles(directory);
-        job.installFiles();
+      if (fileIndex < shape.allocatedFileCount) {
+        directory.resizeFile(dataFile.file.name(), options.dataFileBytes());
       }
+      directory.syncFile(dataFile.file.name());
     }
-    for (DataFile dataFile : state.dataFiles.stream().limit(shape.allocatedFileCount).toList()) {
-      directory.resizeFile(dataFile.file.name(), options.dataFileBytes());
-    }
+    var job = new CheckpointJob(state, streamFile, options.hintTableEntries());
+    job.writeFiles(directory);
+    job.installFiles();
   }
 
   /** Returns a batch in which offset n has client {@code n % 20000} and id {@code n / 20000}. */
@@ -82,13 +116,38 @@ public final class ProductionStateWriter {
             .toList());
   }
 
+
+  /** Spreads the terms over the segments. The first has the same epoch on every replica. */
+  private static void addTerms(LogState log, Shape shape) {
+    for (long index = 0; index < shape.termCount; index++) {
+      long offset = index == 0 ? 0 : shape.getSegmentOffset(index * shape.countSegments() / shape.termCount);
+      log.appendMarker(new EpochHistory.Marker(new LogPosition(FIRST_EPOCH + index, offset), /* continuesTerm= */ false));
+    }
+  }
+
+  private static void addHintRun(StoreState state, StorageDirectory directory, long rowCount) throws IOException {
+    if (rowCount == 0) { return; }
+    var run = new HintRun(state.allocateFile(StoreFile.Kind.HINTS), rowCount);
+    var writer = new RowFileWriter(directory, run.file(), HintRun.COLUMN_COUNT);
+    var random = new SplittableRandom(run.file().number());
+    long lastOffset = state.openLog(LOG_ID).endOffset - 1;
+    long keyStep = Long.MAX_VALUE / rowCount;
+    for (long row = 0; row < rowCount; row++) {
+      long key = row * keyStep + random.nextLong(keyStep);
+      writer.addValue(key - HintIndex.getLogTag(key) + LOG_ID);
+      writer.addValue(lastOffset);
+    }
+    writer.finishFile();
+    state.hints.replaceRuns(List.of(), List.of(run));
+  }
+
   /** Adds the batches of one file to the log, and returns the file's content. */
   private static List<byte[]> addBatches(
       LogState log, DataFile dataFile, Shape shape, int fileIndex) {
     var parts = new ArrayList<byte[]>();
-    for (long region = 0; region < shape.segmentsPerFile; region++) {
-      long firstOffset = (region * shape.fileCount + fileIndex) * shape.entriesPerSegment;
-      RecordBatch batch = createBatch(1, firstOffset, shape.entriesPerSegment, 0);
+    for (long region = 0; region < SEGMENTS_PER_FILE; region++) {
+      long firstOffset = shape.getSegmentOffset(region * shape.countFiles() + fileIndex);
+      RecordBatch batch = createBatch(log.history.getEpochAt(firstOffset), firstOffset, ENTRIES_PER_SEGMENT, 0);
       parts.add(
           Frame.createBatchFrame(LOG_ID, 0, batch, 0).encodeFrame(dataFile.file, dataFile.length));
       parts.add(batch.getBytes());

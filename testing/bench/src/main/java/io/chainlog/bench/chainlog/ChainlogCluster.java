@@ -1,5 +1,7 @@
 package io.chainlog.bench.chainlog;
 
+import io.chainlog.client.LogName;
+import java.util.stream.IntStream;
 import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.system.ObservedTopic;
 import io.chainlog.bench.system.TargetCluster;
@@ -30,7 +32,7 @@ final class ChainlogCluster implements TargetCluster {
   /** Short, so that a status request to a paused node or controller soon tries another. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(300);
 
-  private final Endpoint endpoint;
+  private Endpoint endpoint;
   private final @Nullable LocalCluster localCluster;
   private final List<TargetProcess> processes;
   private final ChainlogClient setupClient;
@@ -69,7 +71,8 @@ final class ChainlogCluster implements TargetCluster {
 
   /** Creates the topic unless it exists, and applies the workload's copy limit. */
   void prepareTopic(Workload workload, Shard shard) throws InterruptedException {
-    Workload.ClusterSize size = workload.cluster();
+    if (workload.allowsExistingEntries() && shard.count() > 1) { throw new IllegalArgumentException("allow_existing_entries requires --shard-count 1"); }
+Workload.ClusterSize size = workload.cluster();
     admin.sendRequest(
         new AdminRequest.CreateTopic(
             endpoint.topic(),
@@ -79,7 +82,9 @@ final class ChainlogCluster implements TargetCluster {
             0,
             0),
         AdminResponse.Result.class);
-    long deadlineNanos = System.nanoTime() + SETUP_TIMEOUT.toNanos();
+    if (workload.retentionBytes() > 0) {
+admin.sendRequest(new AdminRequest.SetRetention(endpoint.topic(), workload.retentionBytes(), 0, false), AdminResponse.Result.class); }
+long deadlineNanos = System.nanoTime() + SETUP_TIMEOUT.toNanos();
     ClusterStatus status = admin.fetchStatus();
     while (!convertStatus(status).isFullyReplicated()) {
       if (System.nanoTime() - deadlineNanos > 0) {
@@ -92,9 +97,9 @@ final class ChainlogCluster implements TargetCluster {
     }
     // Another shard may already be preloading.
     if (shard.count() == 1 && listLogs(status).stream().anyMatch(log -> log.commitOffset() > 0)) {
-      throw new IllegalArgumentException(
-          "topic " + endpoint.topic() + " holds entries; a run needs an empty topic");
-    }
+      if (!workload.allowsExistingEntries()) {
+throw new IllegalArgumentException( "topic " + endpoint.topic() + " holds entries; a run needs an empty topic"); }
+endpoint = ChainlogDriver.addBaseOffsets(endpoint, IntStream.range(0, size.logs()).mapToLong(log -> setupClient.getLatestOffset(new LogName(endpoint.topic(), log)).join())); }
     if (workload.copyLimitMbPerS() != null && shard.index() == 0) {
       previousCopyLimit = status.copyLimitBytesPerSecond();
       setCopyLimit(Math.round(workload.copyLimitMbPerS() * 1e6));

@@ -1,5 +1,9 @@
 package io.chainlog.bench.chainlog;
 
+
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.HashMap;
 import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
@@ -40,16 +44,22 @@ public final class ChainlogDriver implements Driver {
 
   static final String CREDENTIAL_FILE = "credential_file";
 
-  /** The generator's own windows bound the memory, so the client never refuses for lack of it. */
+  private static final String BASE_OFFSETS = "base_offsets";
+
+/** The generator's own windows bound the memory, so the client never refuses for lack of it. */
   private static final int BUFFER_BYTES = 1 << 30;
 
   private final ClientRuntime runtime;
   private final String topic;
+
+/** By log, the entries that precede the run, which sees offsets relative to them. */
+private final long[] baseOffsets;
   private final Map<Integer, LogName> logNames = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
 
   public ChainlogDriver(Endpoint endpoint, int threadCount) {
     this.topic = endpoint.topic();
+this.baseOffsets = Arrays.stream(endpoint.settings().getOrDefault(BASE_OFFSETS, "0").split(",")).mapToLong(Long::parseLong).toArray();
     this.runtime =
         ClientRuntime.start(
             createOptions(endpoint)
@@ -59,7 +69,12 @@ public final class ChainlogDriver implements Driver {
                 .build());
   }
 
-  static ClientOptions.Builder createOptions(Endpoint endpoint) {
+  static Endpoint addBaseOffsets(Endpoint endpoint, LongStream offsets) {
+var settings = new HashMap<>(endpoint.settings());
+settings.put(BASE_OFFSETS, offsets.mapToObj(Long::toString).collect(Collectors.joining(",")));
+return new Endpoint(endpoint.bootstrap(), endpoint.topic(), settings); }
+
+static ClientOptions.Builder createOptions(Endpoint endpoint) {
     ClientOptions.Builder options = ClientOptions.builder(endpoint.bootstrap());
     String caFile = endpoint.settings().get(CA_FILE);
     if (caFile != null) {
@@ -113,9 +128,11 @@ public final class ChainlogDriver implements Driver {
     return name != null ? name : logNames.computeIfAbsent(log, _ -> new LogName(topic, log));
   }
 
-  private long convertResult(AppendResult result) {
+  private long getBaseOffset(int log) { return log < baseOffsets.length ? baseOffsets[log] : 0; }
+
+private long convertResult(int log, AppendResult result) {
     if (result.isAcknowledged()) {
-      return result.offset();
+      return result.offset() - getBaseOffset(log);
     }
     firstFailure.compareAndSet(
         null, result.status() + " " + result.errorCode() + ": " + result.message());
@@ -124,10 +141,10 @@ public final class ChainlogDriver implements Driver {
         : AppendHistory.UNKNOWN;
   }
 
-  private static void visitEntry(LogEntry entry, EntryVisitor visitor) {
+  private void visitEntry(int log, LogEntry entry, EntryVisitor visitor) {
     ByteBuffer payload = entry.getPayloadBuffer();
     visitor.visitEntry(
-        entry.getOffset(),
+        entry.getOffset() - getBaseOffset(log),
         EntryIds.parseClientId(entry.getClientId()),
         entry.getRequestId(),
         payload.array(),
@@ -153,7 +170,7 @@ public final class ChainlogDriver implements Driver {
     @Override
     public void sendAppend(int log, long requestId, byte[] payload, LongConsumer onResult) {
       client.append(
-          getLogName(log), requestId, payload, result -> onResult.accept(convertResult(result)));
+          getLogName(log), requestId, payload, result -> onResult.accept(convertResult(log, result)));
     }
 
     @Override
@@ -163,11 +180,13 @@ public final class ChainlogDriver implements Driver {
 
     @Override
     public CompletableFuture<Long> fetchLatestOffset(int log) {
-      return client.getLatestOffset(getLogName(log));
+      return client.getLatestOffset(getLogName(log)).thenApply(offset -> offset - getBaseOffset(log));
     }
 
-    @Override
-    public CompletableFuture<List<String>> listMembers(int log) {
+    @Override public CompletableFuture<Long> fetchStartOffset(String member, int log) {
+return client.getOffsetRangeFromMember(member, getLogName(log)).thenApply(range -> Math.max(0, range.startOffset() - getBaseOffset(log))); }
+
+@Override public CompletableFuture<List<String>> listMembers(int log) {
       return client
           .getRoutes(topic)
           .thenApply(
@@ -184,12 +203,12 @@ public final class ChainlogDriver implements Driver {
         @Nullable String member, int log, long fromOffset, int maxEntries, EntryVisitor visitor) {
       CompletableFuture<ReadResult> read =
           member == null
-              ? client.read(getLogName(log), fromOffset, maxEntries)
-              : client.readFromMember(member, getLogName(log), fromOffset, maxEntries);
+              ? client.read(getLogName(log), fromOffset + getBaseOffset(log), maxEntries)
+              : client.readFromMember(member, getLogName(log), fromOffset + getBaseOffset(log), maxEntries);
       return read.handle(
           (result, failure) -> {
             if (failure == null) {
-              result.entries().forEach(entry -> visitEntry(entry, visitor));
+              result.entries().forEach(entry -> visitEntry(log, entry, visitor));
             } else if (!isPastEnd(failure)) {
               throw new CompletionException(failure);
             }
@@ -210,11 +229,11 @@ public final class ChainlogDriver implements Driver {
       var subscription =
           client.subscribe(
               getLogName(log),
-              StartPosition.atOffset(fromOffset),
+              StartPosition.atOffset(fromOffset + getBaseOffset(log)),
               new SubscriptionListener() {
                 @Override
                 public void handleEntry(LogEntry entry) {
-                  visitEntry(entry, visitor);
+                  visitEntry(log, entry, visitor);
                 }
 
                 @Override

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads logs from offset 0 on every serving member after all appends have ended. */
+/** Reads logs from their start on every serving member after all appends have ended. */
 final class ReadBack {
   private static final int MAX_ENTRIES_PER_READ = 16_384;
 
@@ -41,7 +41,8 @@ final class ReadBack {
    */
   private static final int READS_PER_THREAD = 6;
 
-  private final EntryCodec codec;
+  private final Workload workload;
+private final EntryCodec codec;
   private final BlockingQueue<Driver.Reader> idleReaders = new LinkedBlockingQueue<>();
   private final Driver.Reader queryReader;
   private final Queue<String> errors = new ConcurrentLinkedQueue<>();
@@ -50,7 +51,7 @@ final class ReadBack {
   private final WorkerHistory history = new WorkerHistory();
 
   ReadBack(Workload workload, Driver driver, int threadCount) {
-    this.codec = new EntryCodec(workload);
+    this.workload = workload; this.codec = new EntryCodec(workload);
     this.queryReader = driver.createReader(0);
     IntStream.range(0, threadCount * READS_PER_THREAD)
         .mapToObj(index -> driver.createReader(index % threadCount))
@@ -113,10 +114,10 @@ final class ReadBack {
     return callWithRetries(() -> queryReader.listMembers(log));
   }
 
-  /** Returns null if a read fails and the member has left the chain. */
-  private @Nullable LogImage readMember(String member, int log, long endOffset)
+  /** Returns null if a read fails and the member has left the chain or has trimmed the offset. */
+private @Nullable LogImage readMember(String member, int log, long endOffset)
       throws InterruptedException, ExecutionException {
-    var image = new LogImage("member " + member, log, 0);
+    var image = new LogImage("member " + member, log, fetchStartOffset(member, log, endOffset).get());
     Driver.EntryVisitor visitor =
         (offset, clientIndex, requestId, buffer, index, length) ->
             image.addEntry(
@@ -126,7 +127,7 @@ final class ReadBack {
       while (image.getNextOffset() < endOffset && image.getFirstAnomaly() == null) {
         long offset = image.getNextOffset();
         int count = (int) Math.min(MAX_ENTRIES_PER_READ, endOffset - offset);
-        if (!callWithRetries(() -> tryReadEntries(reader, member, log, offset, count, visitor))) {
+        if (!callWithRetries(() -> tryReadEntries(reader, member, log, offset, count, endOffset, visitor))) {
           return null;
         }
         if (image.getNextOffset() == offset) {
@@ -143,14 +144,20 @@ final class ReadBack {
     return image;
   }
 
-  /** Completes with false in place of a failure if the member has left the chain. */
+  /** A member that has trimmed too much, or does not answer, then fails its first read. */
+private CompletableFuture<Long> fetchStartOffset(String member, int log, long endOffset) {
+  long maxOffset = workload.computeMaxTrimOffset(endOffset);
+  return maxOffset == 0 ? CompletableFuture.completedFuture(0L)
+    : queryReader.fetchStartOffset(member, log).handle((offset, failure) -> failure == null ? Math.min(offset, maxOffset) : 0);
+}
+
+/** Completes with false in place of a failure if the member has left the chain or has trimmed the offset. */
   private CompletableFuture<Boolean> tryReadEntries(
       Driver.Reader reader,
       String member,
       int log,
       long offset,
-      int count,
-      Driver.EntryVisitor visitor) {
+      int count, long endOffset, Driver.EntryVisitor visitor) {
     return reader
         .readEntries(member, log, offset, count, visitor)
         .thenApply(_ -> true)
@@ -158,11 +165,8 @@ final class ReadBack {
             failure ->
                 queryReader
                     .listMembers(log)
-                    .thenCompose(
-                        members ->
-                            members.contains(member)
-                                ? CompletableFuture.failedFuture(failure)
-                                : CompletableFuture.completedFuture(false)));
+                    .thenCombine(fetchStartOffset(member, log, endOffset), (members, startOffset) -> members.contains(member) && startOffset <= offset)
+.thenCompose(isError -> isError ? CompletableFuture.failedFuture(failure) : CompletableFuture.completedFuture(false)));
   }
 
   private interface Task<T> {

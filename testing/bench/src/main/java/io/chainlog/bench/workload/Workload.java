@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A validated workload file. {@code docs/benchmark.md} describes each key.
  *
+ * @param retentionBytes the topic's retention by size, or 0
  * @param faults in order of time, including those drawn for {@code random_faults}
  * @param neverRestartedIds the processes that no fault ends, so that a slow leak shows in them
  */
@@ -14,7 +15,7 @@ public record Workload(
     String name,
     long seed,
     ClusterSize cluster,
-    @Nullable Double copyLimitMbPerS,
+    @Nullable Double copyLimitMbPerS, long retentionBytes, boolean allowsExistingEntries,
     Preload preload,
     Clients clients,
     PayloadBytes payloadBytes,
@@ -25,7 +26,10 @@ public record Workload(
     List<String> neverRestartedIds,
     double drainTimeoutS) {
 
-  public record ClusterSize(int nodes, int controllers, int logs, int chainLength, boolean tls) {}
+  /** Exceeds the headers of an entry that is alone in its batch. */
+private static final int MAX_HEADER_BYTES = 128;
+
+public record ClusterSize(int nodes, int controllers, int logs, int chainLength, boolean tls, boolean standbys) {}
 
   /** Payload bytes stored before the first phase, in entries of {@code entryBytes}. */
   public record Preload(long hottestBytes, long eachBytes, int entryBytes) {
@@ -90,7 +94,13 @@ public record Workload(
     return phases.getLast().endNanos();
   }
 
-  /** Returns the index of the phase that contains {@code timeNanos}, else of the nearest phase. */
+  /** Returns the highest offset to which retention may trim a log that ends at {@code endOffset}. */
+public long computeMaxTrimOffset(long endOffset) {
+  int entryBytes = Math.max(payloadBytes.max(), preload.entryBytes()) + MAX_HEADER_BYTES;
+  return retentionBytes == 0 ? 0 : Math.max(0, endOffset - retentionBytes / entryBytes);
+}
+
+/** Returns the index of the phase that contains {@code timeNanos}, else of the nearest phase. */
   public int findPhaseIndex(long timeNanos) {
     int index = 0;
     while (index < phases.size() - 1 && timeNanos >= phases.get(index).endNanos()) {
