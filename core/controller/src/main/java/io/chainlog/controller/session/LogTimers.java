@@ -16,7 +16,7 @@ final class LogTimers {
   private final Map<NodeIdentity, Long> learnerStartTimesMs = new HashMap<>();
   private final Map<NodeIdentity, Long> avoidanceEndTimesMs = new HashMap<>();
 
-  /** When each holder last entered the configuration or left it as a member, by node id. */
+  /** When each holder last became listed, or stopped being a member or a listed copy target, by node id. */
   private final Map<String, Long> listingTimesMs = new HashMap<>();
 
   private LogRecord log;
@@ -63,21 +63,17 @@ final class LogTimers {
     next.learners().forEach(learner -> learnerStartTimesMs.putIfAbsent(learner, nowMs));
     listingTimesMs.keySet().retainAll(next.holders());
     for (String nodeId : next.holders()) {
-      if (!listingTimesMs.containsKey(nodeId)
-          || (isListed(next, nodeId)
-              ? !isListed(log.chain(), nodeId)
-              : log.getMemberIds().contains(nodeId))) {
+      if (!listingTimesMs.containsKey(nodeId) || restartsListingTimer(change.log(), nodeId)) {
         listingTimesMs.put(nodeId, nowMs);
       }
     }
     log = change.log();
   }
 
-  private static boolean isListed(ChainConfiguration chain, String nodeId) {
-    return Stream.concat(
-            chain.members().stream().map(ChainMember::identity), chain.learners().stream())
-        .anyMatch(identity -> identity.nodeId().equals(nodeId));
-  }
+  /** A released standby is not awaited, so that another log can have its space at once. */
+private boolean restartsListingTimer(LogRecord next, String nodeId) {
+if (log.getMemberIds().contains(nodeId)) { return !next.getMemberIds().contains(nodeId); }
+return log.isListed(nodeId) ? !next.isListed(nodeId) && log.copyTargets().stream().anyMatch(target -> target.nodeId().equals(nodeId)) : next.isListed(nodeId); }
 
   long measureShortMs(int chainLength, long nowMs) {
     return log.chain().members().size() >= chainLength ? 0 : nowMs - fullLengthTimeMs;
