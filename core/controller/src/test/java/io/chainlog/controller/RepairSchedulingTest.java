@@ -1,7 +1,5 @@
 package io.chainlog.controller;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Poll;
@@ -9,6 +7,8 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.LogStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs and moves on disks that hold few logs. */
 class RepairSchedulingTest {
@@ -96,65 +96,66 @@ class RepairSchedulingTest {
   }
 
   @ParameterizedTest
-@ValueSource(longs = {0, 3_000, 200_000})
-void keepsReservationOfRestartedTargetFromAnotherShortLog(long downtimeMs) {
-  var cluster = startCluster(6, 2);
-  getMember(cluster, 1, 2).killProcess();
-  ModelNode target = cluster.addNode();
-  target.capacityBytes = DISK_BYTES;
-  target.copyBytesPerSecond /= 4;
-  cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES / 4);
-  getMember(cluster, 0, 2).killProcess();
-  cluster.runFor(5_000);
+  @ValueSource(longs = {0, 3_000, 200_000})
+  void keepsReservationOfRestartedTargetFromAnotherShortLog(long downtimeMs) {
+    var cluster = startCluster(6, 2);
+    getMember(cluster, 1, 2).killProcess();
+    ModelNode target = cluster.addNode();
+    target.capacityBytes = DISK_BYTES;
+    target.copyBytesPerSecond /= 4;
+    cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES / 4);
+    getMember(cluster, 0, 2).killProcess();
+    cluster.runFor(5_000);
 
-  // Its poll connection stays open, so it leaves the chain as a learner.
-  target.running = false;
-  cluster.runFor(downtimeMs);
-  target.startProcess();
-  cluster.runFor(200_000);
+    // Its poll connection stays open, so it leaves the chain as a learner.
+    target.running = false;
+    cluster.runFor(downtimeMs);
+    target.startProcess();
+    cluster.runFor(200_000);
 
-  assertThat(target.replicas).containsOnlyKeys(1);
-  assertThat(cluster.getStatus().logs().get(1).state()).isEqualTo(LogStatus.State.WHOLE);
-  assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
-}
+    assertThat(target.replicas).containsOnlyKeys(1);
+    assertThat(cluster.getStatus().logs().get(1).state()).isEqualTo(LogStatus.State.WHOLE);
+    assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
+  }
 
-@Test
-void startsNoCopyToSpareWhileSilentTargetMayReturn() {
-  var cluster = startCluster(3, 1);
-  cluster.getMember(2).killProcess();
-  ModelNode target = cluster.addNode();
-  cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES * 3 / 5);
-  cluster.addNode();
+  @Test
+  void startsNoCopyToSpareWhileSilentTargetMayReturn() {
+    var cluster = startCluster(3, 1);
+    cluster.getMember(2).killProcess();
+    ModelNode target = cluster.addNode();
+    cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES * 3 / 5);
+    cluster.addNode();
 
-  target.running = false;
-  cluster.runFor(10_000);
-  target.startProcess();
-  cluster.waitUntilWhole(60_000);
+    target.running = false;
+    cluster.runFor(10_000);
+    target.startProcess();
+    cluster.waitUntilWhole(60_000);
 
-  assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
-}
+    assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
+  }
 
-@Test
-void dropsSecondLearnerInsteadOfCopyingTheLogTwice() {
-  var cluster = startCluster(3, 1);
-  cluster.getMember(2).killProcess();
-  ModelNode target = cluster.addNode();
-  cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES / 10);
-  ModelNode spare = cluster.addNode();
-  target.diskStalled = true;
-  cluster.waitUntil(10_000, () -> !cluster.getMemberIds().contains(target.id));
-  spare.diskStalled = true;
-  cluster.waitUntil(10_000, () -> spare.replicas.containsKey(0));
+  @Test
+  void dropsSecondLearnerInsteadOfCopyingTheLogTwice() {
+    var cluster = startCluster(3, 1);
+    cluster.getMember(2).killProcess();
+    ModelNode target = cluster.addNode();
+    cluster.waitUntil(120_000, () -> cluster.copiedBytes > LOG_BYTES / 10);
+    ModelNode spare = cluster.addNode();
+    target.diskStalled = true;
+    cluster.waitUntil(10_000, () -> !cluster.getMemberIds().contains(target.id));
+    spare.diskStalled = true;
+    cluster.waitUntil(10_000, () -> spare.replicas.containsKey(0));
 
-  target.diskStalled = false;
-  cluster.waitUntil(10_000, () -> cluster.getMemberIds().contains(target.id));
-  spare.diskStalled = false;
-  cluster.waitUntilWhole(120_000);
+    target.diskStalled = false;
+    cluster.waitUntil(10_000, () -> cluster.getMemberIds().contains(target.id));
+    spare.diskStalled = false;
+    cluster.waitUntilWhole(120_000);
 
-  assertThat(cluster.copiedBytes).isLessThan(LOG_BYTES * 21 / 20);
-}
+    assertThat(cluster.copiedBytes).isLessThan(LOG_BYTES * 21 / 20);
+  }
 
-@Test void stopsCopyWhoseSpaceAnotherProgramTakes() {
+  @Test
+  void stopsCopyWhoseSpaceAnotherProgramTakes() {
     var cluster = startCluster(4, 1);
     ModelNode spare = cluster.getSpare();
     cluster.getMember(2).killProcess();

@@ -2,6 +2,9 @@ package io.chainlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.util.HashMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,5 +42,33 @@ final class DiskSpaceTest {
     assertThat(fixture.disk.getUsedBytes()).isLessThan(usedBytes - trimmedBytes);
     fixture.losePowerAndRestart();
     assertThat(fixture.readFrom(fixture.store.openLog(9), 0)).hasSize(ENTRY_COUNT);
+  }
+
+  @Test
+  void writesEachByteAtMostThreeTimesUnderRetentionWithLowSpace() throws IOException {
+    int reservedBytes = 4 << 20;
+    fixture.options = TestOptions.createOptions(32 << 10, 2000, reservedBytes);
+    fixture.restartProcess();
+    LogStore log = fixture.store.openLog(0);
+    fixture.appendUpTo(log, ENTRY_COUNT);
+    log.commitTo(ENTRY_COUNT);
+    fixture.runFor(60_000);
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + reservedBytes * 7L / 4);
+    var fileSizes = new HashMap<String, Long>();
+
+    for (int offset = 1; offset <= ENTRY_COUNT; offset++) {
+      log.trimTo(offset);
+      fixture.appendUpTo(log, ENTRY_COUNT + offset);
+      log.commitTo(ENTRY_COUNT + offset);
+      fixture.runFor(200);
+      for (String name : fixture.listFiles(".copy.data")) {
+        fileSizes.put(name, fixture.disk.getFileSize(name));
+      }
+    }
+
+    assertThat(fixture.store.getFreeDiskBytes())
+        .isBetween(reservedBytes * 5L / 4, 2L * reservedBytes);
+    assertThat(fileSizes.values().stream().mapToLong(Long::longValue).sum())
+        .isLessThan(2 * log.getStoredBytes());
   }
 }

@@ -32,6 +32,26 @@ final class LargeLogTest {
   }
 
   @Test
+  void repeatsNoPartOfCopyAfterCrash() {
+    fixture.appendUpTo(log, 0);
+    log.skipTo(log.getEpochHistory(), 1000);
+    fixture.runFor(5000);
+    for (long offset = 0; offset < 40; offset++) {
+      fixture.fillBatches(log, List.of(TestBatches.createBatch(1, offset)));
+    }
+    assertThat(log.getContiguousOffset()).isZero();
+
+    fixture.restartProcess();
+    fixture.losePowerAndRestart();
+
+    LogStore recovered = fixture.store.openLog(1);
+    assertThat(recovered.getMissingRanges()).containsExactly(new OffsetRange(40, 1000));
+    fixture.runFor(5000);
+    assertThat(fixture.readFrom(recovered, 0)).hasSize(40);
+    assertThat(fixture.findRequest(recovered, "c", 2 * 39)).isInstanceOf(LookupResult.Found.class);
+  }
+
+  @Test
   void makesPartOfStalledCopyDurable() {
     fixture.appendUpTo(log, 0);
     log.skipTo(log.getEpochHistory(), 1000);

@@ -49,7 +49,7 @@ public record LocalClusterOptions(
     private final Map<String, String> nodeSettings = new TreeMap<>();
 
     private final Map<String, String> controllerSettings = new TreeMap<>();
-private final List<String> nodeJvmOptions = new ArrayList<>();
+    private final List<String> nodeJvmOptions = new ArrayList<>();
 
     private @Nullable Integer nodeCount;
     private @Nullable Integer controllerCount;
@@ -107,9 +107,12 @@ private final List<String> nodeJvmOptions = new ArrayList<>();
       return this;
     }
 
-    public Builder putControllerSetting(String key, String value) { controllerSettings.put(key, value); return this; }
+    public Builder putControllerSetting(String key, String value) {
+      controllerSettings.put(key, value);
+      return this;
+    }
 
-public Builder putNodeSetting(String key, String value) {
+    public Builder putNodeSetting(String key, String value) {
       nodeSettings.put(key, value);
       return this;
     }

@@ -110,7 +110,9 @@ final class CopyPlanner {
 
   private CopyTarget updateTarget(CopyTarget target, ReplicaView replica) {
     if (!isListed(replica)) {
-      return isReservationExpired(replica) ? target.withReservation(0, target.copyStartOffset()) : target;
+      return isReservationExpired(replica)
+          ? target.withReservation(0, target.copyStartOffset())
+          : target;
     }
     ReplicaReport report = replica.report();
     if (report == null || !replica.node().isLive() || !view.hasLiveFirstMember()) {
@@ -137,14 +139,14 @@ final class CopyPlanner {
   }
 
   /** Another log's copy would leave the space of this partial copy useless to both. */
-private boolean isReservationExpired(ReplicaView replica) {
-  long absenceMs = view.log().isListed(replica.getId()) ? 0 : replica.durations().listingMs();
-  return view.getChain().members().size() >= view.topic().chainLength()
-     ? absenceMs >= computeWaitMs(replica)
-     : Math.min(absenceMs, replica.node().uptimeMs()) >= Timeouts.MAX_HOLDER_WAIT_MS;
-}
+  private boolean isReservationExpired(ReplicaView replica) {
+    long absenceMs = view.log().isListed(replica.getId()) ? 0 : replica.durations().listingMs();
+    return view.getChain().members().size() >= view.topic().chainLength()
+        ? absenceMs >= computeWaitMs(replica)
+        : Math.min(absenceMs, replica.node().uptimeMs()) >= Timeouts.MAX_HOLDER_WAIT_MS;
+  }
 
-private CopyTarget reserveCopySpace(CopyTarget target, ReplicaView replica, long startOffset) {
+  private CopyTarget reserveCopySpace(CopyTarget target, ReplicaView replica, long startOffset) {
     return target.withReservation(
         replica.getStoredBytes() + SpaceLedger.estimateRequiredBytes(view, replica), startOffset);
   }

@@ -25,7 +25,8 @@ public record ReplicaView(
    *
    * @param copyStallMs between the last progress of an unfinished copy and the latest report
    * @param learnerMs since it became a learner of the present epoch
-   * @param listingMs since its node last became listed, or stopped being a member or a listed copy target
+   * @param listingMs since its node last became listed, or stopped being a member or a listed copy
+   *     target
    */
   public record Durations(long incompleteMs, long copyStallMs, long learnerMs, long listingMs) {}
 

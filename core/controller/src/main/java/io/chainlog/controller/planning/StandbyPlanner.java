@@ -67,19 +67,20 @@ public final class StandbyPlanner {
                 view.log().move() == null
                     && placement.getLoads().countReplicas(learner.getId()) == 1)
         .filter(learner -> !hasLongFailure(view, learner) && !view.lacksSpace(learner))
-.filter(learner -> learner.hasAllEntries() || !hasLargeCopy(view))
+        .filter(learner -> learner.hasAllEntries() || !hasLargeCopy(view))
         .sorted(Comparator.comparing(learner -> !learner.hasAllEntries()))
         .limit(1)
         .toList();
   }
 
   /** A second copy would halve the rate of a member's, and take a spare from the short logs. */
-private static boolean hasLargeCopy(ChainView view) {
-  List<ReplicaView> members = view.getRegisteredMembers();
-  return members.stream().anyMatch(member -> members.stream().anyMatch(other -> view.hasLessToCopy(other, member)));
-}
+  private static boolean hasLargeCopy(ChainView view) {
+    List<ReplicaView> members = view.getRegisteredMembers();
+    return members.stream()
+        .anyMatch(member -> members.stream().anyMatch(other -> view.hasLessToCopy(other, member)));
+  }
 
-private void assignStandby(ChainView view) {
+  private void assignStandby(ChainView view) {
     List<ReplicaView> learners = view.getRegisteredLearners();
     int coveredCount = learners.isEmpty() ? 1 : 0;
     if (!learners.stream().allMatch(standby -> isDueForReplacement(standby))

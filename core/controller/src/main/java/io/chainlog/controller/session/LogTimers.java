@@ -9,14 +9,16 @@ import io.chainlog.controller.state.LogRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /** The leader's memory of when a log's epoch and learners began, and which processes stalled. */
 final class LogTimers {
   private final Map<NodeIdentity, Long> learnerStartTimesMs = new HashMap<>();
   private final Map<NodeIdentity, Long> avoidanceEndTimesMs = new HashMap<>();
 
-  /** When each holder last became listed, or stopped being a member or a listed copy target, by node id. */
+  /**
+   * When each holder last became listed, or stopped being a member or a listed copy target, by node
+   * id.
+   */
   private final Map<String, Long> listingTimesMs = new HashMap<>();
 
   private LogRecord log;
@@ -71,9 +73,15 @@ final class LogTimers {
   }
 
   /** A released standby is not awaited, so that another log can have its space at once. */
-private boolean restartsListingTimer(LogRecord next, String nodeId) {
-if (log.getMemberIds().contains(nodeId)) { return !next.getMemberIds().contains(nodeId); }
-return log.isListed(nodeId) ? !next.isListed(nodeId) && log.copyTargets().stream().anyMatch(target -> target.nodeId().equals(nodeId)) : next.isListed(nodeId); }
+  private boolean restartsListingTimer(LogRecord next, String nodeId) {
+    if (log.getMemberIds().contains(nodeId)) {
+      return !next.getMemberIds().contains(nodeId);
+    }
+    return log.isListed(nodeId)
+        ? !next.isListed(nodeId)
+            && log.copyTargets().stream().anyMatch(target -> target.nodeId().equals(nodeId))
+        : next.isListed(nodeId);
+  }
 
   long measureShortMs(int chainLength, long nowMs) {
     return log.chain().members().size() >= chainLength ? 0 : nowMs - fullLengthTimeMs;

@@ -80,10 +80,12 @@ public record LogRecord(
   }
 
   /** Returns whether any process of the node is a member or a learner. */
-public boolean isListed(String nodeId) {
-return getMemberIds().contains(nodeId) || chain.learners().stream().anyMatch(learner -> learner.nodeId().equals(nodeId)); }
+  public boolean isListed(String nodeId) {
+    return getMemberIds().contains(nodeId)
+        || chain.learners().stream().anyMatch(learner -> learner.nodeId().equals(nodeId));
+  }
 
-/** Returns whether the coverage rule may need the data directory of {@code identity}. */
+  /** Returns whether the coverage rule may need the data directory of {@code identity}. */
   public boolean dependsOnStorage(NodeIdentity identity) {
     return epochs.stream().anyMatch(epoch -> epoch.containsStorage(identity));
   }

@@ -91,7 +91,7 @@ final class Compactor {
       } else if (dataFile.liveBytes == 0 && dataFile.indexed && !suspectFiles.contains(dataFile)) {
         deadFileCount++;
       } else if (!dataFile.indexed
-          && space.isSpaceLow()
+          && space.isSpaceCritical()
           && CompactionPolicy.isWorthReclaiming(dataFile)) {
         // Only a checkpoint ends an open file.
         checkpoints.requestCheckpoint(Priority.SOON);
@@ -100,7 +100,7 @@ final class Compactor {
     if (deadFileCount > 0) {
       requestDeletion(deadFileCount);
     }
-    sparseFiles = new ArrayDeque<>(policy.selectFiles(storeState.dataFiles, space.isSpaceLow()));
+    sparseFiles = new ArrayDeque<>(policy.selectFiles(storeState.dataFiles, space));
     startNextFile();
   }
 

@@ -14,8 +14,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes copied and relocated batches to copy files. Recovery never replays those: a checkpoint
- * syncs the file and makes the batches durable together with their deduplication state.
+ * Writes copied and relocated batches to copy files. A checkpoint syncs the file and makes the
+ * batches durable together with their deduplication state. Until then {@link CopyReplay} recovers
+ * those that survive.
  */
 final class CopyWriter {
   /** The offset in the frame of a batch that compaction moved before its commit. */
@@ -57,8 +58,7 @@ final class CopyWriter {
       if (state.segments.overlapsRange(fromOffset, toOffset)) {
         return source != null && source.evacuating && state.segments.isStoredIn(source, fromOffset);
       }
-      return fromOffset >= state.startOffset
-          && toOffset <= state.commitOffset
+      return state.isMissingBatch(batch)
           && (source == null || state.suspectRanges.overlapsRange(source, fromOffset, toOffset));
     }
   }

@@ -40,6 +40,11 @@ final class DiskSpace {
     return !hasSpaceFor(0);
   }
 
+  /** Returns whether the disk is about to be full, so that any dead bytes are worth a rewrite. */
+  boolean isSpaceCritical() {
+    return !hasSpaceFor(reservedBytes / 4);
+  }
+
   boolean isSpaceLow() {
     return !hasSpaceFor(reservedBytes);
   }

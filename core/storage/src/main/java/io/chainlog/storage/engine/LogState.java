@@ -73,6 +73,22 @@ final class LogState {
     return !batch.isMarker() && history.containsBatch(batch.getEpoch(), batch.getFirstOffset());
   }
 
+  /** Returns whether {@code batch} is this log's own, and lies in a missing range. */
+  boolean isMissingBatch(RecordBatch batch) {
+    return isOwnBatch(batch)
+        && batch.getFirstOffset() >= startOffset
+        && batch.getEndOffset() <= commitOffset
+        && !segments.overlapsRange(batch.getFirstOffset(), batch.getEndOffset());
+  }
+
+  /** Points the log at a copy of a batch, and returns whether the deduplication state lacked it. */
+  boolean addCopiedBatch(RecordBatch batch, DataFile dataFile, int position) {
+    segments.removeBatch(batch);
+    segments.addBatch(batch, dataFile, position);
+    lastTimestampMs = Math.max(lastTimestampMs, batch.getTimestampMs());
+    return coverBatch(batch);
+  }
+
   void clearSuffixFlags() {
     damagedSuffix = false;
     rebuilt = false;

@@ -70,8 +70,11 @@ final class Recovery {
     }
     var unusedFiles = new UnusedFiles(directory, state);
     replayStream(state);
-    unusedFiles.classifyFiles(files);
+    List<StoreFile> copyFiles = unusedFiles.classifyFiles(files);
     state.logs.values().forEach(Recovery::discardDamagedSuffix);
+    for (StoreFile file : copyFiles) {
+      CopyReplay.replayFile(directory, state, file);
+    }
     state.resolveSuspectFiles();
     state.startGeneration(random);
     migrateClientFiles(state);

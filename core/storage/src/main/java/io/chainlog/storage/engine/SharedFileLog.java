@@ -375,11 +375,8 @@ final class SharedFileLog implements LogStore {
       pendingFillOffsets.merge(
           services.checkpoints().getNextSequence(), batch.getFirstOffset(), Math::min);
     }
-    state.segments.removeBatch(batch);
-    state.segments.addBatch(batch, dataFile, position);
-    state.lastTimestampMs = Math.max(state.lastTimestampMs, batch.getTimestampMs());
     boolean wasIncomplete = !state.decidesAllRequests();
-    if (state.coverBatch(batch) && wasIncomplete) {
+    if (state.addCopiedBatch(batch, dataFile, position) && wasIncomplete) {
       recordCoverageChange();
     }
   }

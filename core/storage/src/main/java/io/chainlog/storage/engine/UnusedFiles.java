@@ -6,6 +6,7 @@ import io.chainlog.storage.format.StoreFile.Kind;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.ReadRetryDirectory;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.slf4j.Logger;
@@ -36,9 +37,11 @@ final class UnusedFiles {
   /**
    * Retires files, and moves the state's sequence numbers past those of all {@code files}.
    *
+   * @return the copy files that were written after the checkpoint
    * @throws IOException if a read error hides whether a later stream file has records
    */
-  void classifyFiles(List<StoreFile> files) throws IOException {
+  List<StoreFile> classifyFiles(List<StoreFile> files) throws IOException {
+    var copyFiles = new ArrayList<StoreFile>();
     state.obsoleteDataFiles.retainAll(new HashSet<>(files));
     var knownFiles = new HashSet<StoreFile>();
     state.dataFiles.forEach(
@@ -57,6 +60,10 @@ final class UnusedFiles {
       long sequence = FileNumbers.getSequence(file.number());
       if (!file.isDataFile()) {
         state.retiredFiles.add(file);
+      } else if (state.recoveredFormatVersion > 1
+          && isCreatedAfterCheckpoint(file)
+          && !state.obsoleteDataFiles.contains(file)) {
+        copyFiles.add(file);
       } else if (state.obsoleteDataFiles.contains(file)
           || isCreatedAfterCheckpoint(file)
           || isEmpty(file)) {
@@ -76,6 +83,7 @@ final class UnusedFiles {
         state.nextFileNumber = skipSequence(state.nextFileNumber, sequence);
       }
     }
+    return copyFiles;
   }
 
   /** Format version 1 has neither generations nor a list of obsolete files. */

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * <pre>directory percentage termCount hintCount phaseSeconds</pre>
  */
 final class ProductionSizeBenchmark {
-  
+
   private static final int ALLOCATED_FILE_COUNT = 8;
   private static final int COPY_BATCH_ENTRIES = 250;
   private static final int COPY_ENTRIES = 1_000_000;
@@ -39,8 +39,7 @@ final class ProductionSizeBenchmark {
   public static void main(String[] arguments) throws IOException {
     int[] values = Stream.of(arguments).skip(1).mapToInt(Integer::parseInt).toArray();
     var shape =
-        new ProductionStateWriter.Shape(
-            values[0], values[1], values[2], ALLOCATED_FILE_COUNT);
+        new ProductionStateWriter.Shape(values[0], values[1], values[2], ALLOCATED_FILE_COUNT);
     Path path = Files.createTempDirectory(Path.of(arguments[0]), "store-");
     try {
       long startNanos = System.nanoTime();
@@ -63,7 +62,8 @@ final class ProductionSizeBenchmark {
 
   private void runPhases() {
     long middleOffset = (log.getStartOffset() + log.getEndOffset()) / 2;
-runPhase(log, () -> {}); printLatencies("steady", runPhase(log, () -> {}));
+    runPhase(log, () -> {});
+    printLatencies("steady", runPhase(log, () -> {}));
     printLatencies("retention", runPhase(log, this::applyRetention));
     measureCopy();
     printLatencies("trim", runPhase(log, () -> log.trimTo(middleOffset)));

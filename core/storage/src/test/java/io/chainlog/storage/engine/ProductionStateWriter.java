@@ -1,30 +1,31 @@
 package io.chainlog.storage.engine;
 
-import io.chainlog.storage.format.RowFileWriter;
-import io.chainlog.storage.dedup.HintIndex;
-import io.chainlog.storage.dedup.HintRun;
-import io.chainlog.storage.io.DiskDirectory;
-import java.util.SplittableRandom;
-import java.nio.file.Path;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.TestBatches;
+import io.chainlog.storage.dedup.HintIndex;
+import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.format.Frame;
+import io.chainlog.storage.format.RowFileWriter;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.DataFile;
+import io.chainlog.storage.io.DiskDirectory;
 import io.chainlog.storage.io.ReadRetryDirectory;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
 /**
- * Gives the empty log 0 of a stopped node the files, segments, clients, hints, offsets and epochs of a production log. It bypasses the
- * stream, which needs one checkpoint for each data file. Only the last offsets have entries, with empty payloads. Equal arguments give equal replicas.
+ * Gives the empty log 0 of a stopped node the files, segments, clients, hints, offsets and epochs
+ * of a production log. It bypasses the stream, which needs one checkpoint for each data file. Only
+ * the last offsets have entries, with empty payloads. Equal arguments give equal replicas.
  *
  * <pre>directory nodeId percentage termCount hintCount</pre>
  */
@@ -40,7 +41,9 @@ public final class ProductionStateWriter {
 
   public static final int ENTRIES_PER_SEGMENT = 20;
 
-  /** The divisors of the hint count that give each run's size. The last four are due for a merge. */
+  /**
+   * The divisors of the hint count that give each run's size. The last four are due for a merge.
+   */
   private static final int[] HINT_RUN_DIVISORS = {4, 4, 4, 16, 16, 16, 16};
 
   /**
@@ -52,32 +55,49 @@ public final class ProductionStateWriter {
    * @param allocatedFileCount the first files, which get the disk space of a full file
    */
   public record Shape(int percentage, int termCount, long hintCount, int allocatedFileCount) {
-    int countFiles() { return percentage * FILES_PER_PERCENT; }
+    int countFiles() {
+      return percentage * FILES_PER_PERCENT;
+    }
 
-    long countSegments() { return (long) countFiles() * SEGMENTS_PER_FILE; }
+    long countSegments() {
+      return (long) countFiles() * SEGMENTS_PER_FILE;
+    }
 
-    long getEndOffset() { return percentage * ENTRIES_PER_PERCENT; }
+    long getEndOffset() {
+      return percentage * ENTRIES_PER_PERCENT;
+    }
 
-    long getSegmentOffset(long segmentIndex) { return getEndOffset() - (countSegments() - segmentIndex) * ENTRIES_PER_SEGMENT; }
+    long getSegmentOffset(long segmentIndex) {
+      return getEndOffset() - (countSegments() - segmentIndex) * ENTRIES_PER_SEGMENT;
+    }
   }
 
   private ProductionStateWriter() {}
 
   public static void main(String[] arguments) throws IOException {
-    var shape = new Shape(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]), 0);
+    var shape =
+        new Shape(
+            Integer.parseInt(arguments[2]),
+            Integer.parseInt(arguments[3]),
+            Long.parseLong(arguments[4]),
+            0);
     try (var directory = DiskDirectory.openDirectory(Path.of(arguments[0]))) {
       writeStore(arguments[1], directory, shape);
     }
   }
 
   /** Extends the store of {@code nodeId}, or creates it in an empty directory. */
-  public static void writeStore(String nodeId, StorageDirectory directory, Shape shape) throws IOException {
-    StoreState state = new Recovery(new ReadRetryDirectory(directory, System::nanoTime)).recoverState(nodeId, new Random());
+  public static void writeStore(String nodeId, StorageDirectory directory, Shape shape)
+      throws IOException {
+    StoreState state =
+        new Recovery(new ReadRetryDirectory(directory, System::nanoTime))
+            .recoverState(nodeId, new Random());
     StorageOptions options = StorageOptions.DEFAULT;
     state.clients.setCacheBytes(options.clientCacheBytes());
     LogState log = state.openLog(LOG_ID);
     if (log.endOffset > 0) {
-      throw new IllegalStateException("logId=%d has endOffset=%d, expected 0".formatted(LOG_ID, log.endOffset));
+      throw new IllegalStateException(
+          "logId=%d has endOffset=%d, expected 0".formatted(LOG_ID, log.endOffset));
     }
     addTerms(log, shape);
     log.commitTo(shape.getEndOffset());
@@ -116,17 +136,22 @@ public final class ProductionStateWriter {
             .toList());
   }
 
-
   /** Spreads the terms over the segments. The first has the same epoch on every replica. */
   private static void addTerms(LogState log, Shape shape) {
     for (long index = 0; index < shape.termCount; index++) {
-      long offset = index == 0 ? 0 : shape.getSegmentOffset(index * shape.countSegments() / shape.termCount);
-      log.appendMarker(new EpochHistory.Marker(new LogPosition(FIRST_EPOCH + index, offset), /* continuesTerm= */ false));
+      long offset =
+          index == 0 ? 0 : shape.getSegmentOffset(index * shape.countSegments() / shape.termCount);
+      log.appendMarker(
+          new EpochHistory.Marker(
+              new LogPosition(FIRST_EPOCH + index, offset), /* continuesTerm= */ false));
     }
   }
 
-  private static void addHintRun(StoreState state, StorageDirectory directory, long rowCount) throws IOException {
-    if (rowCount == 0) { return; }
+  private static void addHintRun(StoreState state, StorageDirectory directory, long rowCount)
+      throws IOException {
+    if (rowCount == 0) {
+      return;
+    }
     var run = new HintRun(state.allocateFile(StoreFile.Kind.HINTS), rowCount);
     var writer = new RowFileWriter(directory, run.file(), HintRun.COLUMN_COUNT);
     var random = new SplittableRandom(run.file().number());
@@ -147,7 +172,8 @@ public final class ProductionStateWriter {
     var parts = new ArrayList<byte[]>();
     for (long region = 0; region < SEGMENTS_PER_FILE; region++) {
       long firstOffset = shape.getSegmentOffset(region * shape.countFiles() + fileIndex);
-      RecordBatch batch = createBatch(log.history.getEpochAt(firstOffset), firstOffset, ENTRIES_PER_SEGMENT, 0);
+      RecordBatch batch =
+          createBatch(log.history.getEpochAt(firstOffset), firstOffset, ENTRIES_PER_SEGMENT, 0);
       parts.add(
           Frame.createBatchFrame(LOG_ID, 0, batch, 0).encodeFrame(dataFile.file, dataFile.length));
       parts.add(batch.getBytes());

@@ -1,7 +1,5 @@
 package io.chainlog.bench.chainlog;
 
-import io.chainlog.client.LogName;
-import java.util.stream.IntStream;
 import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.system.ObservedTopic;
 import io.chainlog.bench.system.TargetCluster;
@@ -9,6 +7,7 @@ import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.workload.Workload;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -22,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +71,10 @@ final class ChainlogCluster implements TargetCluster {
 
   /** Creates the topic unless it exists, and applies the workload's copy limit. */
   void prepareTopic(Workload workload, Shard shard) throws InterruptedException {
-    if (workload.allowsExistingEntries() && shard.count() > 1) { throw new IllegalArgumentException("allow_existing_entries requires --shard-count 1"); }
-Workload.ClusterSize size = workload.cluster();
+    if (workload.allowsExistingEntries() && shard.count() > 1) {
+      throw new IllegalArgumentException("allow_existing_entries requires --shard-count 1");
+    }
+    Workload.ClusterSize size = workload.cluster();
     admin.sendRequest(
         new AdminRequest.CreateTopic(
             endpoint.topic(),
@@ -83,8 +85,11 @@ Workload.ClusterSize size = workload.cluster();
             0),
         AdminResponse.Result.class);
     if (workload.retentionBytes() > 0) {
-admin.sendRequest(new AdminRequest.SetRetention(endpoint.topic(), workload.retentionBytes(), 0, false), AdminResponse.Result.class); }
-long deadlineNanos = System.nanoTime() + SETUP_TIMEOUT.toNanos();
+      admin.sendRequest(
+          new AdminRequest.SetRetention(endpoint.topic(), workload.retentionBytes(), 0, false),
+          AdminResponse.Result.class);
+    }
+    long deadlineNanos = System.nanoTime() + SETUP_TIMEOUT.toNanos();
     ClusterStatus status = admin.fetchStatus();
     while (!convertStatus(status).isFullyReplicated()) {
       if (System.nanoTime() - deadlineNanos > 0) {
@@ -98,8 +103,17 @@ long deadlineNanos = System.nanoTime() + SETUP_TIMEOUT.toNanos();
     // Another shard may already be preloading.
     if (shard.count() == 1 && listLogs(status).stream().anyMatch(log -> log.commitOffset() > 0)) {
       if (!workload.allowsExistingEntries()) {
-throw new IllegalArgumentException( "topic " + endpoint.topic() + " holds entries; a run needs an empty topic"); }
-endpoint = ChainlogDriver.addBaseOffsets(endpoint, IntStream.range(0, size.logs()).mapToLong(log -> setupClient.getLatestOffset(new LogName(endpoint.topic(), log)).join())); }
+        throw new IllegalArgumentException(
+            "topic " + endpoint.topic() + " holds entries; a run needs an empty topic");
+      }
+      endpoint =
+          ChainlogDriver.addBaseOffsets(
+              endpoint,
+              IntStream.range(0, size.logs())
+                  .mapToLong(
+                      log ->
+                          setupClient.getLatestOffset(new LogName(endpoint.topic(), log)).join()));
+    }
     if (workload.copyLimitMbPerS() != null && shard.index() == 0) {
       previousCopyLimit = status.copyLimitBytesPerSecond();
       setCopyLimit(Math.round(workload.copyLimitMbPerS() * 1e6));

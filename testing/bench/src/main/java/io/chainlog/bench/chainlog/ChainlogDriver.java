@@ -1,9 +1,5 @@
 package io.chainlog.bench.chainlog;
 
-
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.HashMap;
 import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
@@ -25,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +32,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a cluster through the public API of the Java client. */
@@ -46,20 +45,24 @@ public final class ChainlogDriver implements Driver {
 
   private static final String BASE_OFFSETS = "base_offsets";
 
-/** The generator's own windows bound the memory, so the client never refuses for lack of it. */
+  /** The generator's own windows bound the memory, so the client never refuses for lack of it. */
   private static final int BUFFER_BYTES = 1 << 30;
 
   private final ClientRuntime runtime;
   private final String topic;
 
-/** By log, the entries that precede the run, which sees offsets relative to them. */
-private final long[] baseOffsets;
+  /** By log, the entries that precede the run, which sees offsets relative to them. */
+  private final long[] baseOffsets;
+
   private final Map<Integer, LogName> logNames = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
 
   public ChainlogDriver(Endpoint endpoint, int threadCount) {
     this.topic = endpoint.topic();
-this.baseOffsets = Arrays.stream(endpoint.settings().getOrDefault(BASE_OFFSETS, "0").split(",")).mapToLong(Long::parseLong).toArray();
+    this.baseOffsets =
+        Arrays.stream(endpoint.settings().getOrDefault(BASE_OFFSETS, "0").split(","))
+            .mapToLong(Long::parseLong)
+            .toArray();
     this.runtime =
         ClientRuntime.start(
             createOptions(endpoint)
@@ -70,11 +73,12 @@ this.baseOffsets = Arrays.stream(endpoint.settings().getOrDefault(BASE_OFFSETS, 
   }
 
   static Endpoint addBaseOffsets(Endpoint endpoint, LongStream offsets) {
-var settings = new HashMap<>(endpoint.settings());
-settings.put(BASE_OFFSETS, offsets.mapToObj(Long::toString).collect(Collectors.joining(",")));
-return new Endpoint(endpoint.bootstrap(), endpoint.topic(), settings); }
+    var settings = new HashMap<>(endpoint.settings());
+    settings.put(BASE_OFFSETS, offsets.mapToObj(Long::toString).collect(Collectors.joining(",")));
+    return new Endpoint(endpoint.bootstrap(), endpoint.topic(), settings);
+  }
 
-static ClientOptions.Builder createOptions(Endpoint endpoint) {
+  static ClientOptions.Builder createOptions(Endpoint endpoint) {
     ClientOptions.Builder options = ClientOptions.builder(endpoint.bootstrap());
     String caFile = endpoint.settings().get(CA_FILE);
     if (caFile != null) {
@@ -128,9 +132,11 @@ static ClientOptions.Builder createOptions(Endpoint endpoint) {
     return name != null ? name : logNames.computeIfAbsent(log, _ -> new LogName(topic, log));
   }
 
-  private long getBaseOffset(int log) { return log < baseOffsets.length ? baseOffsets[log] : 0; }
+  private long getBaseOffset(int log) {
+    return log < baseOffsets.length ? baseOffsets[log] : 0;
+  }
 
-private long convertResult(int log, AppendResult result) {
+  private long convertResult(int log, AppendResult result) {
     if (result.isAcknowledged()) {
       return result.offset() - getBaseOffset(log);
     }
@@ -170,7 +176,10 @@ private long convertResult(int log, AppendResult result) {
     @Override
     public void sendAppend(int log, long requestId, byte[] payload, LongConsumer onResult) {
       client.append(
-          getLogName(log), requestId, payload, result -> onResult.accept(convertResult(log, result)));
+          getLogName(log),
+          requestId,
+          payload,
+          result -> onResult.accept(convertResult(log, result)));
     }
 
     @Override
@@ -180,13 +189,20 @@ private long convertResult(int log, AppendResult result) {
 
     @Override
     public CompletableFuture<Long> fetchLatestOffset(int log) {
-      return client.getLatestOffset(getLogName(log)).thenApply(offset -> offset - getBaseOffset(log));
+      return client
+          .getLatestOffset(getLogName(log))
+          .thenApply(offset -> offset - getBaseOffset(log));
     }
 
-    @Override public CompletableFuture<Long> fetchStartOffset(String member, int log) {
-return client.getOffsetRangeFromMember(member, getLogName(log)).thenApply(range -> Math.max(0, range.startOffset() - getBaseOffset(log))); }
+    @Override
+    public CompletableFuture<Long> fetchStartOffset(String member, int log) {
+      return client
+          .getOffsetRangeFromMember(member, getLogName(log))
+          .thenApply(range -> Math.max(0, range.startOffset() - getBaseOffset(log)));
+    }
 
-@Override public CompletableFuture<List<String>> listMembers(int log) {
+    @Override
+    public CompletableFuture<List<String>> listMembers(int log) {
       return client
           .getRoutes(topic)
           .thenApply(
@@ -204,7 +220,8 @@ return client.getOffsetRangeFromMember(member, getLogName(log)).thenApply(range 
       CompletableFuture<ReadResult> read =
           member == null
               ? client.read(getLogName(log), fromOffset + getBaseOffset(log), maxEntries)
-              : client.readFromMember(member, getLogName(log), fromOffset + getBaseOffset(log), maxEntries);
+              : client.readFromMember(
+                  member, getLogName(log), fromOffset + getBaseOffset(log), maxEntries);
       return read.handle(
           (result, failure) -> {
             if (failure == null) {

@@ -90,8 +90,10 @@ public final class ChainlogSystem implements TargetSystem {
             .setLogCount(size.logs())
             .setChainLength(size.chainLength())
             .setSecure(size.tls());
-    if (!size.standbys()) { options.putControllerSetting("no-standbys", "true"); }
-if (needsInstrumentation(workload, false)) {
+    if (!size.standbys()) {
+      options.putControllerSetting("no-standbys", "true");
+    }
+    if (needsInstrumentation(workload, false)) {
       options.setNodeMainClass(InstrumentedNodeMain.class.getName());
     }
     if (needsInstrumentation(workload, true)) {

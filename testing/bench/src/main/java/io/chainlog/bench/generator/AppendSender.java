@@ -136,7 +136,13 @@ final class AppendSender {
   /** Repeats the newest acknowledged append or, as often, one of any retained age. */
   private void sendDuplicate(int newestIndex) {
     int olderIndex = random.nextInt(appends.size());
-    int index = random.nextBoolean() && appends.isAcknowledged(olderIndex) && appends.getResult(olderIndex) >= context.findRetainedOffset(appends.getLog(olderIndex)) ? olderIndex : newestIndex;
+    int index =
+        random.nextBoolean()
+                && appends.isAcknowledged(olderIndex)
+                && appends.getResult(olderIndex)
+                    >= context.findRetainedOffset(appends.getLog(olderIndex))
+            ? olderIndex
+            : newestIndex;
     LoadClient client = clientsByIndex.get(EntryIds.getClientIndex(appends.getEntryId(index)));
     outstandingCount++;
     sendAppend(

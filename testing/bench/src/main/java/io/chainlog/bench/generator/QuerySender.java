@@ -71,13 +71,15 @@ final class QuerySender {
       long endOffset = context.knownEndOffsets().getEndOffset(log);
       if (endOffset > 0 && context.plan().getShard().ownsLog(log)) {
         long startOffset = Math.min(context.findRetainedOffset(log), endOffset - 1);
-readOffset(intendedNanos, log, random.nextLong(startOffset, endOffset), EntryIds.ABSENT);
+        readOffset(intendedNanos, log, random.nextLong(startOffset, endOffset), EntryIds.ABSENT);
         return;
       }
       // This shard does not read the log back, so it can verify only its own entries.
       index = index < 0 ? index : random.nextInt(appends.size());
     }
-    if (index >= 0 && appends.isAcknowledged(index) && appends.getResult(index) >= context.findRetainedOffset(appends.getLog(index))) {
+    if (index >= 0
+        && appends.isAcknowledged(index)
+        && appends.getResult(index) >= context.findRetainedOffset(appends.getLog(index))) {
       readOffset(
           intendedNanos,
           appends.getLog(index),

@@ -25,13 +25,15 @@ record WorkerContext(
     return plan.getWorkload();
   }
 
-  /** Returns an offset of {@code log} that stays untrimmed while the log advances by half its size. */
-long findRetainedOffset(int log) {
-  long endOffset = knownEndOffsets.getEndOffset(log);
-  return getWorkload().computeMaxTrimOffset(2 * endOffset) / 2;
-}
+  /**
+   * Returns an offset of {@code log} that stays untrimmed while the log advances by half its size.
+   */
+  long findRetainedOffset(int log) {
+    long endOffset = knownEndOffsets.getEndOffset(log);
+    return getWorkload().computeMaxTrimOffset(2 * endOffset) / 2;
+  }
 
-/** Returns an independent stream of random numbers for each worker and {@code purpose}. */
+  /** Returns an independent stream of random numbers for each worker and {@code purpose}. */
   SplittableRandom createRandom(String purpose) {
     long worker = (long) workerIndex * Shard.MAX_COUNT + plan.getShard().index();
     return new SplittableRandom(

@@ -42,7 +42,7 @@ final class ReadBack {
   private static final int READS_PER_THREAD = 6;
 
   private final Workload workload;
-private final EntryCodec codec;
+  private final EntryCodec codec;
   private final BlockingQueue<Driver.Reader> idleReaders = new LinkedBlockingQueue<>();
   private final Driver.Reader queryReader;
   private final Queue<String> errors = new ConcurrentLinkedQueue<>();
@@ -51,7 +51,8 @@ private final EntryCodec codec;
   private final WorkerHistory history = new WorkerHistory();
 
   ReadBack(Workload workload, Driver driver, int threadCount) {
-    this.workload = workload; this.codec = new EntryCodec(workload);
+    this.workload = workload;
+    this.codec = new EntryCodec(workload);
     this.queryReader = driver.createReader(0);
     IntStream.range(0, threadCount * READS_PER_THREAD)
         .mapToObj(index -> driver.createReader(index % threadCount))
@@ -115,9 +116,10 @@ private final EntryCodec codec;
   }
 
   /** Returns null if a read fails and the member has left the chain or has trimmed the offset. */
-private @Nullable LogImage readMember(String member, int log, long endOffset)
+  private @Nullable LogImage readMember(String member, int log, long endOffset)
       throws InterruptedException, ExecutionException {
-    var image = new LogImage("member " + member, log, fetchStartOffset(member, log, endOffset).get());
+    var image =
+        new LogImage("member " + member, log, fetchStartOffset(member, log, endOffset).get());
     Driver.EntryVisitor visitor =
         (offset, clientIndex, requestId, buffer, index, length) ->
             image.addEntry(
@@ -127,7 +129,8 @@ private @Nullable LogImage readMember(String member, int log, long endOffset)
       while (image.getNextOffset() < endOffset && image.getFirstAnomaly() == null) {
         long offset = image.getNextOffset();
         int count = (int) Math.min(MAX_ENTRIES_PER_READ, endOffset - offset);
-        if (!callWithRetries(() -> tryReadEntries(reader, member, log, offset, count, endOffset, visitor))) {
+        if (!callWithRetries(
+            () -> tryReadEntries(reader, member, log, offset, count, endOffset, visitor))) {
           return null;
         }
         if (image.getNextOffset() == offset) {
@@ -145,19 +148,27 @@ private @Nullable LogImage readMember(String member, int log, long endOffset)
   }
 
   /** A member that has trimmed too much, or does not answer, then fails its first read. */
-private CompletableFuture<Long> fetchStartOffset(String member, int log, long endOffset) {
-  long maxOffset = workload.computeMaxTrimOffset(endOffset);
-  return maxOffset == 0 ? CompletableFuture.completedFuture(0L)
-    : queryReader.fetchStartOffset(member, log).handle((offset, failure) -> failure == null ? Math.min(offset, maxOffset) : 0);
-}
+  private CompletableFuture<Long> fetchStartOffset(String member, int log, long endOffset) {
+    long maxOffset = workload.computeMaxTrimOffset(endOffset);
+    return maxOffset == 0
+        ? CompletableFuture.completedFuture(0L)
+        : queryReader
+            .fetchStartOffset(member, log)
+            .handle((offset, failure) -> failure == null ? Math.min(offset, maxOffset) : 0);
+  }
 
-/** Completes with false in place of a failure if the member has left the chain or has trimmed the offset. */
+  /**
+   * Completes with false in place of a failure if the member has left the chain or has trimmed the
+   * offset.
+   */
   private CompletableFuture<Boolean> tryReadEntries(
       Driver.Reader reader,
       String member,
       int log,
       long offset,
-      int count, long endOffset, Driver.EntryVisitor visitor) {
+      int count,
+      long endOffset,
+      Driver.EntryVisitor visitor) {
     return reader
         .readEntries(member, log, offset, count, visitor)
         .thenApply(_ -> true)
@@ -165,8 +176,14 @@ private CompletableFuture<Long> fetchStartOffset(String member, int log, long en
             failure ->
                 queryReader
                     .listMembers(log)
-                    .thenCombine(fetchStartOffset(member, log, endOffset), (members, startOffset) -> members.contains(member) && startOffset <= offset)
-.thenCompose(isError -> isError ? CompletableFuture.failedFuture(failure) : CompletableFuture.completedFuture(false)));
+                    .thenCombine(
+                        fetchStartOffset(member, log, endOffset),
+                        (members, startOffset) -> members.contains(member) && startOffset <= offset)
+                    .thenCompose(
+                        isError ->
+                            isError
+                                ? CompletableFuture.failedFuture(failure)
+                                : CompletableFuture.completedFuture(false)));
   }
 
   private interface Task<T> {

@@ -1,7 +1,5 @@
 package io.chainlog.bench.run;
 
-import io.chainlog.bench.traffic.EntryIds;
-import java.util.stream.LongStream;
 import io.chainlog.bench.check.DigestChecker;
 import io.chainlog.bench.check.HistoryChecker;
 import io.chainlog.bench.check.LogDigest;
@@ -16,6 +14,7 @@ import io.chainlog.bench.report.ShardResult;
 import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.system.Endpoint;
 import io.chainlog.bench.system.TargetSystem;
+import io.chainlog.bench.traffic.EntryIds;
 import io.chainlog.bench.traffic.TrafficPlan;
 import io.chainlog.bench.workload.Workload;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -85,8 +85,9 @@ record Verification(
       references.merge(
           image.getLog(),
           image,
-          (old, next) -> next.getEndOffset() > old.getEndOffset() ? next : old); }
-references.replaceAll((_, image) -> prependTrimmedEntries(image, workers, readerImages));
+          (old, next) -> next.getEndOffset() > old.getEndOffset() ? next : old);
+    }
+    references.replaceAll((_, image) -> prependTrimmedEntries(image, workers, readerImages));
     List<LogImage> otherImages =
         Stream.concat(memberImages.stream(), readerImages.stream())
             .filter(image -> !references.containsValue(image))
@@ -104,32 +105,42 @@ references.replaceAll((_, image) -> prependTrimmedEntries(image, workers, reader
         errors);
   }
 
-  /** Takes the trimmed entries from a tailing reader, or else from this shard's acknowledgements. */
-private static LogImage prependTrimmedEntries(LogImage retained, List<WorkerHistory> workers, List<LogImage> readerImages) {
-  if (retained.getStartOffset() == 0) { return retained; }
-  var entryIds = new long[Math.toIntExact(retained.getStartOffset())];
-  Arrays.fill(entryIds, EntryIds.ABSENT);
-  for (WorkerHistory worker : workers) {
-    AppendHistory appends = worker.getAppends();
-    for (int index = 0; index < appends.size(); index++) {
-      if (appends.getLog(index) == retained.getLog() && appends.isAcknowledged(index) && appends.getResult(index) < entryIds.length) {
-        entryIds[(int) appends.getResult(index)] = appends.getEntryId(index);
+  /**
+   * Takes the trimmed entries from a tailing reader, or else from this shard's acknowledgements.
+   */
+  private static LogImage prependTrimmedEntries(
+      LogImage retained, List<WorkerHistory> workers, List<LogImage> readerImages) {
+    if (retained.getStartOffset() == 0) {
+      return retained;
+    }
+    var entryIds = new long[Math.toIntExact(retained.getStartOffset())];
+    Arrays.fill(entryIds, EntryIds.ABSENT);
+    for (WorkerHistory worker : workers) {
+      AppendHistory appends = worker.getAppends();
+      for (int index = 0; index < appends.size(); index++) {
+        if (appends.getLog(index) == retained.getLog()
+            && appends.isAcknowledged(index)
+            && appends.getResult(index) < entryIds.length) {
+          entryIds[(int) appends.getResult(index)] = appends.getEntryId(index);
+        }
       }
     }
-  }
-  for (LogImage image : readerImages) {
-    if (image.getLog() == retained.getLog()) {
-      for (long offset = image.getStartOffset(); offset < Math.min(entryIds.length, image.getEndOffset()); offset++) {
-        entryIds[(int) offset] = image.getEntryId(offset);
+    for (LogImage image : readerImages) {
+      if (image.getLog() == retained.getLog()) {
+        for (long offset = image.getStartOffset();
+            offset < Math.min(entryIds.length, image.getEndOffset());
+            offset++) {
+          entryIds[(int) offset] = image.getEntryId(offset);
+        }
       }
     }
+    var whole = new LogImage(retained.getReaderName(), retained.getLog(), 0);
+    LongStream.concat(Arrays.stream(entryIds), retained.streamEntryIds())
+        .forEachOrdered(entryId -> whole.addEntry(whole.getNextOffset(), entryId));
+    return whole;
   }
-  var whole = new LogImage(retained.getReaderName(), retained.getLog(), 0);
-  LongStream.concat(Arrays.stream(entryIds), retained.streamEntryIds()).forEachOrdered(entryId -> whole.addEntry(whole.getNextOffset(), entryId));
-  return whole;
-}
 
-/** Returns the owned logs, and those that a digest cannot cover because an outcome is unknown. */
+  /** Returns the owned logs, and those that a digest cannot cover because an outcome is unknown. */
   private static List<Integer> listReadBackLogs(TrafficPlan plan, List<WorkerHistory> workers) {
     var logs = new TreeSet<Integer>();
     Arrays.stream(plan.getShard().listOwnedLogs(plan.getWorkload().cluster().logs()))

@@ -58,9 +58,11 @@ public interface Driver extends AutoCloseable {
     CompletableFuture<Long> fetchLatestOffset(int log);
 
     /** Returns the offset below which {@code member} has trimmed {@code log}. */
-default CompletableFuture<Long> fetchStartOffset(String member, int log) { return CompletableFuture.completedFuture(0L); }
+    default CompletableFuture<Long> fetchStartOffset(String member, int log) {
+      return CompletableFuture.completedFuture(0L);
+    }
 
-/** Returns the names of the members that serve reads of {@code log}. */
+    /** Returns the names of the members that serve reads of {@code log}. */
     CompletableFuture<List<String>> listMembers(int log);
 
     /**

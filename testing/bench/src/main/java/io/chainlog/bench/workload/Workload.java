@@ -15,7 +15,9 @@ public record Workload(
     String name,
     long seed,
     ClusterSize cluster,
-    @Nullable Double copyLimitMbPerS, long retentionBytes, boolean allowsExistingEntries,
+    @Nullable Double copyLimitMbPerS,
+    long retentionBytes,
+    boolean allowsExistingEntries,
     Preload preload,
     Clients clients,
     PayloadBytes payloadBytes,
@@ -27,9 +29,10 @@ public record Workload(
     double drainTimeoutS) {
 
   /** Exceeds the headers of an entry that is alone in its batch. */
-private static final int MAX_HEADER_BYTES = 128;
+  private static final int MAX_HEADER_BYTES = 128;
 
-public record ClusterSize(int nodes, int controllers, int logs, int chainLength, boolean tls, boolean standbys) {}
+  public record ClusterSize(
+      int nodes, int controllers, int logs, int chainLength, boolean tls, boolean standbys) {}
 
   /** Payload bytes stored before the first phase, in entries of {@code entryBytes}. */
   public record Preload(long hottestBytes, long eachBytes, int entryBytes) {
@@ -94,13 +97,15 @@ public record ClusterSize(int nodes, int controllers, int logs, int chainLength,
     return phases.getLast().endNanos();
   }
 
-  /** Returns the highest offset to which retention may trim a log that ends at {@code endOffset}. */
-public long computeMaxTrimOffset(long endOffset) {
-  int entryBytes = Math.max(payloadBytes.max(), preload.entryBytes()) + MAX_HEADER_BYTES;
-  return retentionBytes == 0 ? 0 : Math.max(0, endOffset - retentionBytes / entryBytes);
-}
+  /**
+   * Returns the highest offset to which retention may trim a log that ends at {@code endOffset}.
+   */
+  public long computeMaxTrimOffset(long endOffset) {
+    int entryBytes = Math.max(payloadBytes.max(), preload.entryBytes()) + MAX_HEADER_BYTES;
+    return retentionBytes == 0 ? 0 : Math.max(0, endOffset - retentionBytes / entryBytes);
+  }
 
-/** Returns the index of the phase that contains {@code timeNanos}, else of the nearest phase. */
+  /** Returns the index of the phase that contains {@code timeNanos}, else of the nearest phase. */
   public int findPhaseIndex(long timeNanos) {
     int index = 0;
     while (index < phases.size() - 1 && timeNanos >= phases.get(index).endNanos()) {

@@ -87,18 +87,25 @@ public final class WorkloadParser {
     PayloadBytes payloadBytes = root.readObject("payload_bytes", WorkloadParser::readPayloadBytes);
     List<Phase> phases = readPhases(root, clients, payloadBytes);
     double durationS = phases.getLast().endNanos() / 1e9;
-Readers readers = root.readObject("readers", WorkloadParser::readReaders);
-long retentionBytes = root.getLong("retention_bytes", 0, 0, 1L << 42);
-root.require("retention_bytes", retentionBytes == 0 || (readers.tailingPerLog() > 0 && readers.replaying() == 0), "0, or a tailing reader and no replaying one");
+    Readers readers = root.readObject("readers", WorkloadParser::readReaders);
+    long retentionBytes = root.getLong("retention_bytes", 0, 0, 1L << 42);
+    root.require(
+        "retention_bytes",
+        retentionBytes == 0 || (readers.tailingPerLog() > 0 && readers.replaying() == 0),
+        "0, or a tailing reader and no replaying one");
     return new Workload(
         name,
         seed,
         cluster,
-        root.findNumber("copy_limit_mb_per_s", 0.001, 1_000_000), retentionBytes, root.getBoolean("allow_existing_entries", false), root.readObject("preload_bytes", WorkloadParser::readPreload),
+        root.findNumber("copy_limit_mb_per_s", 0.001, 1_000_000),
+        retentionBytes,
+        root.getBoolean("allow_existing_entries", false),
+        root.readObject("preload_bytes", WorkloadParser::readPreload),
         clients,
         payloadBytes,
         root.getNumber("log_skew", 0, 0, MAX_SKEW),
-        readers, phases,
+        readers,
+        phases,
         new FaultParser(cluster, durationS).readFaults(root, seed),
         readProcessIds(root, "never_restarted", cluster),
         root.getNumber("drain_timeout_s", 30, 0, MAX_SECONDS));
@@ -130,7 +137,8 @@ root.require("retention_bytes", retentionBytes == 0 || (readers.tailingPerLog() 
         fields.getInt("controllers", 3, 1, 9),
         fields.getInt("logs", 64, 1, MAX_LOGS),
         fields.getInt("chain_length", 3, 1, nodes),
-        fields.getBoolean("tls", false), fields.getBoolean("standbys", true));
+        fields.getBoolean("tls", false),
+        fields.getBoolean("standbys", true));
   }
 
   private static Preload readPreload(JsonFields fields) {
