@@ -82,8 +82,26 @@ majority of one while no other node polled.
 
 [Identity](identity.md) has the later rules for copies.
 
+## An unnoticed rollback
+
+Old directories on all controllers look like a cold start. If two members of the backup's chain are up and the nodes of the later chain are
+down, the log resumes from the old ones. On real processes the recovery then reused the later chain's epoch number at the same offset. A node of that
+chain returned, joined with "2 bytes to copy", and the chain was `WHOLE` with two different entries at offset 10.
+
+| Option | Assessment |
+| --- | --- |
+| Every cold start waits for all nodes | Prevents the loss, but one dead node of 300 would block every restart. This is what `controller restore` does. |
+| Nodes store their table version at each epoch | Halts the leader when they return, but costs a sync in every failover, and the adoption would still merge equal epochs. |
+| A random skip of epochs | Either history could rank higher. |
+| Skip one epoch for each millisecond without a leader | Chosen. A second rollback to the same backup skips further. Fences do not skip, so a node that returns before the recovery still halts the leader. |
+
+In the same run the replica is now `DIVERGED`. The cost: a node that returns after the recovery no longer halts the leader by a higher epoch, and the
+first change of each chain after an outage of the controllers starts a new term. The rolled-back history now also wins an adoption, so that is refused if the two
+histories gave one log id to different topics.
+
 ## Not solved
 
-- Copying old directories back to all controllers, without `controller restore`, is noticed only through nodes that know more.
+- Copying old directories back to all controllers, without `controller restore`, is noticed only through nodes that know more. Until one polls,
+  acknowledged offsets can be assigned again. The guarantees list this as an assumption.
 - A node that joined after the backup is unknown if every node that stored it is also lost. The preview says that entries which
   the listed nodes lack are lost.

@@ -265,7 +265,7 @@ final class Leadership {
   }
 
   private void submitStart(long nowMs) {
-    var changes = new ArrayList<>(planSettings());
+    var changes = new ArrayList<>(planSettings(skipEpochsOfColdStart(nowMs)));
     changes.add(new Change.StartLeadership(environment.generateRandomLong()));
     submitter.submitChanges(
         changes,
@@ -292,16 +292,32 @@ final class Leadership {
     earlyPolls.clear();
   }
 
-  /** Gives a new cluster its id, and keeps the table's controller addresses current. */
-  private List<Change> planSettings() {
+  /**
+   * After a cold start the table may be from a backup, and two replicas with one epoch count as
+   * sharing its entries. The lost decisions have issued less than one epoch per millisecond.
+   */
+  private ClusterSettings skipEpochsOfColdStart(long nowMs) {
     ClusterSettings settings = state.getSettings();
+    long gapMs = clock.getTimeMs(nowMs) - state.getRecordedTimeMs();
+    if (gapMs < COLD_START_GAP_MS || state.getRecordedTimeMs() == 0) {
+      return settings;
+    }
+    long highestEpoch =
+        state.getLogIds().stream()
+            .mapToLong(logId -> state.getLog(logId).chain().epoch())
+            .reduce(settings.restore().baseEpoch(), Math::max);
+    return settings.withRestore(settings.restore().withBaseEpoch(highestEpoch + gapMs));
+  }
+
+  /** Gives a new cluster its id, and keeps the table's controller addresses current. */
+  private List<Change> planSettings(ClusterSettings settings) {
     ClusterSettings next =
         settings.withControllers(
             settings.clusterId() != 0
                 ? settings.clusterId()
                 : environment.generateRandomLong() >>> 1 | 1,
             environment.getControllers().stream().map(ControllerStatus::address).toList());
-    return next.equals(settings) ? List.of() : List.of(new Change.PutSettings(next));
+    return next.equals(state.getSettings()) ? List.of() : List.of(new Change.PutSettings(next));
   }
 
   private void handleTick() {
@@ -314,7 +330,8 @@ final class Leadership {
       clock.handleTick(nowMs);
       published.publishClock(clock.getEstimate());
       reconciler.handleTick(nowMs);
-      submitIfIdle(guard.isHalted() ? guard.planChanges(nowMs) : planSettings(), nowMs);
+      submitIfIdle(
+          guard.isHalted() ? guard.planChanges(nowMs) : planSettings(state.getSettings()), nowMs);
       if (clock.getEstimate().hostCount() > 0) {
         submitIfIdle(MaintenanceOperations.planExpiries(state, clock.getTimeMs(nowMs)), nowMs);
       }

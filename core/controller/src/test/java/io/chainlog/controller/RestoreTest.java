@@ -207,6 +207,29 @@ class RestoreTest {
   }
 
   @Test
+  void runsNoEpochAgainAfterUnnoticedRollback() {
+    List<ModelNode> uninformedNodes = List.of(head, middle);
+    uninformedNodes.forEach(ModelNode::killProcess);
+    cluster.waitUntilChain(10_000, tail, spare);
+    long lostEpoch = cluster.getLog().epoch();
+
+    for (int rollbackCount = 0; rollbackCount < 2; rollbackCount++) {
+      cluster.nodes.forEach(ModelNode::killProcess);
+      cluster.runFor(5000);
+      cluster.replaceLeader(oldSnapshot);
+      uninformedNodes.forEach(ModelNode::startProcess);
+      cluster.runFor(5000);
+      assertThat(cluster.getLog().active()).isTrue();
+      assertThat(cluster.getLog().epoch()).isGreaterThan(lostEpoch + 1000);
+      lostEpoch = cluster.getLog().epoch();
+      for (ModelNode node : uninformedNodes) {
+        node.catalog = null;
+        node.replicas.get(0).position = new LogPosition(1, cluster.endOffset);
+      }
+    }
+  }
+
+  @Test
   void rebuildsTableAfterLossOfEveryControllerDisk() {
     cluster.sendAdmin(new AdminRequest.CreateTopic("deleted", 1, 3, 2, 0, 0));
     cluster.sendAdmin(new AdminRequest.CreateTopic("later", 2, 2, 1, 0, 0));
@@ -264,6 +287,22 @@ class RestoreTest {
     cluster.runFor(10_000);
 
     assertRefusal(ADOPT, "both to topic later and to the deleted topic temporary");
+  }
+
+  @Test
+  void refusesAdoptionOfLogIdThatTwoTopicsUse() {
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 1, 3, 2, 0, 0));
+    cluster.waitUntilWhole(1000);
+    List<ModelNode> originalNodes = List.copyOf(cluster.nodes);
+    originalNodes.forEach(ModelNode::killProcess);
+    cluster.replaceLeader(oldSnapshot);
+    cluster.addNode();
+    cluster.runFor(5000);
+    cluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
+    originalNodes.forEach(ModelNode::startProcess);
+    cluster.runFor(10_000);
+
+    assertRefusal(ADOPT, "both to topic later of the nodes and to topic other of the controllers");
   }
 
   @Test

@@ -53,7 +53,7 @@ final class DataLossAcceptance {
         // An absent member must not sync that marker when it resumes.
         editor.fenceEpoch();
       } else {
-        editor.startEpoch(view.getChain().members());
+        editor.startEpoch(view.getChain().members(), view.baseEpoch());
       }
       cause =
           new Change.Cause(

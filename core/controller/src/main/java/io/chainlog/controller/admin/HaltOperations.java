@@ -33,7 +33,8 @@ public final class HaltOperations {
         case AdminRequest.AdoptNodeState adopt -> {
           checkNoNodeMissing();
           new ForkDetector(state, guard, nowMs).checkSingleHistory(adopt.trustedNodes());
-          TombstoneConflicts.checkTombstones(state, guard);
+          LogIdConflicts.checkTombstones(state, guard);
+          LogIdConflicts.checkListedTopics(state, guard);
           yield new Adoption(state, guard, nowMs)
               .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
         }

@@ -280,7 +280,11 @@ final class ChainPlanner {
       kind = hasJoined ? Reconfiguration.Kind.JOIN : Reconfiguration.Kind.PLANNED;
     }
     return new Change.PutLog(
-        view.log().editLog().setLearners(listLearners()).startEpoch(next).buildLog(),
+        view.log()
+            .editLog()
+            .setLearners(listLearners())
+            .startEpoch(next, view.baseEpoch())
+            .buildLog(),
         createCause(kind));
   }
 

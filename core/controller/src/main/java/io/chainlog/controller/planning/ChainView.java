@@ -17,6 +17,7 @@ import java.util.SortedMap;
  * The whole input of the decisions about one log.
  *
  * @param version the table version at which the chain configuration last changed
+ * @param baseEpoch the next running epoch must be higher
  * @param recordedCommitOffset the highest commit offset that the controllers have recorded
  * @param epochAgeMs the time for which this leader has known the present epoch
  * @param correlatedPollTimeout whether the polls of many nodes are overdue together, in which case
@@ -29,6 +30,7 @@ public record ChainView(
     LogRecord log,
     TopicDescriptor topic,
     long version,
+    long baseEpoch,
     long recordedCommitOffset,
     long epochAgeMs,
     boolean correlatedPollTimeout,
@@ -44,6 +46,7 @@ public record ChainView(
         next,
         topic,
         version,
+        baseEpoch,
         recordedCommitOffset,
         epochAgeMs,
         correlatedPollTimeout,

@@ -171,7 +171,7 @@ public final class RecoveryPlanner {
                 position.offset(),
                 reporters.stream().map(ReplicaView::getId).sorted().toList());
     return new Change.PutLog(
-        view.log().editLog().startEpoch(members).buildLog(),
+        view.log().editLog().startEpoch(members, view.baseEpoch()).buildLog(),
         new Change.Cause(Reconfiguration.Kind.RECOVERY, List.of(), reason));
   }
 

@@ -158,6 +158,7 @@ public final class ClusterObserver {
         log,
         state.getTopicOfLog(log).value(),
         state.getLogVersion(logId),
+        state.getSettings().restore().baseEpoch(),
         state.getCommitOffset(logId),
         timers.measureEpochAgeMs(nowMs),
         correlatedPollTimeout,

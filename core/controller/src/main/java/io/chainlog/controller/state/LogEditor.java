@@ -62,10 +62,13 @@ public final class LogEditor {
     move = log.move();
   }
 
-  /** Starts a running epoch. A lease wait stays required until an epoch has become active. */
-  public LogEditor startEpoch(List<ChainMember> nextMembers) {
+  /**
+   * Starts a running epoch above {@link RestoreRecord#baseEpoch}. A lease wait stays required until
+   * an epoch has become active.
+   */
+  public LogEditor startEpoch(List<ChainMember> nextMembers, long baseEpoch) {
     requiresLeaseWait = original.isFenced() || (requiresLeaseWait && activeEpoch != epoch);
-    epoch++;
+    epoch = Math.max(epoch, baseEpoch) + 1;
     mode = ChainConfiguration.Mode.RUNNING;
     members = List.copyOf(nextMembers);
     referencePosition = null;

@@ -9,7 +9,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param newerState what a node knows beyond the table, or empty; only an adoption clears it
  * @param topicGeneration increases with each adoption, after which a topic name may denote other
  *     logs
- * @param baseEpoch every epoch since the last adoption is higher, and no lost decision's epoch is
+ * @param baseEpoch every running epoch since the last adoption or cold start is higher, and no lost
+ *     decision's epoch is
  * @param minLogId new logs get no lower id, because a lost decision may have issued it
  */
 public record RestoreRecord(
@@ -22,6 +23,10 @@ public record RestoreRecord(
 
   public RestoreRecord withRestoreId(long value) {
     return new RestoreRecord(value, newerState, topicGeneration, baseEpoch, minLogId);
+  }
+
+  public RestoreRecord withBaseEpoch(long value) {
+    return new RestoreRecord(restoreId, newerState, topicGeneration, value, minLogId);
   }
 
   public RestoreRecord withNewerState(String value) {

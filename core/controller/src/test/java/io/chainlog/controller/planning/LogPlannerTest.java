@@ -172,7 +172,7 @@ class LogPlannerTest {
     LogRecord log = LogRecord.createLog("t", 0, 0, 1, members).editLog().fenceEpoch().buildLog();
 
     Change.PutLog change =
-        new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, 5000, false, 0, 5000, replicas))
+        new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, 0, 5000, false, 0, 5000, replicas))
             .planRecovery();
 
     assertThat(change.log().getMemberIds()).startsWith("B");
@@ -216,7 +216,7 @@ class LogPlannerTest {
     var placement = new Placement(List::of, () -> new NodeLoads(List.of()));
 
     log = log.editLog().setLearners(List.of(createIdentity("D"))).buildLog();
-    var health = new ChainHealth(new ChainView(log, TOPIC, 1, 0, 100, false, 0, 100, replicas));
+    var health = new ChainHealth(new ChainView(log, TOPIC, 1, 0, 0, 100, false, 0, 100, replicas));
 
     assertThat(health.getFailures()).isEmpty();
     assertThat(LearnerPlanner.planLearners(health, placement)).containsExactly(replicas.get("D"));
@@ -236,7 +236,8 @@ class LogPlannerTest {
         .startEpoch(
             List.of(
                 new ChainMember(createIdentity("A"), ChainMember.State.SERVING),
-                new ChainMember(createIdentity("C"), ChainMember.State.SYNCING)))
+                new ChainMember(createIdentity("C"), ChainMember.State.SYNCING)),
+            0)
         .buildLog()
         .editLog()
         .fenceEpoch()
@@ -253,7 +254,8 @@ class LogPlannerTest {
     replicas.put("B", createReplica("B", Condition.CRASHED, Status.IDLE, List.of()));
     replicas.put(
         "C", createReplica("C", Condition.HEALTHY, Status.IDLE, List.of(), epoch, markerEpoch));
-    return new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, epochAgeMs, false, 0, 0, replicas))
+    return new RecoveryPlanner(
+            new ChainView(log, TOPIC, 1, 0, 0, epochAgeMs, false, 0, 0, replicas))
         .planRecovery();
   }
 
@@ -288,7 +290,7 @@ class LogPlannerTest {
     }
     LogRecord log =
         LogRecord.createLog("t", 0, 0, 1, List.of(createIdentity("A"), createIdentity("B")));
-    LogEditor editor = log.editLog().recordActivation(1).startEpoch(members);
+    LogEditor editor = log.editLog().recordActivation(1).startEpoch(members, 0);
     if (scenario.isActive()) {
       editor.recordActivation(2);
     }
@@ -296,7 +298,7 @@ class LogPlannerTest {
       editor.setLearners(List.of(createIdentity("D")));
       replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of()));
     }
-    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 5000, false, 0, 5000, replicas);
+    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 0, 5000, false, 0, 5000, replicas);
   }
 
   private static ReplicaView createReplica(

@@ -9,15 +9,15 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Refuses an adoption that would apply a tombstone of another history. Nodes delete by log id, and
- * controllers that have lost decisions can assign a log id again.
+ * Refuses an adoption that would apply a tombstone or merge the replicas of another topic. Nodes
+ * know a log only by its id, which controllers that have lost decisions can assign again.
  */
-final class TombstoneConflicts {
+final class LogIdConflicts {
   private static final String ADVICE =
       "; stop the nodes that know of that deletion, start the controllers on empty directories, and"
           + " repeat the adoption";
 
-  private TombstoneConflicts() {}
+  private LogIdConflicts() {}
 
   static void checkTombstones(ClusterState state, StaleStateGuard guard) {
     List<TopicDescriptor> ownTombstones = state.createCatalog().deletedTopics();
@@ -34,6 +34,24 @@ final class TombstoneConflicts {
       CatalogRecord.Stored stored = observation.catalog();
       if (stored != null) {
         checkTopics(stored.catalog().topics(), tombstonesByLogId);
+      }
+    }
+  }
+
+  static void checkListedTopics(ClusterState state, StaleStateGuard guard) {
+    for (TopicDescriptor topic : guard.selectCatalog().topics()) {
+      for (int logId : topic.logIds()) {
+        if (!state.hasLog(logId)) {
+          continue;
+        }
+        TopicDescriptor own = state.getTopicOfLog(state.getLog(logId)).value();
+        if (own.topicId() != topic.topicId()) {
+          throw AdminException.rejectState(
+              ("log id %d belongs both to topic %s of the nodes and to topic %s of the controllers;"
+                      + " stop the nodes that have followed these controllers, start the controllers"
+                      + " on empty directories, and repeat the adoption")
+                  .formatted(logId, topic.name(), own.name()));
+        }
       }
     }
   }
