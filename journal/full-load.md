@@ -50,9 +50,23 @@ The crossed-over half of the experiment was lost to a time limit, so the machine
 | --- | --- | --- |
 | Is not limited while under 10 s behind (0897ab05) | 1,300 of 2,000 | 1.0 to 3.3 s, in the four-log rehearsal |
 | Waits only while a chain link has a backlog | 1,300 of 2,000 | Not run |
-| Counts as a replay from the first backlog until it has caught up (kept) | 2,000 | 1.0, 31 and 33 s |
+| Counts as a replay from the first backlog until it has caught up | 2,000 | 1.0, 31 and 33 s |
+| Has a rate of its own, which doubles in 0.1 s and to which replays yield (**kept**) | 2,000 | See the manual |
 
-Appends come first, so the last stays. Its floor of 4 MB/s is below the log's own rate. Tailing readers need a rate of their own, above replays.
+A replay's rate needs 4 s to return from its floor to a busy log's rate, and it shared that rate with the late reader.
+A lag of 2 s remains when one pair of machines carries two tailing readers: their sockets showed 4% retransmissions, a round trip
+of 49 ms and 14 MB/s each, with the server idle. That limit is the test network's.
+
+## Waits without a fault
+
+Before ingress was spread, a head's machine handled 3.4 packets per append. Of those, 0.45 were its own bare acknowledgements, because
+a reply came later than TCP's delayed acknowledgement. On such a machine every store checkpoint, one in 12 s, caused a wait of 240 to 620 ms.
+It takes only 0.1 to 0.2 s of a core, and about as much of the compiler. After a failover the worst waits were those of clients that had
+to connect to the saturated head; the others' appends were in flight for about 500 ms.
+
+These machines default to BBR. I expected CUBIC to be as good, as it was for the minimal chain. In two runs on one set with a replay it filled the
+network's queue, members reported each other as silent, and there were 4 and 14 epochs where BBR had 1 and 2. The worst waits were
+2.6 and 8.2 s against 0.9 and 2.0 s. An unprivileged process may only choose an algorithm that the machine allows, so the node does not set it.
 
 ## Other targets
 
