@@ -70,6 +70,31 @@ final class UnreadableDataTest {
     assertHoldsBatches(1, 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsUnreadableFileUnusedAfterItsRangeIsGivenUp(boolean restarts) {
+    appendAndRestart(10);
+    String name = fixture.listFiles(".data").getFirst();
+    failReads(name);
+    assertThat(fixture.readFrom(getLog(1), 0)).isEmpty();
+    fixture.runFor(60_000);
+    var gap = RecordBatch.createGap(10, getLog(1).getEpochHistory().getEpochAt(0), 0, 0);
+
+    getLog(1).fillBatches(List.of(gap), () -> {});
+    fixture.runFor(100);
+    endReadErrors();
+    if (restarts) {
+      fixture.runFor(2 * CHECKPOINT_DELAY_MS);
+      fixture.losePowerAndRestart();
+    }
+    fixture.runFor(60_000);
+
+    assertThat(fixture.disk.listFiles()).contains(name);
+    assertThat(fixture.store.listSuspectFiles()).isEmpty();
+    assertThat(fixture.readFrom(getLog(1), 0)).containsExactly(gap);
+    assertThat(getLog(1).hasDamagedSuffix()).isFalse();
+  }
+
   @Test
   void keepsUncommittedBatchesOfUnreadableFileAcrossRestart() {
     appendAndCommit(1, 5);

@@ -134,6 +134,7 @@ final class CheckpointJob {
 
   private List<DataFile> selectLiveFiles(DataFile streamFile) {
     var liveFiles = new ArrayList<DataFile>();
+    state.releaseFilesOfLostRanges();
     Set<DataFile> suspectFiles = state.resolveSuspectFiles();
     for (DataFile dataFile : List.copyOf(state.dataFiles)) {
       if (dataFile.liveBytes > 0 || suspectFiles.contains(dataFile)) {

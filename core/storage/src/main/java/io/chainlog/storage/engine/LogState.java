@@ -96,7 +96,8 @@ final class LogState {
   }
 
   /**
-   * Keeps only the suspect offsets that the log lacks, or that a lost suffix may have committed.
+   * Keeps only the suspect offsets that the log lacks or has given up, or that a lost suffix may
+   * have committed.
    */
   void resolveSuspectRanges() {
     if (!suspectRanges.getFiles().isEmpty()) {
@@ -106,7 +107,7 @@ final class LogState {
       if (needsSuffix) {
         neededRanges.add(new OffsetRange(commitOffset, Long.MAX_VALUE));
       }
-      suspectRanges.retainRanges(neededRanges);
+      suspectRanges.retainRanges(OffsetRanges.mergeRanges(neededRanges, gapOffsets.listRanges()));
     }
   }
 

@@ -139,6 +139,26 @@ final class StoreState {
     return files;
   }
 
+  /**
+   * Stops using the files that are suspect only for ranges that were given up. They may hold the
+   * last copy of those entries, so they stay on disk as foreign files; see {@link UnusedFiles}.
+   */
+  void releaseFilesOfLostRanges() {
+    for (DataFile dataFile : resolveSuspectFiles()) {
+      if (dataFile.liveBytes == 0
+          && dataFile.indexed
+          && logs.values().stream()
+              .allMatch(
+                  log -> log.suspectRanges.isWithinRanges(dataFile, log.gapOffsets.listRanges()))) {
+        logs.values().forEach(log -> log.suspectRanges.removeFile(dataFile));
+        dataFiles.remove(dataFile);
+        LOGGER.warn(
+            "file={} may hold entries that were given up, and is kept unused",
+            dataFile.file.name());
+      }
+    }
+  }
+
   /** Returns an odd hash of the end positions of all logs that have a marker. */
   long computeEndDigest() {
     long digest = 0;

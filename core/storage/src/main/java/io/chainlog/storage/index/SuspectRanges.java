@@ -1,6 +1,7 @@
 package io.chainlog.storage.index;
 
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -42,6 +43,16 @@ public final class SuspectRanges {
       }
     }
     return false;
+  }
+
+  /** Returns whether the file has no suspect offset outside {@code ranges}. */
+  public boolean isWithinRanges(DataFile dataFile, List<OffsetRange> ranges) {
+    RangeSet offsets = offsetsByFile.get(dataFile);
+    return offsets == null || OffsetRanges.subtractRanges(offsets.listRanges(), ranges).isEmpty();
+  }
+
+  public void removeFile(DataFile dataFile) {
+    offsetsByFile.remove(dataFile);
   }
 
   public void removeRange(long fromOffset, long toOffset) {

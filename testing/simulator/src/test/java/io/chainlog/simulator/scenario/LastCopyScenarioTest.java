@@ -61,7 +61,7 @@ class LastCopyScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void namesNodeWithReadErrorsBeforeItsRangeIsGivenUp() {
+  void namesNodeWithReadErrorsAndKeepsItsFilesAfterAnAcceptedLoss() {
     startChain(2);
     appendPastCache();
     failReads(nodeA);
@@ -79,6 +79,18 @@ class LastCopyScenarioTest extends Scenario {
         .contains("end any read errors on " + nodeA.getName() + " and wait");
     assertThat(previews.getFirst().toString())
         .contains("Node " + nodeA.getName() + " has unreadable");
+
+    // LastCopyIsKept fails the test if the node then deletes one of the files.
+    runFor(10_000);
+    log.recordDestruction(getReplica(nodeA).getMissingRanges());
+    operator.sendRequest(
+        new AdminRequest.AcceptDataLoss(Operator.TOPIC, LOG_ID, 0, Long.MAX_VALUE, false));
+    waitUntil("nodeA has a gap", () -> !getReplica(nodeA).getGapRanges().isEmpty());
+    nodeA.getDirectory().setReadFault(MemoryDirectory.ReadFault.NONE);
+    runFor(10_000);
+    restartNode(nodeA);
+    runFor(10_000);
+    assertRecovery();
   }
 
   private static void failReads(SimulatedNode node) {
