@@ -4,6 +4,7 @@ import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the learners of a log: former members first, then spares. */
@@ -45,13 +46,29 @@ final class LearnerPlanner {
   }
 
   static List<ReplicaView> planLearners(ChainHealth health, Placement placement) {
-    return new LearnerPlanner(health, placement).chooseLearners();
-  }
-
-  private List<ReplicaView> chooseLearners() {
+    ChainView view = health.getView();
     if (view.getChain().members().isEmpty()) {
       return List.of();
     }
+    // A new learner on a full or draining node stays too, but fills no vacancy.
+    List<ReplicaView> chosen = new LearnerPlanner(health, placement).chooseLearners();
+    return Stream.concat(
+            view.getRegisteredLearners().stream()
+                .filter(
+                    learner ->
+                        chosen.stream().anyMatch(learner::isSameNode)
+                            || (isNewLearner(learner) && canReplicate(learner))),
+            chosen.stream()
+                .filter(learner -> !view.getChain().learners().contains(learner.getIdentity())))
+        .toList();
+  }
+
+  /** A new learner stays briefly, so that a flapping suspicion does not cost a command each. */
+  private static boolean isNewLearner(ReplicaView learner) {
+    return learner.durations().listingMs() < Timeouts.LIVE_MS;
+  }
+
+  private List<ReplicaView> chooseLearners() {
     List<ReplicaView> learners =
         view.getRegisteredLearners().stream().filter(this::canRemainLearner).toList();
     if (!view.hasLiveFirstMember()) {
@@ -64,16 +81,8 @@ final class LearnerPlanner {
     if (health.countMissingMembers() > 0) {
       return recruitLearners(learners, health.countMissingMembers());
     }
-    // A new learner stays briefly, even on a full or draining node, so that a flapping suspicion
-    // does not cost a command each.
-    List<ReplicaView> workingLearners =
-        view.getRegisteredLearners().stream().filter(LearnerPlanner::canReplicate).toList();
-    if (workingLearners.stream()
-        .anyMatch(learner -> learner.durations().listingMs() < Timeouts.LIVE_MS)) {
-      return workingLearners;
-    }
     // Until the epoch is active, the members may still report a failed one again.
-    if (!view.log().isActive()) {
+    if (!view.log().isActive() || learners.stream().anyMatch(LearnerPlanner::isNewLearner)) {
       return learners;
     }
     List<ReplicaView> cheaperReplica = chooseCheaperReplica();

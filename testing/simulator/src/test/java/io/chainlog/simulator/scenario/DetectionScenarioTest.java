@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.Request;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -12,6 +13,7 @@ import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.WireClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -200,29 +202,21 @@ class DetectionScenarioTest extends LoadScenario {
     waitForMembers(nodeA, spare);
     nodeB.fillDisk(0);
     nodeB.resumeProcess();
-    runLoad(3_000);
-    var suspicion =
-        Suspicion.createSuspicion(
-            spare.getProcess().getIdentity(),
-            Suspicion.Severity.FAILED,
-            Suspicion.Reason.DISK_STALLED);
-    var learnerCounts = new ArrayList<Integer>();
 
-    cluster.setPollFilter(
-        poll ->
-            poll.node().identity().nodeId().equals(nodeA.getName())
-                ? poll.withReports(
-                    poll.sequence() % 2 == 0 ? List.of(suspicion) : List.of(), poll.replicas())
-                : poll);
-    runLoad(2_000, _ -> learnerCounts.add(getChain().learners().size()));
-    cluster.setPollFilter(poll -> poll);
+    assertFewRecruitmentsWhileSuspicionFlaps(spare);
+  }
 
-    long recruitmentCount =
-        IntStream.range(1, learnerCounts.size())
-            .filter(index -> learnerCounts.get(index) > learnerCounts.get(index - 1))
-            .count();
-    assertThat(recruitmentCount).isBetween(1L, 5L);
-    assertRecovery();
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsDrainingLearnerInShortChainWhileSuspicionFlaps() {
+    startChain(3);
+    nodeC.crashProcess();
+    waitForMembers(nodeA, nodeB);
+    operator.sendRequest(new AdminRequest.DrainNode(nodeC.getName(), false));
+    runFor(1_000);
+    dropMessagesTo(nodeC, PeerMessage.FollowReply.class);
+    nodeC.startProcess();
+
+    assertFewRecruitmentsWhileSuspicionFlaps(nodeB);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
@@ -238,6 +232,34 @@ class DetectionScenarioTest extends LoadScenario {
     runLoad(3_000, createLateClients(10));
 
     assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  private void assertFewRecruitmentsWhileSuspicionFlaps(SimulatedNode suspect) {
+    runLoad(3_000);
+    var suspicion =
+        Suspicion.createSuspicion(
+            suspect.getProcess().getIdentity(),
+            Suspicion.Severity.FAILED,
+            Suspicion.Reason.DISK_STALLED);
+    var learnerCounts = new ArrayList<Integer>();
+    var pollCount = new AtomicInteger();
+
+    cluster.setPollFilter(
+        poll ->
+            poll.node().identity().nodeId().equals(nodeA.getName())
+                ? poll.withReports(
+                    pollCount.incrementAndGet() % 2 == 0 ? List.of(suspicion) : List.of(), poll.replicas())
+                : poll);
+    runLoad(2_000, _ -> learnerCounts.add(getChain().learners().size()));
+    cluster.setPollFilter(poll -> poll);
+
+    long recruitmentCount =
+        IntStream.range(1, learnerCounts.size())
+            .filter(index -> learnerCounts.get(index) > learnerCounts.get(index - 1))
+            .count();
+    assertThat(recruitmentCount).isBetween(1L, 5L);
+    operator.setRevertsMaintenance(true);
+    assertRecovery();
   }
 
   private void startBusyChain() {

@@ -9,6 +9,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.RecordDamage;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.Payloads;
 import io.chainlog.storage.memory.MemoryDirectory;
@@ -116,6 +117,26 @@ class StorageScenarioTest extends Scenario {
 
     assertThat(getMembers()).doesNotContain(nodeC);
     assertThat(findEntryPositions(nodeC, 0)).isNotEmpty();
+    assertRecovery();
+  }
+
+  /** The other batch has a valid checksum of its own, like one of another log. */
+  @RepeatedTest(SEED_COUNT)
+  void repairsBatchThatMisdirectedWriteHasReplaced() {
+    startChain(3);
+    appendPastCache();
+    nodeB.crashProcess();
+    for (RecordDamage.StoredBatch stored : RecordDamage.listBatches(nodeB.getDirectory())) {
+      RecordBatch batch = stored.record().batch();
+      if (batch.getFirstOffset() == 1) {
+        RecordBatch otherBatch = RecordBatch.sealBatch(batch.getBytes().clone(), 1, batch.getEpoch(), 1, batch.getTimestampMs() + 1);
+        nodeB
+            .getDirectory()
+            .overwriteBytes(
+                stored.fileName(), stored.record().getPayloadPosition(), otherBatch.getBytes());
+      }
+    }
+
     assertRecovery();
   }
 
