@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,8 +51,10 @@ final class LearnerPlanner {
     if (view.getChain().members().isEmpty()) {
       return List.of();
     }
+    var planner = new LearnerPlanner(health, placement);
+    var chosen = new ArrayList<>(planner.chooseLearners());
+    planner.addRequestIdSources(chosen);
     // A new learner on a full or draining node stays too, but fills no vacancy.
-    List<ReplicaView> chosen = new LearnerPlanner(health, placement).chooseLearners();
     return Stream.concat(
             view.getRegisteredLearners().stream()
                 .filter(
@@ -89,6 +92,26 @@ final class LearnerPlanner {
     return cheaperReplica.isEmpty()
         ? StandbyPlanner.retainStandby(view, learners, placement)
         : cheaperReplica;
+  }
+
+  /**
+   * A holder exports only the request ids of entries that it knows to be committed, and trimmed
+   * entries are not copied. As a learner it receives the commit offset.
+   */
+  private void addRequestIdSources(List<ReplicaView> learners) {
+    List<ReplicaView> members = view.getRegisteredMembers();
+    if (!view.hasLiveFirstMember() || members.stream().anyMatch(ReplicaView::hasDeduplicationState)) {
+      return;
+    }
+    for (ReplicaView holder : view.replicas().values()) {
+      ReplicaReport report = holder.report();
+      if (report != null
+          && report.commitOffset()
+              < Math.min(report.durablePosition().offset(), view.getChain().trimOffset())
+          && isCandidate(holder, learners.stream().map(ReplicaView::node).toList())) {
+        learners.add(holder);
+      }
+    }
   }
 
   private List<ReplicaView> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {

@@ -3,13 +3,14 @@ package io.chainlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** An entry that the resuming replica has not synced yet is not one that was given up. */
+/** Recoveries from a replica whose last entries are unsynced, or not known to be committed. */
 class ResumePositionScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void keepsFollowerOfAdoptedReplicaWithUnsyncedEntry() {
@@ -41,6 +42,28 @@ class ResumePositionScenarioTest extends Scenario {
     operator.sendRequest(new AdminRequest.AcceptDataLoss(Operator.TOPIC, LOG_ID, 3, 0, false));
 
     assertFollowerRecovers(nodeB);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void recoversTrimmedRequestIdFromHolderThatHasNotSeenItsCommit() {
+    startChain(2);
+    appendPastCache();
+    long endOffset = log.getCommitOffset() + 1;
+    network.dropMessages((from, to, _) -> from.equals(nodeB.getName()) && to.equals(nodeA.getName()));
+    sendAppend(nodeA, createRequestId());
+    waitUntil("the tail has committed", () -> log.getCommitOffset() == endOffset);
+    nodeA.crashProcess();
+    network.dropMessages((_, _, message) -> message instanceof PeerMessage.CopyMessage);
+    SimulatedNode spare = cluster.addNode();
+    waitForMembers(nodeB, spare);
+    runFor(2_000);
+    nodeB.wipeDisk();
+    nodeB.startProcess();
+    runFor(3_000);
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, LOG_ID, endOffset, false));
+    waitUntil("the spare has trimmed", () -> getReplica(spare).getStartOffset() == endOffset);
+
+    assertRecovery();
   }
 
   private void appendWithoutSync(SimulatedNode head) {
