@@ -93,7 +93,8 @@ public final class Simulation {
     recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
     recovery.verifyReplicas();
     workload.checkRefusedAppends();
-    if (PermanentFault.isTolerable(cluster) && loop.drawChance(0.15)) {
+    if (PermanentFault.isTolerable(cluster, operator.listDivergedNodes())
+        && loop.drawChance(0.15)) {
       // A planned stop that is still in progress would be a second fault.
       recovery.waitUntil(
           () -> cluster.areAllNodesReady() && operator.areChainsWhole(),
@@ -136,6 +137,7 @@ public final class Simulation {
       loop.drawElement(List.of(IntermittentFault.values())).injectFault(cluster, other);
       faultyNodes.add(other);
     }
+    faultyNodes.addAll(operator.listDivergedNodes());
     new CommitStallCheck(cluster, faultyNodes).checkChains();
     loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(4_000)));
     workload.submitFinalAppends();

@@ -100,7 +100,8 @@ final class LearnerPlanner {
    */
   private void addRequestIdSources(List<ReplicaView> learners) {
     List<ReplicaView> members = view.getRegisteredMembers();
-    if (!view.hasLiveFirstMember() || members.stream().anyMatch(ReplicaView::hasDeduplicationState)) {
+    if (!view.hasLiveFirstMember()
+        || members.stream().anyMatch(ReplicaView::hasDeduplicationState)) {
       return;
     }
     for (ReplicaView holder : view.replicas().values()) {

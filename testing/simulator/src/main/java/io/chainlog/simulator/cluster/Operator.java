@@ -78,6 +78,15 @@ public final class Operator {
     return status == null ? List.of() : status.logs();
   }
 
+  /** Returns the nodes that cannot join some chain until an operator deletes their replica. */
+  public List<SimulatedNode> listDivergedNodes() {
+    return getLogs().stream()
+        .flatMap(log -> log.otherReplicas().stream())
+        .filter(replica -> replica.state() == LogStatus.ReplicaState.DIVERGED)
+        .map(replica -> cluster.getNode(replica.node()))
+        .toList();
+  }
+
   /** Returns whether the status and the nodes themselves show every chain as whole. */
   public boolean areChainsWhole() {
     if (status == null || !status.whole() || status.logs().isEmpty()) {

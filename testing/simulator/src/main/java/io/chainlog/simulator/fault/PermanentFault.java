@@ -25,10 +25,11 @@ public enum PermanentFault {
   NO_TRAFFIC_TO_ONE_NODE;
 
   /** Returns whether logs can commit, and clients can bootstrap, without any one node. */
-  public static boolean isTolerable(SimulatedCluster cluster) {
+  public static boolean isTolerable(SimulatedCluster cluster, List<SimulatedNode> divergedNodes) {
     List<SimulatedNode> bootstrapNodes =
         cluster.getNodes().subList(0, cluster.getShape().nodeCount());
-    return listLiveNodes(cluster).size() > cluster.getShape().minChainLength()
+    return listLiveNodes(cluster).stream().filter(node -> !divergedNodes.contains(node)).count()
+            > cluster.getShape().minChainLength()
         && bootstrapNodes.stream().filter(SimulatedNode::isRunning).count() > 1;
   }
 

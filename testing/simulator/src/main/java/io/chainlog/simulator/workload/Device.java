@@ -3,6 +3,7 @@ package io.chainlog.simulator.workload;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.LogName;
 import io.chainlog.client.core.ClientCore;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.invariant.CommittedEntry;
@@ -54,6 +55,21 @@ public final class Device {
   }
 
   public void submitAppend() {
+    submitAppend(_ -> {});
+  }
+
+  /** Submits a further append whenever retention has trimmed the entry before its retry. */
+  void submitUnexpiredAppend() {
+    submitAppend(
+        result -> {
+          if (result.status() == AppendResult.Status.UNKNOWN
+              && result.errorCode() == ErrorCode.REQUEST_EXPIRED) {
+            cluster.getLoop().schedule(0, this::submitUnexpiredAppend);
+          }
+        });
+  }
+
+  private void submitAppend(Consumer<AppendResult> callback) {
     var key = new RequestKey(clientId, requestIdOfAppend.applyAsLong(submittedCount++));
     cluster.getChecker().recordSubmission(log.getLogId(), key);
     sendAppend(
@@ -63,6 +79,7 @@ public final class Device {
           if (!result.isAcknowledged()) {
             cluster.getChecker().recordAbandonment(log.getLogId(), key);
           }
+          callback.accept(result);
         });
   }
 

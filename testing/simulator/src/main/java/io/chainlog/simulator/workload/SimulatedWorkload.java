@@ -73,7 +73,7 @@ public final class SimulatedWorkload {
           new Device(
               cluster, machine, "final-device" + finalDevices.size(), logIndex, number -> number);
       finalDevices.add(device);
-      device.submitAppend();
+      device.submitUnexpiredAppend();
     }
   }
 

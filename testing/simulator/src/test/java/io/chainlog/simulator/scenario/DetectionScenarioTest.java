@@ -248,7 +248,8 @@ class DetectionScenarioTest extends LoadScenario {
         poll ->
             poll.node().identity().nodeId().equals(nodeA.getName())
                 ? poll.withReports(
-                    pollCount.incrementAndGet() % 2 == 0 ? List.of(suspicion) : List.of(), poll.replicas())
+                    pollCount.incrementAndGet() % 2 == 0 ? List.of(suspicion) : List.of(),
+                    poll.replicas())
                 : poll);
     runLoad(2_000, _ -> learnerCounts.add(getChain().learners().size()));
     cluster.setPollFilter(poll -> poll);

@@ -49,7 +49,8 @@ class ResumePositionScenarioTest extends Scenario {
     startChain(2);
     appendPastCache();
     long endOffset = log.getCommitOffset() + 1;
-    network.dropMessages((from, to, _) -> from.equals(nodeB.getName()) && to.equals(nodeA.getName()));
+    network.dropMessages(
+        (from, to, _) -> from.equals(nodeB.getName()) && to.equals(nodeA.getName()));
     sendAppend(nodeA, createRequestId());
     waitUntil("the tail has committed", () -> log.getCommitOffset() == endOffset);
     nodeA.crashProcess();

@@ -129,7 +129,9 @@ class StorageScenarioTest extends Scenario {
     for (RecordDamage.StoredBatch stored : RecordDamage.listBatches(nodeB.getDirectory())) {
       RecordBatch batch = stored.record().batch();
       if (batch.getFirstOffset() == 1) {
-        RecordBatch otherBatch = RecordBatch.sealBatch(batch.getBytes().clone(), 1, batch.getEpoch(), 1, batch.getTimestampMs() + 1);
+        RecordBatch otherBatch =
+            RecordBatch.sealBatch(
+                batch.getBytes().clone(), 1, batch.getEpoch(), 1, batch.getTimestampMs() + 1);
         nodeB
             .getDirectory()
             .overwriteBytes(
