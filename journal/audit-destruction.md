@@ -1,7 +1,8 @@
 # Audit of the destructive paths
 
 The question: can an acknowledged entry be lost while an intact copy exists, or be stored twice? The auditor wrote none
-of the code. All runs used real processes on loopback, without TLS, and SIGKILL instead of power loss.
+of the code. All runs used real processes. The first three passes ran on loopback, without TLS, and used SIGKILL instead of power loss.
+The last section lists what is [open](#open).
 
 ## First pass
 
@@ -23,10 +24,6 @@ The runs under load found no new defect. All three came from reading, and were t
 | Two members lose their stream file before a checkpoint lists the log. Both report an undamaged empty log, offset 0 is assigned again, and the third copy is truncated. | Real processes: 9 acknowledged entries lost | Two empty reports count as one. Delaying a replica's first sync until a checkpoint would also work, but would slow every join. |
 | A gap at the end of a log took the time of the last entry that the head held, or 0. Retention by age then trimmed the fresh entries before it, which the head had not copied yet. | Simulator: 10 of 10 seeds | The gap takes the current time. |
 | A holder that was down when its range was given up in the same epoch was not recognized as diverged. It deleted the only intact copy as surplus. | Real processes | Members report their gaps, and a gap confirms no copy. |
-
-### Open
-
-- A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
 
 Three more findings from reading were fixed later: a holder that missed an accepted loss could rejoin, a restored backup of 1.0.0 did not
 suspend retention by age, and one of two hosts could win the vote on the time.
@@ -97,7 +94,7 @@ Three losses came from reading. Each was reproduced on real processes, and not a
 | A topic is deleted in a restored copy, and one node of the copy polls the original's empty controllers. Its catalog is the newest. | The same | The adoption is refused if most nodes list the topic. Otherwise the preview names the deletion. |
 | A rebuilt directory with an uncommitted suffix became head without an accepted loss. Both intact members became `DIVERGED`. | 500 entries unreadable, and status advised deleting an intact replica | Recovery prefers every other replica to one with a damaged suffix that was in none of the epochs. |
 
-### Open
+### Fixed later
 
 - Empty controllers could not distinguish a node of a restored copy, and a rebuilt replica could still displace intact members. Both are fixed;
   see [identity](identity.md).
@@ -105,3 +102,46 @@ Three losses came from reading. Each was reproduced on real processes, and not a
   is `WHOLE`. This violates P3, and was reproduced in 2 of 2 runs, with a restart and with a pause. It is fixed: see [regained entries](lost-ranges-and-deletion.md#regained-entries).
 
 Checkpoint compaction and the deletion of partial copies were only read. Power loss, TLS, several controllers and directories of 1.0.0 were not covered.
+
+## Fourth pass
+
+This pass was whole, and not clean: one loss and one wrong answer came from reading. Each run had an 8-core machine, at first shared by two clusters, with
+TLS, three or four nodes, and three or five controllers. The [audit](../testing/audit/README.md) recorded about 1,000 appends/s from all its clients and checked every
+promise. Another topic with retention by size took up to 3 or 8 MB/s, so that the shared files were compacted. Five runs began with directories of 1.0.0.
+The last column counts acknowledged attempts, retries included.
+
+| Path | Faults | Appends |
+| --- | --- | --- |
+| Truncation; rebuild of a member | 3 heads with an unreplicated suffix, killed around its truncation and sometimes rolled back. 3 such directories rebuilt, one into an adoption | 124,293 |
+| Rebuild of a sole survivor | 8 times: two disks emptied, the loss accepted, and the survivor killed again | 78,228 |
+| Adoption, restore, retention, topic deletion | 2 double adoptions with unequal replicas. A backup with a removed age limit. A member that missed a deletion and a creation of one name | 96,641 |
+| Restored copy | 4 copies beside the original, which trimmed and deleted the topic. Their nodes then polled the original's live or empty controllers | 176,775 |
+| Accepted loss | 6 batches damaged on all members and given up. An intact backup returned, mostly into an adoption | 347,443 |
+| Surplus replica | 4 drained nodes restored from a backup after their deletion order, with the controllers and another disk emptied | 100,513 |
+| Partial copy | 5 throttled targets whose disks filled, with 36 deleted ranges, then kills or an adoption | 130,655 |
+| The same two | 6 earlier attempts, whose faults missed the deletion | 295,102 |
+| Trim, client index, suspect files | 3 losses of ids, hints and indexes on two members after a trim. 2 times data files hidden on one member, and another node's pages written into a second's | 164,578 |
+| Checkpoint compaction; Raft log and snapshots | 12 pauses, kills and adoptions on a growing checkpoint log; the second run completed 6 compactions. 3 times flipped bits in the logs or snapshots of up to two of five controllers, after retention was turned off | 381,365 |
+| File reclamation | 5 power losses of the machine with all servers, with the recorder on another and without TLS | 211,025 |
+| After the epoch fix below | 7 more of the restore, topic deletion, truncation, rebuild and suspect-file faults | 212,126 |
+
+No run lost, duplicated or reordered an entry. Two retries of a given-up entry were appended again, as documented for a range whose ids did not survive.
+One more run was not checked: it rebuilt the only directory and emptied the controllers too, so the topics lost their names.
+
+| Defect | Reproduction | Fix |
+| --- | --- | --- |
+| All controllers are put back to a backup without `controller restore`, while the nodes of a later chain are down. The log resumes from the former members. | Real processes, 9 of 9 runs: acknowledged offsets assigned again | None is possible without waiting for all nodes at every cold start. It is now an assumption. |
+| That recovery reused an epoch. A returning replica joined with other entries, and the chain was `WHOLE`. | Real processes: `log compare` failed, and passed after the fix | [Epochs skip the outage](controller-restore.md#an-unnoticed-rollback), and the replica is `DIVERGED`. |
+| An adoption merged two topics to which the two histories had given one log id. | In the controller's model | It is refused. |
+
+Not covered: read errors from the kernel, wrong clocks, network partitions, and power loss during a rebuild, an adoption or a copy.
+
+## Open
+
+- No whole pass has been clean yet.
+- A rollback of all controllers without `controller restore` can assign acknowledged offsets again.
+- An empty node that joins empty controllers before the others poll belongs to a new cluster, and answers `UNKNOWN_TOPIC` until the adoption. This
+  occurred in two runs, and refused three HTTP appends. A client that knows its cluster id does not use that node.
+- A rebuilt directory has no catalog. If no other node and no controller has one, its logs are adopted as one topic `adopted-N`.
+- A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
+- The [mixtures with a restored copy](identity.md#not-solved) that go unnoticed.
