@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.Suspicion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Poll;
@@ -155,7 +156,22 @@ class RepairSchedulingTest {
   }
 
   @Test
-  void stopsCopyWhoseSpaceAnotherProgramTakes() {
+void movesNoSlowMemberToDiskThatItsLogsWillOutgrow() {
+  var cluster = ModelCluster.startCluster(6, 2, LOG_BYTES / 10);
+  cluster.nodes.forEach(node -> node.capacityBytes = DISK_BYTES);
+  cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, LOG_BYTES, 0, false));
+  cluster.runFor(500);
+ModelNode slowMember = getMember(cluster, 0, 2);
+
+  slowMember.slowness = Suspicion.Slowness.LASTING;
+  cluster.runFor(30_000);
+  assertThat(cluster.copiedBytes).isZero();
+
+  slowMember.killProcess();
+  cluster.waitUntil(30_000, () -> cluster.copiedBytes == LOG_BYTES / 10);
+}
+
+@Test void stopsCopyWhoseSpaceAnotherProgramTakes() {
     var cluster = startCluster(4, 1);
     ModelNode spare = cluster.getSpare();
     cluster.getMember(2).killProcess();

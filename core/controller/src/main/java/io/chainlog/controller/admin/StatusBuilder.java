@@ -79,7 +79,7 @@ public final class StatusBuilder {
 
   public ClusterStatus buildStatus(List<ControllerStatus> controllers) {
     var loads = new NodeLoads(views.stream().map(ChainView::log).toList());
-    var placement = new Placement(() -> nodes, () -> loads);
+    var placement = new Placement(() -> nodes, () -> loads, _ -> 0);
     List<LogStatus> logs =
         views.stream()
             .map(view -> halt == null ? buildLog(view, placement) : buildHaltedLog(view, halt))

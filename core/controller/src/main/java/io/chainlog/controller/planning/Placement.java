@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import java.util.function.IntToLongFunction;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
@@ -33,6 +34,7 @@ public final class Placement {
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
+private final IntToLongFunction retentionBytesOfLog;
   private final Map<String, Long> appendRates = new HashMap<>();
   private @Nullable List<NodeView> nodes;
   private @Nullable NodeLoads loads;
@@ -40,7 +42,8 @@ public final class Placement {
   private @Nullable Double meanHeadCount;
   private int rankedNodeCount;
 
-  public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<NodeLoads> loadSupplier) {
+  public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<NodeLoads> loadSupplier, IntToLongFunction retentionBytesOfLog) {
+this.retentionBytesOfLog = retentionBytesOfLog;
     this.nodeSupplier = nodeSupplier;
     this.loadSupplier = loadSupplier;
   }
@@ -61,7 +64,7 @@ public final class Placement {
 
   public SpaceLedger getSpace() {
     if (space == null) {
-      space = new SpaceLedger(getLoads());
+      space = new SpaceLedger(getLoads(), retentionBytesOfLog);
     }
     return space;
   }

@@ -91,7 +91,7 @@ class LogPlannerTest {
   private static Change.PutLog checkScenario(Scenario scenario) {
     ChainView view = createView(scenario);
     Change.PutLog change =
-        LogPlanner.planLog(view, new Placement(List::of, () -> new NodeLoads(List.of()))).change();
+        LogPlanner.planLog(view, new Placement(List::of, () -> new NodeLoads(List.of()), _ -> 0)).change();
     LogRecord next = change == null ? view.log() : change.log();
     boolean isNewEpoch = change != null && change.cause() != null;
     checkRule(
@@ -213,7 +213,7 @@ class LogPlannerTest {
     replicas.put("D", createReplica("D", Condition.DRAINING, Status.LEARNING, suspectNode("A")));
     LogRecord log =
         LogRecord.createLog("t", 0, 0, 1, List.of(createIdentity("A"), createIdentity("B")));
-    var placement = new Placement(List::of, () -> new NodeLoads(List.of()));
+    var placement = new Placement(List::of, () -> new NodeLoads(List.of()), _ -> 0);
 
     log = log.editLog().setLearners(List.of(createIdentity("D"))).buildLog();
     var health = new ChainHealth(new ChainView(log, TOPIC, 1, 0, 0, 100, false, 0, 100, replicas));
