@@ -1,9 +1,9 @@
 package io.chainlog.controller;
 
-import io.chainlog.cluster.Suspicion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.LogStatus;
 import java.util.List;
@@ -156,22 +156,23 @@ class RepairSchedulingTest {
   }
 
   @Test
-void movesNoSlowMemberToDiskThatItsLogsWillOutgrow() {
-  var cluster = ModelCluster.startCluster(6, 2, LOG_BYTES / 10);
-  cluster.nodes.forEach(node -> node.capacityBytes = DISK_BYTES);
-  cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, LOG_BYTES, 0, false));
-  cluster.runFor(500);
-ModelNode slowMember = getMember(cluster, 0, 2);
+  void movesNoSlowMemberToDiskThatItsLogsWillOutgrow() {
+    var cluster = ModelCluster.startCluster(6, 2, LOG_BYTES / 10);
+    cluster.nodes.forEach(node -> node.capacityBytes = DISK_BYTES);
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, LOG_BYTES, 0, false));
+    cluster.runFor(500);
+    ModelNode slowMember = getMember(cluster, 0, 2);
 
-  slowMember.slowness = Suspicion.Slowness.LASTING;
-  cluster.runFor(30_000);
-  assertThat(cluster.copiedBytes).isZero();
+    slowMember.slowness = Suspicion.Slowness.LASTING;
+    cluster.runFor(30_000);
+    assertThat(cluster.copiedBytes).isZero();
 
-  slowMember.killProcess();
-  cluster.waitUntil(30_000, () -> cluster.copiedBytes == LOG_BYTES / 10);
-}
+    slowMember.killProcess();
+    cluster.waitUntil(30_000, () -> cluster.copiedBytes == LOG_BYTES / 10);
+  }
 
-@Test void stopsCopyWhoseSpaceAnotherProgramTakes() {
+  @Test
+  void stopsCopyWhoseSpaceAnotherProgramTakes() {
     var cluster = startCluster(4, 1);
     ModelNode spare = cluster.getSpare();
     cluster.getMember(2).killProcess();

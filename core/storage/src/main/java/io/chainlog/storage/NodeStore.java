@@ -60,6 +60,9 @@ public interface NodeStore {
 
   long getFreeDiskBytes();
 
+  /** Returns the size of a full data file, which is the unit in which a trim frees space. */
+  long getDataFileBytes();
+
   /** Returns the failed reads since the start, retries included. */
   long getReadErrorCount();
 

@@ -162,7 +162,8 @@ public final class Balancer {
         && !candidate.isDiverged()
         && !candidate.avoided()
         && view.getChain().repairs().findDeletion(candidate.getIdentity()) == null
-        && placement.getSpace().fitsCopy(view, candidate) && placement.getSpace().fitsGrowth(view, candidate);
+        && placement.getSpace().fitsCopy(view, candidate)
+        && placement.getSpace().fitsGrowth(view, candidate);
   }
 
   /**

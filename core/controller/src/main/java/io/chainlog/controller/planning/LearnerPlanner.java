@@ -168,10 +168,18 @@ final class LearnerPlanner {
                             && placement.getLoads().countReplicas(candidate.getId()) == 0))
             .filter(candidate -> !isPlanned || acceptsPlannedCopy(candidate.node()))
             .toList();
-    List<ReplicaView> lastingCandidates = candidates.stream().filter(candidate -> fitsCopy(candidate) && placement.getSpace().fitsGrowth(view, candidate)).toList();
-// Only redundancy or an operator's order justifies a disk that its logs will outgrow.
-if (!lastingCandidates.isEmpty() || (isPlanned && !isMemberOrderedToLeave())) { candidates = lastingCandidates; }
-ReplicaView best = placement.chooseReplica(view, peers, candidates.stream().filter(this::fitsCopy));
+    List<ReplicaView> lastingCandidates =
+        candidates.stream()
+            .filter(
+                candidate ->
+                    fitsCopy(candidate) && placement.getSpace().fitsGrowth(view, candidate))
+            .toList();
+    // Only redundancy or an operator's order justifies a disk that its logs will outgrow.
+    if (!lastingCandidates.isEmpty() || (isPlanned && !isMemberOrderedToLeave())) {
+      candidates = lastingCandidates;
+    }
+    ReplicaView best =
+        placement.chooseReplica(view, peers, candidates.stream().filter(this::fitsCopy));
     if (best == null) {
       return isRequiredToCommit ? findEmergencyMember(candidates) : null;
     }
@@ -190,9 +198,12 @@ ReplicaView best = placement.chooseReplica(view, peers, candidates.stream().filt
   }
 
   private boolean isMemberOrderedToLeave() {
-return view.log().move() != null || health.getWorkingMembers().stream().anyMatch(member -> member.node().node().draining() || view.lacksSpace(member)); }
+    return view.log().move() != null
+        || health.getWorkingMembers().stream()
+            .anyMatch(member -> member.node().node().draining() || view.lacksSpace(member));
+  }
 
-/** The delay also leaves the first choice of spares to the logs that cannot commit. */
+  /** The delay also leaves the first choice of spares to the logs that cannot commit. */
   private boolean isSpareDue() {
     if (view.log().isFenced()) {
       // A fenced log needs a head first, and a spare would have to copy everything.

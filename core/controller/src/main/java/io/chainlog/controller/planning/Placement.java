@@ -1,6 +1,5 @@
 package io.chainlog.controller.planning;
 
-import java.util.function.IntToLongFunction;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +34,7 @@ public final class Placement {
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
-private final IntToLongFunction retentionBytesOfLog;
+  private final IntToLongFunction retentionBytesOfLog;
   private final Map<String, Long> appendRates = new HashMap<>();
   private @Nullable List<NodeView> nodes;
   private @Nullable NodeLoads loads;
@@ -42,8 +42,11 @@ private final IntToLongFunction retentionBytesOfLog;
   private @Nullable Double meanHeadCount;
   private int rankedNodeCount;
 
-  public Placement(Supplier<List<NodeView>> nodeSupplier, Supplier<NodeLoads> loadSupplier, IntToLongFunction retentionBytesOfLog) {
-this.retentionBytesOfLog = retentionBytesOfLog;
+  public Placement(
+      Supplier<List<NodeView>> nodeSupplier,
+      Supplier<NodeLoads> loadSupplier,
+      IntToLongFunction retentionBytesOfLog) {
+    this.retentionBytesOfLog = retentionBytesOfLog;
     this.nodeSupplier = nodeSupplier;
     this.loadSupplier = loadSupplier;
   }

@@ -1,12 +1,12 @@
 package io.chainlog.controller.planning;
 
-import java.util.List;
-import java.util.function.IntToLongFunction;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.state.CopyTarget;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 
 /** The nodes' free disk space minus the reservations of copies, during one round of decisions. */
 public final class SpaceLedger {
@@ -23,14 +23,16 @@ public final class SpaceLedger {
   private static final int GROWTH_MARGIN_DIVISOR = 16;
 
   private final NodeLoads loads;
-private final IntToLongFunction retentionBytesOfLog;
+  private final IntToLongFunction retentionBytesOfLog;
 
   /** The reserved bytes that are not written yet, by node id. */
   private final Map<String, Long> pendingBytes = new HashMap<>();
 
   private final Map<String, Long> storedBytes = new HashMap<>();
 
-  SpaceLedger(NodeLoads loads, IntToLongFunction retentionBytesOfLog) { this.loads = loads; this.retentionBytesOfLog = retentionBytesOfLog;
+  SpaceLedger(NodeLoads loads, IntToLongFunction retentionBytesOfLog) {
+    this.loads = loads;
+    this.retentionBytesOfLog = retentionBytesOfLog;
   }
 
   /** Returns the space that the rest of a copy needs, with indexes and the log's growth. */
@@ -70,25 +72,35 @@ private final IntToLongFunction retentionBytesOfLog;
     return computeMissingBytes(view, replica) == 0;
   }
 
-  /** Returns whether the node still has space once its logs and this one have reached their retention sizes, or lacks no more than a member does. */
-boolean fitsGrowth(ChainView view, ReplicaView replica) {
-  double lackingBytes = computeGrowthShortage(view, replica);
-  return lackingBytes <= 0 || view.getRegisteredMembers().stream().anyMatch(member -> computeGrowthShortage(view, member) >= lackingBytes);
-}
-
-/** Uses floating point, because a sum of retention sizes can overflow. */
-private double computeGrowthShortage(ChainView view, ReplicaView replica) {
-  double growthBytes = (double) (Math.max(view.getLogBytes(), view.topic().retentionBytes()) - replica.getStoredBytes());
-  Poll poll = replica.node().poll();
-  for (ReplicaReport report : poll == null ? List.<ReplicaReport>of() : poll.replicas()) {
-    if (report.logId() != view.getChain().logId()) {
-      growthBytes += (double) Math.max(0, retentionBytesOfLog.applyAsLong(report.logId()) - report.storedBytes());
-    }
+  /**
+   * Returns whether the node still has space once its logs and this one have reached their
+   * retention sizes, or lacks no more than a member does.
+   */
+  boolean fitsGrowth(ChainView view, ReplicaView replica) {
+    double lackingBytes = computeGrowthShortage(view, replica);
+    return lackingBytes <= 0
+        || view.getRegisteredMembers().stream()
+            .anyMatch(member -> computeGrowthShortage(view, member) >= lackingBytes);
   }
-  return growthBytes - (double) getAvailableBytes(view, replica);
-}
 
-/** Returns the node's free bytes that no other log has reserved. */
+  /** Uses floating point, because a sum of retention sizes can overflow. */
+  private double computeGrowthShortage(ChainView view, ReplicaView replica) {
+    double growthBytes =
+        (double)
+            (Math.max(view.getLogBytes(), view.topic().retentionBytes())
+                - replica.getStoredBytes());
+    Poll poll = replica.node().poll();
+    for (ReplicaReport report : poll == null ? List.<ReplicaReport>of() : poll.replicas()) {
+      if (report.logId() != view.getChain().logId()) {
+        growthBytes +=
+            (double)
+                Math.max(0, retentionBytesOfLog.applyAsLong(report.logId()) - report.storedBytes());
+      }
+    }
+    return growthBytes - (double) getAvailableBytes(view, replica);
+  }
+
+  /** Returns the node's free bytes that no other log has reserved. */
   long getAvailableBytes(ChainView view, ReplicaView replica) {
     long otherBytes = getPendingBytes(replica.node()) - getOwnPendingBytes(view, replica);
     return Math.max(0, replica.node().getFreeDiskBytes() - Poll.RESERVED_DISK_BYTES - otherBytes);

@@ -172,7 +172,13 @@ public final class ClusterObserver {
   }
 
   public Placement createPlacement(long nowMs) {
-    return new Placement(() -> viewNodes(nowMs), loads::createOverlay, logId -> state.hasLog(logId) ? state.getTopicOfLog(state.getLog(logId)).value().retentionBytes() : 0);
+    return new Placement(
+        () -> viewNodes(nowMs),
+        loads::createOverlay,
+        logId ->
+            state.hasLog(logId)
+                ? state.getTopicOfLog(state.getLog(logId)).value().retentionBytes()
+                : 0);
   }
 
   public void handleLogDeletion(int logId) {

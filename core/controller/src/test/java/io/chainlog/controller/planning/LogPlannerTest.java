@@ -91,7 +91,8 @@ class LogPlannerTest {
   private static Change.PutLog checkScenario(Scenario scenario) {
     ChainView view = createView(scenario);
     Change.PutLog change =
-        LogPlanner.planLog(view, new Placement(List::of, () -> new NodeLoads(List.of()), _ -> 0)).change();
+        LogPlanner.planLog(view, new Placement(List::of, () -> new NodeLoads(List.of()), _ -> 0))
+            .change();
     LogRecord next = change == null ? view.log() : change.log();
     boolean isNewEpoch = change != null && change.cause() != null;
     checkRule(

@@ -32,6 +32,12 @@ public final class RangeCopier {
   /** Two streams copy the batch at their boundary twice, so only long streams are split. */
   private static final long MIN_SPLIT_BYTES = 32L * BulkPacer.CHUNK_BYTES;
 
+  /**
+   * Streams copy short, adjacent stripes. A data file with distant offsets would outlive its first
+   * trimmed entry by most of the retention period.
+   */
+  private static final int STRIPES_PER_DATA_FILE = 4;
+
   private final CopyServices services;
   private final LogStore log;
   private final BulkPacer pacer;
@@ -224,18 +230,29 @@ public final class RangeCopier {
 
   /** Confines the streams to {@code selectedRanges}, and opens streams for the rest of those. */
   private void assignStreams() {
+    long stripeEntryCount =
+        Math.ceilDiv(
+            services.store().getDataFileBytes() / STRIPES_PER_DATA_FILE + 1, estimateEntryBytes());
     List<OffsetRange> unassignedRanges = selectedRanges;
     for (CopyStream stream : streams) {
       OffsetRange range = OffsetRanges.findRange(selectedRanges, stream.fromOffset);
       stream.toOffset =
-          range == null ? stream.fromOffset : Math.min(stream.toOffset, range.toOffset());
+          range == null
+              ? stream.fromOffset
+              : Math.min(
+                  Math.min(stream.toOffset, range.toOffset()),
+                  stream.fromOffset + stripeEntryCount);
       unassignedRanges =
           OffsetRanges.subtractRanges(
               unassignedRanges, OffsetRanges.createRanges(stream.fromOffset, stream.toOffset));
     }
     for (OffsetRange range : unassignedRanges) {
-      if (!openStream(range.fromOffset(), range.toOffset())) {
-        return;
+      for (long offset = range.fromOffset();
+          offset < range.toOffset();
+          offset += stripeEntryCount) {
+        if (!openStream(offset, Math.min(offset + stripeEntryCount, range.toOffset()))) {
+          return;
+        }
       }
     }
     CopyStream longest =
@@ -251,7 +268,9 @@ public final class RangeCopier {
   }
 
   private boolean openStream(long fromOffset, long toOffset) {
-    if (!pacer.acquireStream(streams.isEmpty(), services.memoryLimits().getCopyStreamCount())) {
+    // The first reply gives the entry size, and so the length of a stripe.
+    if ((copiedEntryCount == 0 && !streams.isEmpty())
+        || !pacer.acquireStream(streams.isEmpty(), services.memoryLimits().getCopyStreamCount())) {
       return false;
     }
     var stream = new CopyStream(fromOffset, toOffset);
@@ -343,7 +362,7 @@ public final class RangeCopier {
 
   private long estimateEntryBytes() {
     if (copiedEntryCount > 0) {
-      return copiedBytes.getTotal() / copiedEntryCount;
+      return Math.max(EntryFormat.HEADER_BYTES, copiedBytes.getTotal() / copiedEntryCount);
     }
     long heldEntryCount =
         log.getEndOffset()

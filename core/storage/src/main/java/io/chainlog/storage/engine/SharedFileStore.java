@@ -222,6 +222,11 @@ public final class SharedFileStore implements NodeStore {
   }
 
   @Override
+  public long getDataFileBytes() {
+    return runtime.options().dataFileBytes();
+  }
+
+  @Override
   public long getReadErrorCount() {
     return directory.getErrorCount();
   }

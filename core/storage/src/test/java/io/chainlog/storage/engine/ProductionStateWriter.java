@@ -36,7 +36,7 @@ public final class ProductionStateWriter {
   private static final long FIRST_EPOCH = 100;
   private static final long ENTRIES_PER_PERCENT = 20_000_000;
 
-  /** The log has this many regions, each with one segment in every file, as after a copy. */
+  /** As after a copy with this many streams. */
   private static final int SEGMENTS_PER_FILE = 12;
 
   public static final int ENTRIES_PER_SEGMENT = 20;
@@ -52,7 +52,7 @@ public final class ProductionStateWriter {
    * @param percentage of 2 billion offsets and 8,000 data files
    * @param termCount the head changes
    * @param hintCount additional hints, which match no request
-   * @param allocatedFileCount the first files, which get the disk space of a full file
+   * @param allocatedFileCount the evenly spread files that are padded to their full size
    */
   public record Shape(int percentage, int termCount, long hintCount, int allocatedFileCount) {
     int countFiles() {
@@ -112,8 +112,14 @@ public final class ProductionStateWriter {
       DataFile dataFile = state.addDataFile(state.allocateFile(StoreFile.Kind.COPY));
       directory.createFile(dataFile.file.name());
       directory.writeFile(dataFile.file.name(), 0, addBatches(log, dataFile, shape, fileIndex));
-      if (fileIndex < shape.allocatedFileCount) {
-        directory.resizeFile(dataFile.file.name(), options.dataFileBytes());
+      if ((long) fileIndex * shape.allocatedFileCount % shape.countFiles()
+          < shape.allocatedFileCount) {
+        var padding = List.of(new byte[1 << 20]);
+        for (long position = dataFile.length;
+            position < options.dataFileBytes();
+            position += 1 << 20) {
+          directory.writeFile(dataFile.file.name(), position, padding);
+        }
       }
       directory.syncFile(dataFile.file.name());
     }
@@ -170,8 +176,9 @@ public final class ProductionStateWriter {
   private static List<byte[]> addBatches(
       LogState log, DataFile dataFile, Shape shape, int fileIndex) {
     var parts = new ArrayList<byte[]>();
-    for (long region = 0; region < SEGMENTS_PER_FILE; region++) {
-      long firstOffset = shape.getSegmentOffset(region * shape.countFiles() + fileIndex);
+    for (long segmentIndex = 0; segmentIndex < SEGMENTS_PER_FILE; segmentIndex++) {
+      long firstOffset =
+          shape.getSegmentOffset((long) fileIndex * SEGMENTS_PER_FILE + segmentIndex);
       RecordBatch batch =
           createBatch(log.history.getEpochAt(firstOffset), firstOffset, ENTRIES_PER_SEGMENT, 0);
       parts.add(

@@ -3,6 +3,7 @@ package io.chainlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -93,6 +94,30 @@ class CopyScenarioTest extends Scenario {
     runFor(3_000);
 
     assertThat(getReplica(nodeD).getMissingRanges()).isEmpty();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void copiesOnlyNearTheLowestMissingOffset() {
+    SimulatedNode nodeD = joinWithBlockedCopy(200);
+    var distances = new ArrayList<Long>();
+    network.dropMessages(
+        (from, _, message) -> {
+          if (from.equals(nodeD.getName()) && message instanceof PeerMessage.Fetch fetch) {
+            distances.add(
+                fetch.fromOffset()
+                    - getReplica(nodeD).getMissingRanges().stream()
+                        .mapToLong(OffsetRange::fromOffset)
+                        .min()
+                        .orElse(Long.MAX_VALUE));
+          }
+          return false;
+        });
+
+    runFor(500);
+    network.removeRule(copyBlocker);
+    waitUntil("D has copied the log", () -> getReplica(nodeD).getMissingRanges().isEmpty());
+
+    assertThat(distances).hasSizeGreaterThan(100).allMatch(distance -> distance < 90);
   }
 
   private SimulatedNode joinWithBlockedCopy(int entryCount) {
