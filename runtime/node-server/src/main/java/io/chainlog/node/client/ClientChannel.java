@@ -1,5 +1,7 @@
 package io.chainlog.node.client;
 
+import java.util.Objects;
+import io.netty.channel.unix.Socket;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
@@ -40,6 +42,15 @@ final class ClientChannel implements ClientConnection {
 
   /** The encoded responses since the last flush. */
   private @Nullable ByteBuf output;
+
+  /** Not null only if nothing was passed to the pipeline since it was found idle. */
+  private @Nullable Socket idleSocket;
+
+  // The only response since the last flush, while it can go to idleSocket without a buffer.
+  private boolean holdsAcknowledgement;
+  private int heldCorrelationId;
+  private long heldRequestId;
+  private long heldOffset;
 
   private long pacerWindowNanos;
 
@@ -108,8 +119,19 @@ final class ClientChannel implements ClientConnection {
   }
 
   void encodeAcknowledgement(int correlationId, long requestId, long offset) {
-    ByteBuf buffer = reserveBuffer(ResponseCodec.ACKNOWLEDGED_FRAME_BYTES);
-    ResponseCodec.encodeAcknowledgement(correlationId, requestId, offset, buffer);
+    if (idleSocket == null && output == null) {
+      idleSocket = DirectSender.findIdleSocket(channel);
+    }
+    if (idleSocket == null || holdsAcknowledgement) {
+      ByteBuf buffer = reserveBuffer(ResponseCodec.ACKNOWLEDGED_FRAME_BYTES);
+      ResponseCodec.encodeAcknowledgement(correlationId, requestId, offset, buffer);
+      return;
+    }
+    holdsAcknowledgement = true;
+    heldCorrelationId = correlationId;
+    heldRequestId = requestId;
+    heldOffset = offset;
+    loop.addDirtyChannel(this);
   }
 
   void handleCoreResponse(Response response) {
@@ -154,12 +176,26 @@ final class ClientChannel implements ClientConnection {
   }
 
   void flushOutput() {
+    if (holdsAcknowledgement) {
+      sendHeldAcknowledgement();
+    }
     ByteBuf buffer = output;
     if (buffer != null) {
       output = null;
       int byteCount = buffer.readableBytes();
       var _ = channel.writeAndFlush(buffer, channel.voidPromise());
       loop.getResponseBudget().recordResponse(this, byteCount);
+    }
+  }
+
+  private void sendHeldAcknowledgement() {
+    holdsAcknowledgement = false;
+    ByteBuf remainder =
+        loop.getDirectSender()
+            .sendAcknowledgement(
+                Objects.requireNonNull(idleSocket), heldCorrelationId, heldRequestId, heldOffset);
+    if (remainder.isReadable()) {
+      reserveBuffer(remainder.readableBytes()).writeBytes(remainder);
     }
   }
 
@@ -186,6 +222,11 @@ final class ClientChannel implements ClientConnection {
       var _ = channel.write(output, channel.voidPromise());
     }
     output = channel.alloc().directBuffer(Math.max(byteCount, MIN_BUFFER_BYTES));
+    idleSocket = null;
+    if (holdsAcknowledgement) {
+      holdsAcknowledgement = false;
+      ResponseCodec.encodeAcknowledgement(heldCorrelationId, heldRequestId, heldOffset, output);
+    }
     return output;
   }
 

@@ -50,6 +50,7 @@ final class ClientLoop {
   private final InputBudget inputBudget;
   private final ReadQuantum readQuantum = new ReadQuantum();
   private final ReaderOutput readerOutput = new ReaderOutput();
+  private final DirectSender directSender = new DirectSender();
   private int chunkCountSinceFlush;
 
   /** When the present iteration began, or read its first request after an unbounded wait. */
@@ -184,6 +185,10 @@ final class ClientLoop {
 
   ReaderOutput getReaderOutput() {
     return readerOutput;
+  }
+
+  DirectSender getDirectSender() {
+    return directSender;
   }
 
   ReadQuantum getReadQuantum() {
