@@ -58,6 +58,9 @@ final class ClientLoop {
 
   private boolean hasPollTime;
 
+  /** Responses end only the pause of a round, and not the shorter one of a loaded loop. */
+  private volatile boolean isInRound;
+
   // Confined to the core loop.
   private final DroppedAppends.Budget dropBudget =
       new DroppedAppends.Budget(
@@ -106,7 +109,9 @@ final class ClientLoop {
       coreResponses = null;
       pendingResponses.add(responses);
       loop.execute(responseEncoder);
-      loop.unparkThread();
+      if (isInRound) {
+        loop.unparkThread();
+      }
     }
   }
 
@@ -242,12 +247,14 @@ final class ClientLoop {
 
   /** Responses are not paced: the core's handoff unparks this thread. */
   private void sendResponsesUntil(long deadlineNanos) {
+    isInRound = true;
     do {
       flushResponses();
       if (!readerOutput.sendResponses(0)) {
         LockSupport.parkNanos(deadlineNanos - System.nanoTime());
       }
     } while (deadlineNanos - System.nanoTime() > 0);
+    isInRound = false;
   }
 
   private void flushResponses() {
