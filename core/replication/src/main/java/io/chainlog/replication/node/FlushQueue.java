@@ -22,6 +22,10 @@ final class FlushQueue {
     ready.add(replica);
   }
 
+  Set<Replica> getReadyReplicas() {
+    return ready;
+  }
+
   void handleSync() {
     ready.addAll(waitingForSync);
     waitingForSync.clear();

@@ -23,6 +23,7 @@ import io.chainlog.replication.health.DelayMeter;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -185,7 +186,9 @@ public final class NodeCore {
 
   /** Produces the output of all inputs since the last call, and starts the next sync. */
   public void flushOutput() {
-    if (idleTickScheduled && !(isIdle() && poller.computeIdleDelayNanos() > 0)) {
+    // A replica that stops being idle also requests a flush.
+    if (idleTickScheduled
+        && !(isIdle(flushQueue.getReadyReplicas()) && poller.computeIdleDelayNanos() > 0)) {
       scheduleTick(0);
     }
     flushQueue.flushReplicas();
@@ -259,7 +262,7 @@ public final class NodeCore {
   }
 
   public List<ReplicaReport> createReports() {
-    return replicas.values().stream().map(Replica::createReport).toList();
+    return replicas.values().stream().map(Replica::getReport).toList();
   }
 
   private Poll createPoll(long sequence) {
@@ -297,18 +300,18 @@ public final class NodeCore {
     components.getBulkPacer().handleTick();
     long nowNanos = scheduler.getMonotonicNanos();
     replicas.values().forEach(replica -> replica.handleTick(nowNanos));
-    boolean idle = isIdle();
+    boolean idle = isIdle(replicas.values());
     poller.handleTick(idle);
     tableBarrier.handleTick();
     finishShutdownIfSafe();
     scheduleTick(idle ? poller.computeIdleDelayNanos() : 0);
   }
 
-  private boolean isIdle() {
+  private boolean isIdle(Collection<Replica> checkedReplicas) {
     return !stopping
         && !tableBarrier.hasWaiters()
         && !components.getHealth().hasCurrentSuspicion()
-        && replicas.values().stream().allMatch(Replica::isIdle);
+        && checkedReplicas.stream().allMatch(Replica::isIdle);
   }
 
   /** An input that ends the idleness replaces a delay of more than one tick. */

@@ -77,6 +77,9 @@ final class Replica {
 
   private boolean diverged;
 
+  /** The report of an idle replica, until its next input or tick. */
+  private @Nullable ReplicaReport idleReport;
+
   Replica(NodeComponents node, LogStore log, FlushQueue flushQueue) {
     this.node = node;
     this.log = log;
@@ -95,6 +98,7 @@ final class Replica {
 
   /** Records that a client uses the log, so that all members watch each other at the full rate. */
   void recordActivity() {
+    parts.requestFlush();
     if (monitor.recordRequest() && role instanceof MemberRole member && !member.isHead()) {
       member.getHeartbeats().announceActivity();
     }
@@ -207,13 +211,11 @@ final class Replica {
     }
     recordActivity();
     appends.handleAppend(connection, append);
-    parts.requestFlush();
   }
 
   void handleReadRequest(ClientConnection connection, Request.LogRequest request) {
     recordActivity();
     reads.handleRequest(connection, request);
-    parts.requestFlush();
   }
 
   void handleClientClose(ClientConnection connection) {
@@ -255,6 +257,7 @@ final class Replica {
     } else if (hasPendingWork(configuration)) {
       monitor.recordWork();
     }
+    idleReport = null;
     monitor.handleTick(isChainDelayed(), nowNanos);
     reads.handleTick();
     role.handleTick();
@@ -270,6 +273,7 @@ final class Replica {
 
   /** Acknowledges, seals, forwards and delivers whatever the last inputs have made ready. */
   void flushReplica() {
+    idleReport = null;
     if (role == null) {
       return;
     }
@@ -299,7 +303,17 @@ final class Replica {
     return role != null && role.isBlocked();
   }
 
-  ReplicaReport createReport() {
+  ReplicaReport getReport() {
+    if (role == null || !monitor.isIdle()) {
+      return createReport();
+    }
+    if (idleReport == null) {
+      idleReport = createReport();
+    }
+    return idleReport;
+  }
+
+  private ReplicaReport createReport() {
     List<OffsetRange> missingRanges = log.getMissingRanges();
     ReplicaReport.Status idleStatus =
         diverged ? ReplicaReport.Status.DIVERGED : ReplicaReport.Status.IDLE;

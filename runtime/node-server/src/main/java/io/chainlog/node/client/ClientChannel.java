@@ -1,7 +1,5 @@
 package io.chainlog.node.client;
 
-import java.util.Objects;
-import io.netty.channel.unix.Socket;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
@@ -12,8 +10,10 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
