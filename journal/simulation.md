@@ -168,12 +168,50 @@ It runs in that form, and with grantors that restart.
 A second model matched each of the 30 scenarios and the six counterexamples with at least one test, by the tests' names.
 Scenario 28 runs with 30 nodes and no clients. The simulator has no CPU cost, so it cannot show overload.
 
-## Open failures at 361dabb1
+## Sweeps after release 1.0.0
 
-Of 25,000 seeds from 6000000, four fail. The causes come from brief traces.
+The new faults (read errors, restores, accepted losses, two faults in the availability phase) made failures common again: 4 of 25,000
+seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual machine. Some rows ran on commits before their rebase.
 
-| Seed | Check | Cause |
+| State | First seed | Seeds | Failed |
+| --- | --- | --- | --- |
+| a02b78f9 | 7,000,000 | 200,400 | 11 |
+| 51282d73, with the check of planned epochs | 8,000,000 | 200,400 | 5 |
+| 37d12814, with the changes of 17f411f5 | 9,000,000 | 200,400 | 7 |
+| cbb543e8 | 10,000,000; 11,000,000 | 367,400 | 4 |
+| 44e1a05a, with two more fixes | 12,000,000 | 200,400 | 2 |
+FINAL
+
+| Seed | Cause | Test |
 | --- | --- | --- |
-| 6012100 | Recovery | A reader reconnects to a dead former member for 120 s although the chain is whole. Fixed: the route was empty because the head's address was unverified after a cold start, and its verification changed no chain, so route polls stayed unanswered. The test is `notifiesRouteListenersWhenOnlyAMembersAddressChanges`. |
-| 6013768 | Recovery | One member is wiped, and another reports a damaged suffix after only failed syncs and power losses, so the logs wait. |
-| 6022011 | Fixed point | A learner with a full disk is recruited and removed repeatedly. |
+| 6012100 | A route was empty because the head's address was unverified after a cold start. Its verification changed no chain, so route polls stayed unanswered. | `notifiesRouteListenersWhenOnlyAMembersAddressChanges` |
+| 6013768 | An interrupted start left an empty stream file. A read error hid its size at the next start, so it counted as a newer file, and every log had a damaged suffix for good. The first guess, failed syncs, was wrong. | `reportsNoDamageAfterReadErrorOnStreamFileOfInterruptedStart` |
+| 6022011, 11170743 | Each change of a flapping suspicion recruited or dropped a full or draining learner. The first fix covered only full chains. | `keepsLearnerWithFullDiskWhileSuspicionFlaps`, `keepsDrainingLearnerInShortChainWhileSuspicionFlaps` |
+| 7153630 | The resume position of an adoption was the reference's synced end. A follower also received its unsynced entry, and so counted as diverged. `accept-data-loss` had the same defect. | `ResumePositionScenarioTest` |
+| The same trace | An incomplete head handed over to a stopping member, which handed back: about 3,000 epochs in 5 s. No check saw it, because each configuration had a new epoch. `PlannedEpochCheck` now does. | `keepsIncompleteHeadWhileTheOnlyCompleteMemberMustLeave` |
+| 7179202, 10042253 | Status advised giving up a range that was only unreadable, and the node then deleted the intact file. Status now names the node, and the file stays. | `namesNodeWithReadErrorsAndKeepsItsFilesAfterAnAcceptedLoss` |
+| 7017548 | A node with a catalog but no cluster id blocked an adoption. | `adoptsNodeThatHasCatalogButNoClusterId` |
+| 7035739 | An intermittent member cleared the evidence against an unreachable head. | `ReachabilityScenarioTest` |
+| 8149646 | A copy waited 150 s under a limit that had been lifted, because the debt was kept as time. | `resumesCopyAsSoonAsItsLimitIsRaised` |
+| 11112040 | The only request id of a trimmed entry was on a holder that had not seen its commit, and nothing made that holder a learner. | `recoversTrimmedRequestIdFromHolderThatHasNotSeenItsCommit` |
+
+For 7153630, a replica could also report a fence only after its last sync, but a stalled disk would then block recoveries. Reports carry the unsynced end instead.
+
+These failures were errors of the simulator. No safety invariant changed.
+
+| Seed | Error | Now |
+| --- | --- | --- |
+| 7050422 | The simulated catalog file was replaced without a directory sync, unlike the real one. | The replacement is atomic and durable. |
+| 7179202 | The operator gave up ranges while status should have named read errors. | It waits if status names them and the node lacks a range that no fault destroyed. |
+| 8059028 | The new check of planned epochs counted the effects of many drains. | It skips a second with more than two drains. |
+| 9011077 | The operator ignored `--trust-nodes` in a refusal. | It repeats the adoption with those nodes. |
+| 12104073 | A retention of 2 s trimmed a final append before its retry, so it was rightly `UNKNOWN`. | A further append must be acknowledged within the same deadline. |
+| 12178165 | A `DIVERGED` node counted as a spare. | It does not count. |
+
+## Mutations after release 1.0.0
+
+All 46 patches were caught at 37d12814 with the changes of 17f411f5. Eight needed a scenario, because 4,000 seeds miss them: `choose-reference-by-length`, `count-gap-as-copy`,
+`delete-without-confirmation`, `give-gap-last-held-timestamp`, `ignore-predecessor`, `keep-age-limit-after-restore`, `serve-regained-lost-entry` and `skip-lease-wait-after-recovery`.
+Six were caught by seeds alone. Five of them fail within 500 seeds. `accept-misdirected-batch` first failed at seed 3,255, so it got a scenario.
+
+The scenario tests take about 140 s in one JVM. Eight Surefire forks took as long on eight cores, probably because each compiles the same code.
