@@ -17,6 +17,11 @@ final class Admission {
     return view.getRegisteredLearners().stream()
         .filter(view::isReadyToJoin)
         .filter(learner -> !assessLearner(learner, members).isAtLeast(limit))
+        // Other holders can make it slow too, and the next epoch would then swap it out again.
+        .filter(
+            learner ->
+                !Severity.LATE.isAtLeast(limit)
+                    || !ChainHealth.isSlow(view, learner, Suspicion.Slowness.PRESENT))
         .toList();
   }
 

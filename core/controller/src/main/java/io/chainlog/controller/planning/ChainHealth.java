@@ -131,6 +131,10 @@ public final class ChainHealth {
 
   /** Returns whether two other replicas of a busy log report at least {@code slowness}. */
   boolean isSlow(ReplicaView member, Slowness slowness) {
+    return isSlow(view, member, slowness);
+  }
+
+  static boolean isSlow(ChainView view, ReplicaView member, Slowness slowness) {
     int reporterCount = 0;
     for (ReplicaView reporter : view.replicas().values()) {
       Suspicion suspicion = reporter.node().findSuspicion(member.getIdentity());

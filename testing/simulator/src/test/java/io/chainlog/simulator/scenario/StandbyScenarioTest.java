@@ -2,6 +2,8 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
@@ -76,6 +78,46 @@ class StandbyScenarioTest extends LoadScenario {
 
     assertThat(getChain().epoch()).isEqualTo(1);
     assertThat(getChain().learners()).hasSize(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsSlowTailWhileHoldersOutsideTheChainReportTheStandbyAsSlow() {
+    startChainWithStandby();
+    for (SimulatedNode node : List.of(nodeB, nodeC)) {
+      node.crashProcess();
+      runLoad(3_000);
+    }
+    List.of(nodeB, nodeC).forEach(SimulatedNode::startProcess);
+    runLoad(12_000);
+    List<SimulatedNode> members = getMembers();
+    NodeIdentity tail = members.getLast().getProcess().getIdentity();
+    NodeIdentity learner = getChain().learners().getFirst();
+    long epoch = getChain().epoch();
+    // An idle holder polls rarely, so the reports about the standby start earlier.
+    long tailReportNanos = loop.getNowNanos() + EventLoop.convertMillis(1_000);
+
+    cluster.setPollFilter(
+        poll -> {
+          SimulatedNode reporter = cluster.getNode(poll.node().identity().nodeId());
+          NodeIdentity suspect = members.subList(0, 2).contains(reporter) ? tail : learner;
+          var suspicion =
+              new Suspicion(
+                  suspect,
+                  Suspicion.Severity.NONE,
+                  Suspicion.Reason.SILENT,
+                  0,
+                  Suspicion.Severity.NONE,
+                  Suspicion.Slowness.PRESENT,
+                  false,
+                  20);
+          return poll.node().identity().equals(suspect)
+                  || (suspect.equals(tail) && loop.getNowNanos() < tailReportNanos)
+              ? poll
+              : poll.withReports(List.of(suspicion), poll.replicas());
+        });
+    runLoad(3_000);
+
+    assertThat(getChain().epoch()).isEqualTo(epoch);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
