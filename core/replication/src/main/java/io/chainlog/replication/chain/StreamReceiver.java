@@ -94,13 +94,13 @@ final class StreamReceiver {
     if (!aligned || silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0) {
       repeatRequest();
     }
-    caughtUp &= targetAtLastTick == null || !log.getDurablePosition().isBefore(targetAtLastTick);
+    caughtUp &= targetAtLastTick == null || hasSynced(targetAtLastTick);
     targetAtLastTick = target;
   }
 
   /** Reports to the controller as soon as a learner's disk has caught up. */
   void updateCaughtUp() {
-    if (!caughtUp && target != null && !log.getDurablePosition().isBefore(target)) {
+    if (!caughtUp && target != null && hasSynced(target)) {
       caughtUp = true;
       services.pollRequester().run();
     }
@@ -117,6 +117,14 @@ final class StreamReceiver {
       case PeerMessage.Progress progress when aligned -> recordProgress(progress);
       default -> {}
     }
+  }
+
+  /**
+   * A later epoch alone proves nothing, because the target's is only the last one that was sent.
+   */
+  private boolean hasSynced(LogPosition position) {
+    LogPosition durable = log.getDurablePosition();
+    return durable.epoch() >= position.epoch() && durable.offset() >= position.offset();
   }
 
   private EpochHistory.Term findRequestedTerm() {

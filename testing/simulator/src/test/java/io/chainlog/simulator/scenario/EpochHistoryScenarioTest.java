@@ -2,8 +2,11 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
 import java.util.IntSummaryStatistics;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -32,7 +35,7 @@ class EpochHistoryScenarioTest extends Scenario {
   @RepeatedTest(1)
   void sendsALongHistoryToANewMemberInPages() {
     startChain(3);
-    while (getReplica(getMembers().getFirst()).getEpochHistory().getMarkerCount() < 1_500) {
+    while (getReplica(getMembers().getFirst()).getEpochHistory().getMarkerCount() < 2_200) {
       restartMember(getMembers().getFirst());
     }
     var markerCounts = new IntSummaryStatistics();
@@ -44,8 +47,31 @@ class EpochHistoryScenarioTest extends Scenario {
           return false;
         });
 
-    getMembers().getLast().wipeDisk();
-    restartMember(getMembers().getLast());
+    SimulatedNode tail = getMembers().getLast();
+    long epoch =
+        getReplica(getMembers().getFirst())
+            .getEpochHistory()
+            .listMarkersAfter(0)
+            .get(1_500)
+            .position()
+            .epoch();
+    // The new member gets two of three pages, and the progress message of only the first.
+    Network.Rule laterPages =
+        network.dropMessages(
+            (_, to, message) ->
+                (message instanceof PeerMessage.Skip skip && skip.fromPosition().epoch() > epoch)
+                    || (message instanceof PeerMessage.Progress progress
+                        && progress.sentPosition().epoch() > epoch
+                        && to.equals(tail.getName())));
+
+    tail.wipeDisk();
+    tail.startProcess();
+    runFor(100);
+    assertThat(
+            loop.runUntil(
+                () -> isListedAs(tail, ChainMember.State.SYNCING), EventLoop.convertMillis(3_000)))
+        .isFalse();
+    network.removeRule(laterPages);
 
     assertRecovery();
     assertThat(markerCounts.getSum()).isGreaterThan(1_024);
