@@ -42,8 +42,8 @@ public sealed interface Request {
       implements LogRequest {}
 
   /**
-   * Tells a follower that the head has acknowledged nothing for {@code waitedMs}. It has no
-   * response.
+   * Tells a follower that the head has acknowledged nothing for {@code waitedMs} beyond the link's
+   * least round trip. It has no response.
    *
    * @param isConnected whether the client has a connection to that head
    */

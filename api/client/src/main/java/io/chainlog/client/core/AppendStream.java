@@ -253,15 +253,19 @@ final class AppendStream extends PendingOperation {
    */
   private long reportIfLate(EndpointSession head, long waitedNanos) {
     long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
+    long propagationNanos = head.isReady() ? head.getRoundTrips().getMinNanos() : 0;
     long dueNanos =
         reportedNanos + Math.max(lateNanos, Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS));
     if (reportedNanos == 0) {
-      // A multiple of the mean, or a slow head would cause a report for every append.
-      long expectedNanos = head.isReady() ? 3 * head.getRoundTrips().getSmoothedNanos() : 0;
+      // A multiple of the mean queueing, or a slow head would cause a report for every append.
+      long meanNanos =
+          Math.max(head.getRoundTrips().getSmoothedNanos(), context.roundTrips.getSmoothedNanos());
+      long queueingNanos = head.isReady() ? meanNanos - propagationNanos : 0;
+      long expectedNanos = 2 * queueingNanos + Math.max(queueingNanos, propagationNanos);
       dueNanos =
           Math.min(
               MAX_REPORT_INTERVAL_NANOS + lateNanos,
-              Math.max(MIN_REPORT_DELAY_NANOS, expectedNanos));
+              Math.max(propagationNanos + MIN_REPORT_DELAY_NANOS, expectedNanos));
     }
     if (waitedNanos < dueNanos) {
       return dueNanos - waitedNanos;
@@ -269,7 +273,8 @@ final class AppendStream extends PendingOperation {
     EndpointSession follower = routeWatch.findWatchingFollower();
     if (follower != null) {
       reportedNanos = waitedNanos;
-      int waitedMs = (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE);
+      int waitedMs =
+          (int) Math.min((waitedNanos - propagationNanos) / 1_000_000, Integer.MAX_VALUE);
       follower.sendRequest(
           new Request.ReportLateAppend(
               follower.allocateCorrelationId(),

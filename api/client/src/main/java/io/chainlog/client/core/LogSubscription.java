@@ -155,7 +155,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
       endAttempt();
       startAttempt(replacement, log, nowNanos);
     } else if (attempt == null && !addresses.isEmpty() && nowNanos - retryNanos >= 0) {
-      startAttempt(members.selectMember(nowNanos), log, nowNanos);
+      startAttempt(members.selectMember(client.getReadPool()::isReady, nowNanos), log, nowNanos);
     }
     if (attempt != null && log.isResolved()) {
       attempt.subscribeIfConnected(nowNanos);

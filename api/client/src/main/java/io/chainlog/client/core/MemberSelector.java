@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +37,17 @@ final class MemberSelector {
   }
 
   /**
-   * Returns the best member, or the one whose failure is the oldest. The route must not be empty.
+   * Returns the best member, or the one whose failure is the oldest. A connected follower comes
+   * first, because a handshake takes several round trips. The route must not be empty.
    */
-  String selectMember(long nowNanos) {
-    String preferred = findPreferredMember(nowNanos);
+  String selectMember(Predicate<String> isConnected, long nowNanos) {
+    String preferred =
+        findPreferredMember(
+            address -> isConnected.test(address) && !address.equals(log.getHeadAddress()),
+            nowNanos);
+    if (preferred == null) {
+      preferred = findPreferredMember(candidate -> true, nowNanos);
+    }
     return preferred != null
         ? preferred
         : Collections.min(
@@ -50,7 +58,7 @@ final class MemberSelector {
 
   /** Returns the follower that a subscription at {@code address} should move to, or null. */
   @Nullable String findBetterMember(String address, long nowNanos) {
-    String preferred = findPreferredMember(nowNanos);
+    String preferred = findPreferredMember(candidate -> true, nowNanos);
     return address.equals(preferred) || Objects.equals(preferred, log.getHeadAddress())
         ? null
         : preferred;
@@ -66,7 +74,7 @@ final class MemberSelector {
     penalties.put(address, new Penalty(doublingCount, nowNanos));
   }
 
-  private @Nullable String findPreferredMember(long nowNanos) {
+  private @Nullable String findPreferredMember(Predicate<String> filter, long nowNanos) {
     List<String> addresses = log.getAddresses();
     int followerCount = addresses.size() - 1;
     for (int step = 0; step <= followerCount; step++) {
@@ -74,7 +82,7 @@ final class MemberSelector {
           addresses.get(
               step == followerCount ? 0 : 1 + Math.floorMod(readerIndex + step, followerCount));
       Penalty penalty = penalties.get(address);
-      if (penalty == null || penalty.getRemainingNanos(nowNanos) <= 0) {
+      if (filter.test(address) && (penalty == null || penalty.getRemainingNanos(nowNanos) <= 0)) {
         return address;
       }
     }

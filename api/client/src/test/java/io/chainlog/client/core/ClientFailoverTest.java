@@ -119,6 +119,23 @@ class ClientFailoverTest {
   }
 
   @Test
+  void reportsALateAppendOverALongLinkWithinTwoRoundTrips() {
+    network.oneWayNanos = 20_000_000;
+    ClientCore distantClient = network.createClient(createOptions());
+    network.awaitResult(appendText(distantClient, 0, "first"));
+    network.scheduler.advanceMillis(12_000);
+    cluster.stallChain();
+
+    var lateResult = appendText(distantClient, 1, "second");
+
+    assertThat(
+            network.scheduler.runUntil(
+                () -> cluster.countRequests(Request.ReportLateAppend.class) > 0))
+        .isBetween(60L, 100L);
+    assertThat(lateResult).isNotDone();
+  }
+
+  @Test
   void reportsNoLatenessWhileTheHeadAcknowledgesOtherClients() {
     network.scheduler.advanceMillis(6000);
     ClientCore otherClient = group.createClient("van", "");

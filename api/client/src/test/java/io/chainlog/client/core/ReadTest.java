@@ -205,6 +205,19 @@ class ReadTest {
   }
 
   @Test
+  void leavesARemovedMemberForOneThatNeedsNoHandshake() {
+    IntStream.range(0, 2).forEach(index -> subscribeAt(StartPosition.atOffset(0)));
+    network.scheduler.advanceMillis(2000);
+    cluster.received.clear();
+
+    // The spare takes the middle's position, and with it that subscription's preference.
+    cluster.startEpoch(List.of(HEAD, "spare:1", TAIL), true);
+    network.scheduler.runUntil(() -> !listSubscribedAddresses().isEmpty());
+
+    assertThat(listSubscribedAddresses()).containsExactly(TAIL);
+  }
+
+  @Test
   void spreadsReadersOverTheFollowers() {
     IntStream.range(0, 4).forEach(index -> subscribeAt(StartPosition.atOffset(0)));
     network.scheduler.advanceMillis(1000);

@@ -10,6 +10,7 @@ final class ChangeCost {
   private static final long APPENDS_PER_SECOND_PER_MS = 200;
   private static final long MAX_HEAD_CHANGE_MS = 100;
   private static final long SWAP_DISCOUNT_MS = 35;
+  private static final long DECISION_MS = 10;
 
   private ChangeCost() {}
 
@@ -18,6 +19,11 @@ final class ChangeCost {
     return report == null
         ? 0
         : Math.min(report.appendsPerSecond() / APPENDS_PER_SECOND_PER_MS, MAX_HEAD_CHANGE_MS);
+  }
+
+  /** A decision takes effect about 10 ms after its evidence, and the delay grows meanwhile. */
+  static long estimateHeadRemovalMs(ReplicaView member) {
+    return estimateHeadChangeMs(member) - DECISION_MS;
   }
 
   static long estimateSwapMs(ReplicaView member) {

@@ -130,7 +130,7 @@ public final class FailureDetector {
     if (view.isHead(member)) {
       // A new head is slow while it absorbs the clients and the backlog of the previous one.
       return view.headAgeMs() < Timeouts.NEW_HEAD_MS
-              || delayMs < ChangeCost.estimateHeadChangeMs(member)
+              || delayMs < ChangeCost.estimateHeadRemovalMs(member)
               || others.stream().noneMatch(other -> ChainPlanner.canBecomeHead(view, other))
           ? Severity.FAILED
           : Severity.STALLED;

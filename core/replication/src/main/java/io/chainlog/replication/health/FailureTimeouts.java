@@ -10,11 +10,11 @@ import java.util.concurrent.TimeUnit;
 public final class FailureTimeouts {
   public static final long DEFAULT_MINIMUM_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  /** With this timeout a member is {@code STALLED} after 1.5 s. */
+  /** With this timeout a member is {@code STALLED} after about 1 s. */
   public static final long MAXIMUM_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final int TAIL_FACTOR = 2;
-  private static final int STALLED_FACTOR = 3;
+  private static final int STALLED_FACTOR = 2;
   private static final int FAILED_FACTOR = 6;
   private static final int SLOW_FACTOR = 3;
 
@@ -66,7 +66,7 @@ public final class FailureTimeouts {
     if (delayNanos >= Math.max(MIN_FAILED_NANOS, FAILED_FACTOR * timeoutNanos)) {
       return Severity.FAILED;
     }
-    if (delayNanos >= STALLED_FACTOR * timeoutNanos) {
+    if (delayNanos >= STALLED_FACTOR * timeoutNanos + minimumNanos) {
       return Severity.STALLED;
     }
     return delayNanos >= timeoutNanos ? Severity.LATE : Severity.NONE;

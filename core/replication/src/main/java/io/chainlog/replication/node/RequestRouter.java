@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
@@ -36,7 +37,8 @@ final class RequestRouter {
     this.table = node.getTable();
     this.tableBarrier = tableBarrier;
     this.replicaFinder = replicaFinder;
-    this.routeWatchers = new RouteWatchers(node.getScheduler(), table::createRoute);
+    this.routeWatchers =
+        new RouteWatchers(node.getScheduler(), table::createRoute, this::isListedAsHead);
     table.addRouteListener(routeWatchers::handleChainChange);
   }
 
@@ -109,6 +111,11 @@ final class RequestRouter {
         replica.handleClientClose(connection);
       }
     }
+  }
+
+  private boolean isListedAsHead(int logId) {
+    ChainConfiguration chain = table.findChain(logId);
+    return chain != null && chain.findMemberIndex(node.getIdentity()) == 0;
   }
 
   private void routeRead(ClientConnection connection, Request.LogRequest request) {

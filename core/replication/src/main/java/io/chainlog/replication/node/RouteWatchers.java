@@ -11,18 +11,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clients' long polls for routes. A route changes just as its chain works off a backlog, and
  * few of a log's producers have an append in that backlog. So only readers, and producers that
- * report a late append, are answered at once. The other answers are paced: fast for a new head,
- * slowly for a new successor. Any other change concerns only readers.
+ * report a late append, are answered at once. The other answers are paced: fast for a new head, and
+ * slowly for a new successor. The new head has the backlog, so it leaves the fast answers to
+ * another member if it can. Any other change concerns only readers.
+ *
+ * <p>A change precedes the new epoch's first message, so its cost must not grow with the producers.
  */
 public final class RouteWatchers {
   /** About 25 MB. A client without a poll repeats its request while an operation is late. */
@@ -31,24 +36,30 @@ public final class RouteWatchers {
   /** A client repeats its report within this time while the append is late. */
   private static final long REPORT_VALIDITY_NANOS = 1_000_000_000;
 
-  private static final long HEAD_CHANGE_INTERVAL_NANOS = 1_000_000;
-  private static final long SUCCESSOR_CHANGE_INTERVAL_NANOS = 10_000_000;
+  private static final long FAST_INTERVAL_NANOS = 500_000;
+  private static final long SLOW_INTERVAL_NANOS = 10_000_000;
   private static final int ANSWERS_PER_INTERVAL = 25;
   private static final int MAX_INTERVAL_COUNT = 4;
 
+  private record PacedPoll(Request.WatchRoute request, long sequence) {}
+
   private final class LogWatchers {
-    final Map<ClientConnection, Request.WatchRoute> polls = new LinkedHashMap<>();
+    /** The polls of readers, and of clients that have a route from a node with a newer table. */
+    final Map<ClientConnection, Request.WatchRoute> urgentPolls = new LinkedHashMap<>();
 
-    /** The connections whose answer is due and not urgent. */
-    final Set<ClientConnection> pacedConnections = new LinkedHashSet<>();
+    /** All other polls, in order of arrival. Those below {@code dueSequence} are being answered. */
+    final SequencedMap<ClientConnection, PacedPoll> pacedPolls = new LinkedHashMap<>();
 
-    /** The time of each polling connection's last report of a late append. */
-    final Map<ClientConnection, Long> reportTimes = new HashMap<>();
+    /** The time of each paced poll's last report of a late append. */
+    final Map<ClientConnection, Long> reportTimes = new LinkedHashMap<>();
 
     final ReplaceableTimer pacingTimer =
         new ReplaceableTimer(scheduler, () -> sendPacedAnswers(this));
     LogRoute route;
+    long nextSequence;
+    long dueSequence;
     long lastPacingNanos;
+    long intervalNanos = SLOW_INTERVAL_NANOS;
 
     /** Whether the paced answers announce a new head. */
     boolean isPacingHeadChange;
@@ -56,23 +67,29 @@ public final class RouteWatchers {
     LogWatchers(LogRoute route) {
       this.route = route;
     }
+
+    boolean hasDuePoll() {
+      return !pacedPolls.isEmpty() && pacedPolls.firstEntry().getValue().sequence() < dueSequence;
+    }
   }
 
   private final Scheduler scheduler;
   private final IntFunction<LogRoute> routeFinder;
+  private final IntPredicate isHeadOfLog;
   private final Map<Integer, LogWatchers> watchersByLogId = new HashMap<>();
   private final Map<ClientConnection, Set<LogWatchers>> watchedLogs = new HashMap<>();
   private int watcherCount;
 
-  RouteWatchers(Scheduler scheduler, IntFunction<LogRoute> routeFinder) {
+  RouteWatchers(Scheduler scheduler, IntFunction<LogRoute> routeFinder, IntPredicate isHeadOfLog) {
     this.scheduler = scheduler;
     this.routeFinder = routeFinder;
+    this.isHeadOfLog = isHeadOfLog;
   }
 
   /** Returns how many connections have a poll of the log at this node. */
   public int countWatchers(int logId) {
     LogWatchers watchers = watchersByLogId.get(logId);
-    return watchers == null ? 0 : watchers.polls.size();
+    return watchers == null ? 0 : watchers.urgentPolls.size() + watchers.pacedPolls.size();
   }
 
   /** Handles a poll of a log that is in the chain table. */
@@ -91,7 +108,11 @@ public final class RouteWatchers {
               "the node holds routeWatcherCount=" + watcherCount,
               null));
     } else {
-      watchers.polls.put(connection, poll);
+      if (poll.watchesAllMembers() || poll.epoch() > watchers.route.epoch()) {
+        watchers.urgentPolls.put(connection, poll);
+      } else {
+        watchers.pacedPolls.put(connection, new PacedPoll(poll, watchers.nextSequence++));
+      }
       watcherCount++;
       watchedLogs.computeIfAbsent(connection, _ -> HashSet.newHashSet(1)).add(watchers);
     }
@@ -100,10 +121,11 @@ public final class RouteWatchers {
   /** Gives the connection's poll priority at the present or the next change of the head. */
   void handleLateAppend(ClientConnection connection, int logId) {
     LogWatchers watchers = watchersByLogId.get(logId);
-    if (watchers == null || !watchers.polls.containsKey(connection)) {
+    PacedPoll poll = watchers == null ? null : watchers.pacedPolls.get(connection);
+    if (watchers == null || poll == null) {
       return;
     }
-    if (watchers.isPacingHeadChange && watchers.pacedConnections.contains(connection)) {
+    if (watchers.isPacingHeadChange && poll.sequence() < watchers.dueSequence) {
       answerPoll(watchers, connection);
     } else {
       watchers.reportTimes.put(connection, scheduler.getMonotonicNanos());
@@ -120,29 +142,27 @@ public final class RouteWatchers {
     if (watchers.route.equals(previous)) {
       return;
     }
-    boolean hasNewHead = !getPrefix(previous, 1).equals(getPrefix(watchers.route, 1));
-    boolean hasNewSuccessor = !getPrefix(previous, 2).equals(getPrefix(watchers.route, 2));
-    long nowNanos = scheduler.getMonotonicNanos();
-    var urgentConnections = new ArrayList<ClientConnection>();
-    watchers.polls.forEach(
-        (connection, poll) -> {
-          if (!isOutdated(poll, watchers.route)) {
-            return;
-          }
-          Long reportNanos = watchers.reportTimes.get(connection);
-          boolean isLate = reportNanos != null && nowNanos - reportNanos < REPORT_VALIDITY_NANOS;
-          // This node never saw a route that the client got from a node with a newer table.
-          if ((hasNewHead && isLate)
-              || poll.watchesAllMembers()
-              || poll.epoch() > previous.epoch()) {
-            urgentConnections.add(connection);
-          } else if (hasNewSuccessor) {
-            watchers.pacedConnections.add(connection);
-          }
-        });
-    urgentConnections.forEach(connection -> answerPoll(watchers, connection));
-    watchers.isPacingHeadChange |= hasNewHead;
-    watchers.lastPacingNanos = nowNanos;
+    for (var entry : List.copyOf(watchers.urgentPolls.entrySet())) {
+      if (isOutdated(entry.getValue(), watchers.route)) {
+        answerPoll(watchers, entry.getKey());
+      }
+    }
+    if (getPrefix(previous, 2).equals(getPrefix(watchers.route, 2))
+        || !watchers.route.isNewerThan(previous.epoch(), previous.addresses().size())) {
+      return;
+    }
+    if (!getPrefix(previous, 1).equals(getPrefix(watchers.route, 1))) {
+      answerLateClients(watchers);
+      boolean hasOtherAnnouncer =
+          isHeadOfLog.test(logId)
+              && watchers.route.addresses().stream()
+                  .skip(1)
+                  .anyMatch(previous.addresses()::contains);
+      watchers.intervalNanos = hasOtherAnnouncer ? SLOW_INTERVAL_NANOS : FAST_INTERVAL_NANOS;
+      watchers.isPacingHeadChange = true;
+    }
+    watchers.dueSequence = watchers.nextSequence;
+    watchers.lastPacingNanos = scheduler.getMonotonicNanos();
     sendPacedAnswers(watchers);
   }
 
@@ -153,38 +173,54 @@ public final class RouteWatchers {
     }
   }
 
+  private void answerLateClients(LogWatchers watchers) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    var connections = new ArrayList<ClientConnection>();
+    watchers.reportTimes.forEach(
+        (connection, reportNanos) -> {
+          if (nowNanos - reportNanos < REPORT_VALIDITY_NANOS) {
+            connections.add(connection);
+          }
+        });
+    watchers.reportTimes.clear();
+    connections.forEach(connection -> answerPoll(watchers, connection));
+  }
+
   private void sendPacedAnswers(LogWatchers watchers) {
-    long intervalNanos =
-        watchers.isPacingHeadChange ? HEAD_CHANGE_INTERVAL_NANOS : SUCCESSOR_CHANGE_INTERVAL_NANOS;
     long nowNanos = scheduler.getMonotonicNanos();
     // The timers of a busy node run late.
     int intervalCount =
-        Math.clamp((nowNanos - watchers.lastPacingNanos) / intervalNanos, 1, MAX_INTERVAL_COUNT);
+        Math.clamp(
+            (nowNanos - watchers.lastPacingNanos) / watchers.intervalNanos, 1, MAX_INTERVAL_COUNT);
     watchers.lastPacingNanos = nowNanos;
     for (int count = 0;
-        count < intervalCount * ANSWERS_PER_INTERVAL && !watchers.pacedConnections.isEmpty();
+        count < intervalCount * ANSWERS_PER_INTERVAL && watchers.hasDuePoll();
         count++) {
-      answerPoll(watchers, watchers.pacedConnections.iterator().next());
+      answerPoll(watchers, watchers.pacedPolls.firstEntry().getKey());
     }
-    if (watchers.pacedConnections.isEmpty()) {
-      watchers.isPacingHeadChange = false;
+    if (watchers.hasDuePoll()) {
+      watchers.pacingTimer.setDelay(watchers.intervalNanos);
     } else {
-      watchers.pacingTimer.setDelay(intervalNanos);
+      watchers.isPacingHeadChange = false;
+      watchers.intervalNanos = SLOW_INTERVAL_NANOS;
     }
   }
 
   private void answerPoll(LogWatchers watchers, ClientConnection connection) {
-    Request.WatchRoute poll = Objects.requireNonNull(watchers.polls.get(connection));
-    removePoll(watchers, connection);
+    Request.WatchRoute poll = Objects.requireNonNull(removePoll(watchers, connection));
     connection.sendResponse(new Response.Route(poll.correlationId(), watchers.route));
   }
 
-  private void removePoll(LogWatchers watchers, ClientConnection connection) {
-    if (watchers.polls.remove(connection) != null) {
-      watchers.pacedConnections.remove(connection);
+  private Request.@Nullable WatchRoute removePoll(
+      LogWatchers watchers, ClientConnection connection) {
+    PacedPoll paced = watchers.pacedPolls.remove(connection);
+    Request.WatchRoute poll =
+        paced == null ? watchers.urgentPolls.remove(connection) : paced.request();
+    if (poll != null) {
       watchers.reportTimes.remove(connection);
       watcherCount--;
     }
+    return poll;
   }
 
   private static boolean isOutdated(Request.WatchRoute poll, LogRoute route) {

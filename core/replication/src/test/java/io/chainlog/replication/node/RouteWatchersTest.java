@@ -20,7 +20,8 @@ final class RouteWatchersTest implements Scheduler {
   private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
   private long lastDelayNanos;
   private LogRoute route = new LogRoute(0, 1, List.of("a", "b", "c"));
-  private final RouteWatchers watchers = new RouteWatchers(this, _ -> route);
+  private boolean isHead;
+  private final RouteWatchers watchers = new RouteWatchers(this, _ -> route, _ -> isHead);
 
   @Test
   void ignoresATailChangeForProducersAndAnswersAHeadChange() {
@@ -44,9 +45,20 @@ final class RouteWatchersTest implements Scheduler {
     assertThat(responses).hasSize(50);
     assertThat(lastDelayNanos).isEqualTo(10_000_000);
     changeRoute(3, "c", "b");
-    assertThat(lastDelayNanos).isEqualTo(1_000_000);
+    assertThat(lastDelayNanos).isEqualTo(500_000);
     timers.removeLast().run();
     assertThat(responses).hasSize(100);
+  }
+
+  @Test
+  void newHeadPacesSlowlyOnlyIfAnotherMemberHasThePollsToo() {
+    isHead = true;
+    addWatchers(100, 1, false);
+
+    changeRoute(2, "b", "c");
+    assertThat(lastDelayNanos).isEqualTo(10_000_000);
+    changeRoute(3, "c", "d");
+    assertThat(lastDelayNanos).isEqualTo(500_000);
   }
 
   @Test

@@ -71,7 +71,8 @@ class ExtensionScenarioTest extends Scenario {
     nodeC.destroyMachine();
     nodeD = cluster.addNode();
     Network.Rule streamDelay = dropMessagesTo(nodeD, PeerMessage.FollowReply.class);
-    waitUntil("D is a learner", () -> !getChain().learners().isEmpty());
+    waitUntil(
+        "D is a learner", () -> getChain().learners().contains(nodeD.getProcess().getIdentity()));
     runFor(5);
     Network.Rule headDelay = dropMessagesTo(nodeA, PollReply.class);
     dropMessagesTo(nodeB, PollReply.class);
