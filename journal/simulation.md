@@ -181,6 +181,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | cbb543e8 | 10,000,000; 11,000,000 | 367,400 | 4 |
 | 44e1a05a, with two more fixes | 12,000,000 | 200,400 | 2 |
 | 579c0775 | 13,000,000 | 200,400 | 1 |
+| 8a47147e, with the change of 91b19fae | 14,000,000 | 200,400 | 1 |
 
 | Seed | Cause | Test |
 | --- | --- | --- |
@@ -195,6 +196,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 8149646 | A copy waited 150 s under a limit that had been lifted, because the debt was kept as time. | `resumesCopyAsSoonAsItsLimitIsRaised` |
 | 11112040 | The only request id of a trimmed entry was on a holder that had not seen its commit, and nothing made that holder a learner. | `recoversTrimmedRequestIdFromHolderThatHasNotSeenItsCommit` |
 | 13024925 | Any two holders made a member slow, but only members' reports kept a learner out, so three nodes replaced each other in turn. | `keepsSlowTailWhileHoldersOutsideTheChainReportTheStandbyAsSlow` |
+| 14125945 | A member skipped entries and then trimmed them. It bounded their timestamps by its last, older batch, so a lookup by time got the start offset instead of `OFFSET_TRIMMED`. | `knowsNoTimestampBoundAfterTrimOfSkippedEntries` |
 
 For 7153630, a replica could also report a fence only after its last sync, but a stalled disk would then block recoveries. Reports carry the unsynced end instead.
 

@@ -284,6 +284,20 @@ final class StoreTest {
   }
 
   @Test
+  void knowsNoTimestampBoundAfterTrimOfSkippedEntries() {
+    appendAndCommit(log, 10);
+    log.skipTo(log.getEpochHistory(), 20);
+    log.trimTo(20);
+    fixture.runFor(60_000);
+
+    assertThat(log.getStartOffset()).isEqualTo(20);
+    assertThat(log.getTrimmedTimestampMs()).isEqualTo(Long.MAX_VALUE);
+    fixture.losePowerAndRestart();
+    assertThat(fixture.store.openLog(log.getLogId()).getTrimmedTimestampMs())
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void refusesDirectoryOfLaterFormatVersion() throws IOException {
     long storageId = fixture.store.getStorageId();
     var writer =

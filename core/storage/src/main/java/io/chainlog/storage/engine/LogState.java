@@ -215,6 +215,10 @@ final class LogState {
   }
 
   void raiseStartOffset(long offset) {
+    if (segments.findNextSegment(offset - 1) == null) {
+      // The last trimmed entry is missing, so no batch that this log has seen bounds its timestamp.
+      lastTimestampMs = 0;
+    }
     segments.removeRange(startOffset, offset);
     uncoveredOffsets.removeRange(startOffset, offset);
     gapOffsets.removeRange(startOffset, offset);
