@@ -84,7 +84,7 @@ public final class ClientRuntime implements AutoCloseable {
   public ChainlogClient createIsolatedClient(String clientId, int loopIndex) {
     EventLoop loop = getEventLoop(loopIndex);
     SslContext sslContext = NettyTransport.createSslContext(options.getTrustedAuthorities());
-    var group = new ClientGroup(createEnvironment(loop, sslContext), options);
+    var group = groups.get(loopIndex).createIsolatedGroup(createEnvironment(loop, sslContext));
     isolatedGroups.put(group, loop);
     return createClient(group, clientId, null, loopIndex, false);
   }
@@ -119,7 +119,7 @@ public final class ClientRuntime implements AutoCloseable {
 
   /** Returns how many append requests of all clients repeated an earlier attempt. */
   public long getResendCount() {
-    return Stream.concat(groups.stream(), isolatedGroups.keySet().stream())
+    return groups.stream()
         .mapToLong(ClientGroup::getResendCount)
         .sum();
   }

@@ -1,5 +1,7 @@
 package io.chainlog.platform;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -36,5 +38,17 @@ public final class EventLoops {
 
   public static ServerSocketChannel createServerSocketChannel() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  /** Closes {@code channel} without TLS's closing exchange, for a peer that will not read it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing does not fail.
+  public static void abortChannel(Channel channel) {
+    // An operation on a context starts at the handler before it.
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first == null) {
+      channel.close();
+    } else {
+      first.close();
+    }
   }
 }

@@ -14,9 +14,13 @@ public final class ClientGroup {
 
   /** Creates the first group of a runtime, whose thread also sends all route queries. */
   public ClientGroup(CoreEnvironment environment, ClientOptions options) {
+    this(environment, options, new AtomicLong());
+  }
+
+  private ClientGroup(CoreEnvironment environment, ClientOptions options, AtomicLong resendCount) {
     context =
         new CoreContext(
-            environment, options, new AtomicLong(options.getClusterId()), new AtomicLong());
+            environment, options, new AtomicLong(options.getClusterId()), new AtomicLong(), resendCount);
     resolver = new RouteResolver(context);
     routes = resolver.createCache(context);
   }
@@ -33,8 +37,13 @@ public final class ClientGroup {
    */
   public ClientGroup createSibling(CoreEnvironment environment) {
     return new ClientGroup(
-        new CoreContext(environment, context.options, context.clusterId, context.topicGeneration),
+        new CoreContext(environment, context.options, context.clusterId, context.topicGeneration, new AtomicLong()),
         resolver);
+  }
+
+  /** Creates a group that shares only the count of resends with this one. */
+  public ClientGroup createIsolatedGroup(CoreEnvironment environment) {
+    return new ClientGroup(environment, context.options, context.resendCount);
   }
 
   /**

@@ -28,7 +28,7 @@ final class CoreContext {
   /** Shared by all threads of a runtime: the highest value that any handshake has shown. */
   final AtomicLong topicGeneration;
 
-  final AtomicLong resendCount = new AtomicLong();
+  final AtomicLong resendCount;
 
   /** Of all nodes together: the properties of the client's own link. */
   final RoundTripEstimator roundTrips = new RoundTripEstimator();
@@ -42,7 +42,9 @@ final class CoreContext {
       CoreEnvironment environment,
       ClientOptions options,
       AtomicLong clusterId,
-      AtomicLong topicGeneration) {
+      AtomicLong topicGeneration,
+      AtomicLong resendCount) {
+    this.resendCount = resendCount;
     this.options = options;
     this.clusterId = clusterId;
     this.topicGeneration = topicGeneration;

@@ -61,6 +61,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   private @Nullable ChainlogException lastFailure;
   private boolean hasHandshakeFailed;
+  private boolean hasBeenReady;
   private String nodeId = "";
   private long clusterId;
   private int lastCorrelationId;
@@ -85,6 +86,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private int largestAppendBytes;
 
   private boolean isProbed;
+  private boolean isProbeExtended;
+  private long handshakeStartNanos;
   private long probeDeadlineNanos;
 
   EndpointSession(CoreContext context, SessionPool pool, String address) {
@@ -109,6 +112,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   boolean isConnecting() {
     return connection == null && handshake != null;
+  }
+
+  boolean isProbed() {
+    return isProbed && connection != null && isResponseOwed();
   }
 
   /** Returns whether the last connection ended before it was ready. */
@@ -305,11 +312,17 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       }
       // The rest of the timeout counts from the probe, so a pause of this process closes nothing.
       isProbed = true;
+      isProbeExtended = false;
       probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
       if (silenceCount > 0 || getRoundTrips().isSlowLink()) {
         probeDeadlineNanos += largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
       }
       sendRequest(new Request.Ping(allocateCorrelationId()));
+    }
+    if (probeDeadlineNanos - nowNanos <= 0 && !isProbeExtended && pool.countProbedSessions() > 1) {
+      // Several silent nodes indicate an outage of this client's network, which TCP survives.
+      isProbeExtended = true;
+      probeDeadlineNanos += timeoutNanos;
     }
     if (probeDeadlineNanos - nowNanos > 0) {
       return probeDeadlineNanos - nowNanos;
@@ -336,6 +349,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
     handshake = null;
     lastReceiveNanos = context.getNowNanos();
+    if (hasBeenReady) {
+      pool.getHandshakePacer()
+          .recordReconnection(lastReceiveNanos - handshakeStartNanos, lastReceiveNanos);
+    }
+    hasBeenReady = true;
     if (connection != null) {
       long silenceMs = (lastReceiveNanos - silenceStartNanos) / 1_000_000;
       closeConnection(createFailure(ErrorCode.UNAVAILABLE, "no response for " + silenceMs + " ms"));
@@ -391,6 +409,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   private void startHandshake() {
+    handshakeStartNanos = context.getNowNanos();
     handshake =
         new Handshake(
             context,

@@ -24,6 +24,7 @@ final class RouteWatch {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
   private static final long MIN_LATE_NANOS = 50_000_000;
   private static final long BACKLOG_NANOS = 300_000_000;
+  private static final long STORM_NANOS = 1_500_000_000;
   private static final long MAX_APPEND_RENEWAL_NANOS = 5_000_000_000L;
   private static final long MAX_READ_RENEWAL_NANOS = 1_000_000_000;
   private static final long MAX_CHECK_INTERVAL_NANOS = 250_000_000;
@@ -55,6 +56,7 @@ final class RouteWatch {
   private boolean isWidened;
   private long lastWideningNanos;
   private @Nullable RoutePoll outsidePoll;
+  private boolean wasOutsideReady;
   private long outsideStartNanos;
   private int outsideIndex;
 
@@ -74,6 +76,10 @@ final class RouteWatch {
     return Math.max(
         MIN_LATE_NANOS,
         Math.min(roundTrips.getTimeoutNanos() + roundTrips.getMinNanos(), maxNanos));
+  }
+
+  boolean isConnectingToHead() {
+    return headAddress != null && pool.getSession(headAddress).isConnecting();
   }
 
   CachedRoute getLog() {
@@ -99,18 +105,18 @@ final class RouteWatch {
     if (waitedNanos >= lateNanos) {
       sendStandbyPolls(false, nowNanos);
     }
-    long overdueNanos = waitedNanos;
+    long overdueNanos = pool.getHandshakePacer().discountWait(waitedNanos, nowNanos);
     if (hasHeadChanged) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.
       overdueNanos =
-          Math.min(waitedNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
+          Math.min(overdueNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
     }
     if (overdueNanos >= lateNanos) {
       // Several slow handshakes indicate a reconnection storm, which further ones would prolong.
       long handshakeCount = pool.countHandshakes();
       overdueNanos -=
           (long)
-              ((handshakeCount > 1 ? BACKLOG_NANOS : handshakeCount * MIN_LATE_NANOS)
+              ((handshakeCount > 1 ? STORM_NANOS : handshakeCount * MIN_LATE_NANOS)
                   * jitterFactor);
     }
     if (!log.isResolved()) {
@@ -131,11 +137,13 @@ final class RouteWatch {
     }
   }
 
-  /** Returns the session of the first follower that holds a poll, or null. */
+  /** Returns the session of the first responsive follower that holds a poll, or null. */
   @Nullable EndpointSession findWatchingFollower() {
     for (String address : log.getAddresses()) {
       RoutePoll poll = findPoll(address);
-      if (poll != null && poll.isHeld() && !address.equals(log.getHeadAddress())) {
+      if (poll != null && poll.isHeld() && !address.equals(log.getHeadAddress())
+          && poll.getSession().getSilenceNanos(context.getNowNanos())
+              < computeLateNanos(context.roundTrips)) {
         return poll.getSession();
       }
     }
@@ -212,10 +220,13 @@ final class RouteWatch {
     if (!isWidened) {
       cancelPollsExcept(listStandbyAddresses());
     }
-    if (sendStandbyPolls(true, nowNanos) && !isWidened) {
+    // While a required handshake is unfinished, its queueing time is unknown.
+    long delayNanos = pool.getHandshakePacer().getStandbyDelayNanos(jitterFactor - 1, nowNanos);
+    boolean mayConnect = delayNanos <= 0 && !pool.isConnectingToHead();
+    if (sendStandbyPolls(mayConnect, nowNanos) && !isWidened) {
       renewalCount = 0;
     } else {
-      renewalCount++;
+      renewalCount += mayConnect ? 1 : 0;
       scheduleRenewal();
     }
   }
@@ -288,9 +299,15 @@ final class RouteWatch {
       removePoll(outsidePoll);
     }
     List<String> addresses = log.listOutsideAddresses();
+    // In an outage of the network, every client would otherwise start a handshake for each log.
+    List<String> readyAddresses = addresses.stream().filter(pool::isReady).toList();
+    if (!readyAddresses.isEmpty() && overdueNanos < 2 * context.options.getSilenceTimeoutNanos()) {
+      addresses = readyAddresses;
+    }
     if (!addresses.isEmpty()) {
       outsideStartNanos = nowNanos;
       outsidePoll = getPoll(addresses.get(Math.floorMod(outsideIndex++, addresses.size())));
+      wasOutsideReady = outsidePoll.getSession().isReady();
       outsidePoll.ensureSent(nowNanos);
     }
   }
@@ -325,7 +342,7 @@ final class RouteWatch {
     boolean isOutside = poll.equals(outsidePoll);
     if (!isActive
         || session.isConnecting()
-        || (isOutside && !log.getAddresses().contains(session.getAddress()))) {
+        || (isOutside && !wasOutsideReady && !log.getAddresses().contains(session.getAddress()))) {
       session.closeIfUnused();
     }
     outsidePoll = isOutside ? null : outsidePoll;

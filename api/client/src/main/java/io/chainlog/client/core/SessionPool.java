@@ -16,12 +16,14 @@ final class SessionPool {
 
   private final Map<CachedRoute, RouteWatch> appendWatches = new LinkedHashMap<>();
   private final Map<CachedRoute, RouteWatch> readWatches = new LinkedHashMap<>();
+  private final HandshakePacer handshakePacer;
   private boolean isClosed;
 
   SessionPool(CoreContext context, @Nullable String credential, long idleTimeoutNanos) {
     this.context = context;
     this.credential = credential;
     this.idleTimeoutNanos = idleTimeoutNanos;
+    this.handshakePacer = new HandshakePacer(context);
   }
 
   CoreContext getContext() {
@@ -43,6 +45,19 @@ final class SessionPool {
   boolean isReady(String address) {
     EndpointSession session = sessions.get(address);
     return session != null && session.isReady();
+  }
+
+  HandshakePacer getHandshakePacer() {
+    return handshakePacer;
+  }
+
+  /** Returns how many connections have not responded to a ping. */
+  long countProbedSessions() {
+    return sessions.values().stream().filter(EndpointSession::isProbed).count();
+  }
+
+  boolean isConnectingToHead() {
+    return appendWatches.values().stream().anyMatch(RouteWatch::isConnectingToHead);
   }
 
   long countHandshakes() {

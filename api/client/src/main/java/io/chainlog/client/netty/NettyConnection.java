@@ -1,5 +1,6 @@
 package io.chainlog.client.netty;
 
+import io.chainlog.platform.EventLoops;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.core.Connection;
 import io.chainlog.client.core.ConnectionListener;
@@ -111,7 +112,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       unsentRequests = null;
     }
     if (channel != null) {
-      channel.close();
+      EventLoops.abortChannel(channel);
     }
   }
 

@@ -116,6 +116,9 @@ public final class NettyConnector implements Connector {
             .channelFactory(EventLoops::createSocketChannel)
             .disableResolver()
             .option(ChannelOption.TCP_NODELAY, true)
+            // A closed connection's requests are abandoned. A reset discards the unsent ones, and
+            // takes one packet instead of six.
+            .option(ChannelOption.SO_LINGER, 0)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .handler(connection)
             .connect(hosts.get(index), target.getPort());

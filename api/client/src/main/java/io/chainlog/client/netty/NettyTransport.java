@@ -1,5 +1,6 @@
 package io.chainlog.client.netty;
 
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.chainlog.platform.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** A runtime's event loops. */
 public final class NettyTransport implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  /**
+   * BoringSSL would also offer X25519MLKEM768, which protects recorded traffic from a quantum
+   * computer but makes a resumed handshake 2.7 times as expensive. {@code jdk.tls.namedGroups}
+   * selects it; see journal/reconnect-storm.md.
+   */
+  private static final String[] NAMED_GROUPS = {"x25519", "secp256r1", "secp384r1"};
 
   private final EventLoopGroup group;
   private final List<EventLoop> eventLoops = new ArrayList<>();
@@ -56,6 +64,10 @@ public final class NettyTransport implements AutoCloseable {
           .trustManager(authorities)
           .endpointIdentificationAlgorithm("HTTPS")
           .protocols("TLSv1.3")
+          .sessionTimeout(TimeUnit.DAYS.toSeconds(1))
+          .option(
+              OpenSslContextOption.GROUPS,
+              System.getProperty("jdk.tls.namedGroups") == null ? NAMED_GROUPS : null)
           .build();
     } catch (IOException e) {
       throw new IllegalArgumentException(

@@ -1,5 +1,7 @@
 package io.chainlog.node.client;
 
+import io.chainlog.platform.EventLoops;
+import io.netty.channel.unix.Errors;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
@@ -18,6 +20,10 @@ final class ClientErrors {
     LOGGER
         .atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
         .log("Closing client {}: {}", channel.remoteAddress(), thrown.toString());
-    var _ = channel.close();
+    if (cause instanceof Errors.NativeIoException) {
+      EventLoops.abortChannel(channel);
+    } else {
+      var _ = channel.close();
+    }
   }
 }
