@@ -79,7 +79,7 @@ final class EventLoopWatchdog {
   }
 
   /** Returns whether the loop's thread waits for a lock or a condition at this instant. */
-  private boolean isLoopBlocked() {
+  boolean isLoopBlocked() {
     Thread loopThread = startedThread;
     // An idle loop waits in a system call, and so counts as runnable like a busy one.
     return loopThread != null && loopThread.getState() != Thread.State.RUNNABLE;

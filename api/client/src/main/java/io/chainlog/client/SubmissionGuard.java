@@ -23,6 +23,9 @@ final class SubmissionGuard {
   private static final long CALLBACK_POLL_NANOS = 100_000;
   private static final long CALLBACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** An overdue callback that runs again may have just notified the caller, and soon returns. */
+  private static final long RESUMED_CALLBACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** Set in the callback of a synchronous refusal, where a repeat must not recurse. */
   private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
 
@@ -129,10 +132,12 @@ final class SubmissionGuard {
   /** Returns whether the failure after {@code seen} has become visible. */
   private boolean waitForNextCallback(StreamFailure seen, boolean isOnLoop) {
     long startNanos = System.nanoTime();
+    long timeoutNanos = CALLBACK_TIMEOUT_NANOS;
+    if (seen.isNextCallbackOverdue() && !IS_REFUSING.get()) {
+      timeoutNanos = watchdog.isLoopBlocked() ? 0 : RESUMED_CALLBACK_TIMEOUT_NANOS;
+    }
     boolean isVisible =
-        waitUntil(
-            () -> !core.getLastSeenFailure(isOnLoop).equals(seen),
-            seen.isNextCallbackOverdue() && !IS_REFUSING.get() ? 0 : CALLBACK_TIMEOUT_NANOS);
+        waitUntil(() -> !core.getLastSeenFailure(isOnLoop).equals(seen), timeoutNanos);
     if (!isVisible && System.nanoTime() - startNanos >= CALLBACK_TIMEOUT_NANOS) {
       seen.markNextCallbackOverdue();
     }
