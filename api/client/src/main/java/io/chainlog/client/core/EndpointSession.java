@@ -350,8 +350,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     handshake = null;
     lastReceiveNanos = context.getNowNanos();
     if (hasBeenReady) {
-      pool.getHandshakePacer()
-          .recordReconnection(lastReceiveNanos - handshakeStartNanos, lastReceiveNanos);
+      pool.handleReconnection(address, lastReceiveNanos - handshakeStartNanos, lastReceiveNanos);
     }
     hasBeenReady = true;
     if (connection != null) {

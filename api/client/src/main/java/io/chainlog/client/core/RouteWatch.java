@@ -178,6 +178,20 @@ final class RouteWatch {
     }
   }
 
+  /** A client that reconnects alone is ready for a failover again without the random delay. */
+  void handleReconnection(String address) {
+    if (isActive && address.equals(headAddress)) {
+      context.scheduler.schedule(
+          (long) (MIN_LATE_NANOS * jitterFactor),
+          () -> {
+            long nowNanos = context.getNowNanos();
+            if (isActive && !pool.isClosed()) {
+              sendStandbyPolls(mayOpenStandby(nowNanos), nowNanos);
+            }
+          });
+    }
+  }
+
   void handleConnectionLoss(EndpointSession session) {
     if (!isForReads && session.getAddress().equals(headAddress) && findWatchingFollower() != null) {
       session.deferReconnection();
@@ -220,15 +234,19 @@ final class RouteWatch {
     if (!isWidened) {
       cancelPollsExcept(listStandbyAddresses());
     }
-    // While a required handshake is unfinished, its queueing time is unknown.
-    long delayNanos = pool.getHandshakePacer().getStandbyDelayNanos(jitterFactor - 1, nowNanos);
-    boolean mayConnect = delayNanos <= 0 && !pool.isConnectingToHead();
+    boolean mayConnect = mayOpenStandby(nowNanos);
     if (sendStandbyPolls(mayConnect, nowNanos) && !isWidened) {
       renewalCount = 0;
     } else {
       renewalCount += mayConnect ? 1 : 0;
       scheduleRenewal();
     }
+  }
+
+  /** While a required handshake is unfinished, its queueing time is unknown. */
+  private boolean mayOpenStandby(long nowNanos) {
+    return pool.getHandshakePacer().getStandbyDelayNanos(jitterFactor - 1, nowNanos) <= 0
+        && !pool.isConnectingToHead();
   }
 
   /** Returns whether all standby polls are held. */

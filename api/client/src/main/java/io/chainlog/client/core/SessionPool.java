@@ -80,6 +80,11 @@ final class SessionPool {
     return appendWatches.containsKey(log);
   }
 
+  void handleReconnection(String address, long durationNanos, long nowNanos) {
+    handshakePacer.recordReconnection(durationNanos, nowNanos);
+    appendWatches.values().forEach(watch -> watch.handleReconnection(address));
+  }
+
   void handleStopNotice(String address) {
     List.copyOf(appendWatches.values()).forEach(watch -> watch.handleStopNotice(address));
   }

@@ -44,6 +44,12 @@ public final class SimulatedNetwork implements Connector {
   /** Traffic of these addresses is lost without any error. */
   public final Set<String> silentAddresses = new HashSet<>();
 
+  /** The time that a new connection's Hello waits at the node. */
+  public long handshakeQueueNanos;
+
+  /** Until this time, as in an outage that TCP survives, nothing is delivered. */
+  private long outageEndNanos = scheduler.getMonotonicNanos();
+
   /** The client rejects the certificates of these addresses. */
   public final Set<String> untrustedAddresses = new HashSet<>();
 
@@ -101,6 +107,10 @@ public final class SimulatedNetwork implements Connector {
         .forEach(link -> link.peer.output().accept(new Response.Stopping(0)));
   }
 
+  public void startOutage(long durationNanos) {
+    outageEndNanos = scheduler.getMonotonicNanos() + durationNanos;
+  }
+
   public void crashNode(String address) {
     crashedAddresses.add(address);
     resetConnections(address);
@@ -151,7 +161,8 @@ public final class SimulatedNetwork implements Connector {
         queueNanos += append.entry().length * uplinkNanosPerByte;
       }
       uplinkFreeNanos = nowNanos + queueNanos;
-      deliver(queueNanos, () -> cluster.handleRequest(peer, request));
+      long helloNanos = request instanceof Request.Hello ? handshakeQueueNanos : 0;
+      deliver(queueNanos + helloNanos, () -> cluster.handleRequest(peer, request));
     }
 
     @Override
@@ -171,7 +182,7 @@ public final class SimulatedNetwork implements Connector {
 
     private void deliver(long extraNanos, Runnable delivery) {
       scheduler.schedule(
-          oneWayNanos + extraNanos,
+          oneWayNanos + extraNanos + Math.max(0, outageEndNanos - scheduler.getMonotonicNanos()),
           () -> {
             hasLostData |= silentAddresses.contains(peer.address());
             if (!isReset && !hasLostData) {

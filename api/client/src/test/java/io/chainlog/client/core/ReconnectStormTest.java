@@ -1,0 +1,93 @@
+package io.chainlog.client.core;
+
+import static io.chainlog.client.testing.SimulatedNetwork.appendText;
+import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.Request;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The handshakes and resends of many devices after they have all lost their network. */
+class ReconnectStormTest {
+  private static final int DEVICE_COUNT = 200;
+
+  private final SimulatedNetwork network = new SimulatedNetwork();
+  private final List<ClientCore> devices =
+      IntStream.range(0, DEVICE_COUNT)
+          .mapToObj(
+              index -> network.createGroup(createOptions(), index).createClient("d" + index, ""))
+          .toList();
+  private int initialConnectionCount;
+
+  @BeforeEach
+  void openStandbyConnections() {
+    appendOnAllDevices(0);
+    network.scheduler.advanceMillis(11_000);
+    initialConnectionCount = network.getOpenedConnectionCount();
+    network.cluster.received.clear();
+  }
+
+  /** Returns the simulated milliseconds until the last result. */
+  private long appendOnAllDevices(long requestId) {
+    return network.awaitAll(
+        devices.stream().map(device -> appendText(device, requestId, "p")).toList());
+  }
+
+  private int countNewConnections() {
+    return network.getOpenedConnectionCount() - initialConnectionCount;
+  }
+
+  @Test
+  void spreadsStandbyConnectionsAfterSlowReconnections() {
+    network.handshakeQueueNanos = MILLISECONDS.toNanos(1000);
+    devices.forEach(ClientCore::dropConnections);
+    appendOnAllDevices(1);
+    network.handshakeQueueNanos = 0;
+
+    // Each device has tried the successor, in case the head was frozen.
+    assertThat(countNewConnections()).isEqualTo(2 * DEVICE_COUNT);
+    network.scheduler.advanceMillis(6000);
+    assertThat(countNewConnections()).isLessThan(2 * DEVICE_COUNT + DEVICE_COUNT / 5);
+    network.scheduler.advanceMillis(45_000);
+    assertThat(countNewConnections()).isEqualTo(3 * DEVICE_COUNT);
+  }
+
+  @Test
+  void connectsToTheSuccessorSoonAfterAFastReconnection() {
+    devices.forEach(ClientCore::dropConnections);
+    appendOnAllDevices(1);
+    network.scheduler.advanceMillis(110);
+
+    assertThat(network.cluster.received)
+        .filteredOn(item -> item.request() instanceof Request.WatchRoute)
+        .filteredOn(item -> item.address().equals(SimulatedNetwork.MIDDLE))
+        .hasSize(DEVICE_COUNT);
+  }
+
+  @Test
+  void keepsItsConnectionsThroughAnOutageOfAllNodes() {
+    network.startOutage(MILLISECONDS.toNanos(5000));
+
+    assertThat(appendOnAllDevices(1)).isLessThan(5010);
+    assertThat(countNewConnections()).isZero();
+    assertThat(network.cluster.countRequests(Request.Append.class)).isEqualTo(DEVICE_COUNT);
+    assertThat(network.cluster.countRequests(Request.ReportLateAppend.class))
+        .isLessThanOrEqualTo(6L * DEVICE_COUNT);
+  }
+
+  @Test
+  void replacesConnectionsThatAnOutageOfAllNodesHasBroken() {
+    network.silentAddresses.addAll(network.cluster.getMembers());
+    var result = appendText(devices.get(0), 1, "p");
+    network.scheduler.advanceMillis(2000);
+    network.silentAddresses.clear();
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(5000);
+    assertThat(result.join().isAcknowledged()).isTrue();
+  }
+}
