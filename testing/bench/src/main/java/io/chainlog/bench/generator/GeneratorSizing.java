@@ -1,5 +1,6 @@
 package io.chainlog.bench.generator;
 
+import io.chainlog.bench.workload.Fault;
 import com.sun.management.OperatingSystemMXBean;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.traffic.TrafficPlan;
@@ -47,7 +48,9 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
   static GeneratorSizing computeSizing(TrafficPlan plan) {
     Workload workload = plan.getWorkload();
     Shard shard = plan.getShard();
-    int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // One of several shards has a machine of its own.
+    int maxThreadCount = Math.max(1, shard.count() > 1 ? coreCount - 1 : coreCount / 2);
     // A head and two followers for each log, and a node for route queries.
     long connectionsPerClient =
         Math.min(3 * workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
@@ -56,7 +59,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
 
     double ratePerS = findPeakRate(workload) / shard.count();
     long preloadBytes = workload.preload().hottestBytes() + workload.preload().eachBytes();
-    double reconnectingCount = countReconnectingClients(workload) / shard.count();
+    double reconnectingCount = countReconnections(workload) / shard.count();
     long neededThreadCount =
         Math.max(
             (long)
@@ -79,8 +82,12 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
         Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)));
   }
 
-  /** Returns the clients of one log or, in a workload with faults, of all that one node heads. */
-  private static double countReconnectingClients(Workload workload) {
+  /** Returns the most connections to heads that the workload can replace at once. */
+  private static double countReconnections(Workload workload) {
+    if (workload.faults().stream()
+        .anyMatch(fault -> fault.action() == Fault.Action.RECONNECT_CLIENTS)) {
+      return (double) workload.clients().count() * workload.clients().logsPerClient();
+    }
     int logCount = workload.cluster().logs();
     int movedLogCount =
         workload.faults().isEmpty() ? 1 : Math.ceilDiv(logCount, workload.cluster().nodes());
