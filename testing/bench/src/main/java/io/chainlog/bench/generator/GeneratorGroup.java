@@ -30,9 +30,14 @@ public final class GeneratorGroup implements AutoCloseable {
   public void startProcesses(Options options, Path directory) throws IOException {
     Shard shard = options.plan().getShard();
     GeneratorSizing sizing = GeneratorSizing.computeSizing(options.plan());
-    var jvmOptions = new ArrayList<>(sizing.createJvmOptions());
-    jvmOptions.addAll(options.jvmOptions());
     for (Role role : Role.values()) {
+      var jvmOptions = new ArrayList<>(sizing.createJvmOptions());
+      // A first fault invalidates the optimized code of a whole process, and thereby delays
+      // thousands of clients at once. See journal/reconnect-storm.md.
+      if (role == Role.APPEND && sizing.expectsFaults()) {
+        jvmOptions.add("-XX:TieredStopAtLevel=1");
+      }
+      jvmOptions.addAll(options.jvmOptions());
       int processCount = role == Role.APPEND ? sizing.processCount() : 1;
       for (int index = 0; index < processCount; index++) {
         var settings =

@@ -14,8 +14,10 @@ import java.util.List;
  *
  * @param threadCount per appending process
  * @param heapMib touched before the run, because the first touch of a page can take milliseconds
+ * @param expectsFaults whether the workload has faults or, with several shards, may get them from
+ *     outside
  */
-record GeneratorSizing(int processCount, int threadCount, int readerThreadCount, long heapMib) {
+record GeneratorSizing(int processCount, int threadCount, int readerThreadCount, long heapMib, boolean expectsFaults) {
   private static final int MAX_DESCRIPTORS = 20_000;
 
   /**
@@ -79,7 +81,7 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
         Math.ceilDiv(Math.clamp(neededThreadCount, 1, maxThreadCount), processCount),
         Math.clamp(
             workload.readers().tailingPerLog() + workload.readers().replaying(), 1, maxThreadCount),
-        Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)));
+        Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)), !workload.faults().isEmpty() || shard.count() > 1);
   }
 
   /** Returns the most connections to heads that the workload can replace at once. */
