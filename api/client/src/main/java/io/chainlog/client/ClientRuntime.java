@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,9 +118,7 @@ public final class ClientRuntime implements AutoCloseable {
 
   /** Returns how many append requests of all clients repeated an earlier attempt. */
   public long getResendCount() {
-    return groups.stream()
-        .mapToLong(ClientGroup::getResendCount)
-        .sum();
+    return groups.stream().mapToLong(ClientGroup::getResendCount).sum();
   }
 
   /** Returns the id of the cluster that this runtime is bound to, or 0 before it reaches one. */

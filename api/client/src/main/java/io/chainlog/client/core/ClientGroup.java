@@ -20,7 +20,11 @@ public final class ClientGroup {
   private ClientGroup(CoreEnvironment environment, ClientOptions options, AtomicLong resendCount) {
     context =
         new CoreContext(
-            environment, options, new AtomicLong(options.getClusterId()), new AtomicLong(), resendCount);
+            environment,
+            options,
+            new AtomicLong(options.getClusterId()),
+            new AtomicLong(),
+            resendCount);
     resolver = new RouteResolver(context);
     routes = resolver.createCache(context);
   }
@@ -37,7 +41,12 @@ public final class ClientGroup {
    */
   public ClientGroup createSibling(CoreEnvironment environment) {
     return new ClientGroup(
-        new CoreContext(environment, context.options, context.clusterId, context.topicGeneration, new AtomicLong()),
+        new CoreContext(
+            environment,
+            context.options,
+            context.clusterId,
+            context.topicGeneration,
+            new AtomicLong()),
         resolver);
   }
 

@@ -35,7 +35,8 @@ final class HandshakePacer {
     long queueingNanos = durationNanos - ROUND_TRIP_COUNT * context.roundTrips.getMinNanos();
     if (queueingNanos >= MIN_QUEUEING_NANOS) {
       long windowNanos = Math.min(STANDBY_DELAY_FACTOR * queueingNanos, MAX_STANDBY_DELAY_NANOS);
-      standbyWindowNanos = Math.max(windowNanos, hasQueued ? lastQueuedNanos + standbyWindowNanos - nowNanos : 0);
+      standbyWindowNanos =
+          Math.max(windowNanos, hasQueued ? lastQueuedNanos + standbyWindowNanos - nowNanos : 0);
       lastQueuedNanos = nowNanos;
       searchStartNanos = nowNanos + Math.min(2 * queueingNanos, MAX_SEARCH_DELAY_NANOS);
       hasQueued = true;

@@ -109,15 +109,15 @@ final class RouteWatch {
     if (hasHeadChanged) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.
       overdueNanos =
-          Math.min(overdueNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
+          Math.min(
+              overdueNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
     }
     if (overdueNanos >= lateNanos) {
       // Several slow handshakes indicate a reconnection storm, which further ones would prolong.
       long handshakeCount = pool.countHandshakes();
       overdueNanos -=
           (long)
-              ((handshakeCount > 1 ? STORM_NANOS : handshakeCount * MIN_LATE_NANOS)
-                  * jitterFactor);
+              ((handshakeCount > 1 ? STORM_NANOS : handshakeCount * MIN_LATE_NANOS) * jitterFactor);
     }
     if (!log.isResolved()) {
       log.requestResolution(nowNanos);
@@ -141,7 +141,9 @@ final class RouteWatch {
   @Nullable EndpointSession findWatchingFollower() {
     for (String address : log.getAddresses()) {
       RoutePoll poll = findPoll(address);
-      if (poll != null && poll.isHeld() && !address.equals(log.getHeadAddress())
+      if (poll != null
+          && poll.isHeld()
+          && !address.equals(log.getHeadAddress())
           && poll.getSession().getSilenceNanos(context.getNowNanos())
               < computeLateNanos(context.roundTrips)) {
         return poll.getSession();

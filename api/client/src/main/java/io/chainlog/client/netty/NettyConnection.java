@@ -1,9 +1,9 @@
 package io.chainlog.client.netty;
 
-import io.chainlog.platform.EventLoops;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.core.Connection;
 import io.chainlog.client.core.ConnectionListener;
+import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.Request;

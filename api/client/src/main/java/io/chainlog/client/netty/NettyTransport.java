@@ -1,9 +1,9 @@
 package io.chainlog.client.netty;
 
-import io.netty.handler.ssl.OpenSslContextOption;
 import io.chainlog.platform.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;

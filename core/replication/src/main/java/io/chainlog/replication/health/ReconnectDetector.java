@@ -1,8 +1,8 @@
 package io.chainlog.replication.health;
 
-import org.jspecify.annotations.Nullable;
 import io.chainlog.protocol.Scheduler;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices when many clients reconnect or return from an outage at once. Their handshakes and

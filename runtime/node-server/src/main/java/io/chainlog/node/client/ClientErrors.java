@@ -1,8 +1,8 @@
 package io.chainlog.node.client;
 
 import io.chainlog.platform.EventLoops;
-import io.netty.channel.unix.Errors;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package io.chainlog.bench.generator;
 
-import io.chainlog.bench.workload.Fault;
 import com.sun.management.OperatingSystemMXBean;
 import io.chainlog.bench.traffic.Shard;
 import io.chainlog.bench.traffic.TrafficPlan;
+import io.chainlog.bench.workload.Fault;
 import io.chainlog.bench.workload.Workload;
 import io.chainlog.linux.DescriptorTable;
 import java.lang.management.ManagementFactory;
@@ -17,7 +17,8 @@ import java.util.List;
  * @param expectsFaults whether the workload has faults or, with several shards, may get them from
  *     outside
  */
-record GeneratorSizing(int processCount, int threadCount, int readerThreadCount, long heapMib, boolean expectsFaults) {
+record GeneratorSizing(
+    int processCount, int threadCount, int readerThreadCount, long heapMib, boolean expectsFaults) {
   private static final int MAX_DESCRIPTORS = 20_000;
 
   /**
@@ -81,7 +82,8 @@ record GeneratorSizing(int processCount, int threadCount, int readerThreadCount,
         Math.ceilDiv(Math.clamp(neededThreadCount, 1, maxThreadCount), processCount),
         Math.clamp(
             workload.readers().tailingPerLog() + workload.readers().replaying(), 1, maxThreadCount),
-        Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)), !workload.faults().isEmpty() || shard.count() > 1);
+        Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)),
+        !workload.faults().isEmpty() || shard.count() > 1);
   }
 
   /** Returns the most connections to heads that the workload can replace at once. */
