@@ -211,6 +211,11 @@ These failures were errors of the simulator. No safety invariant changed.
 | 12104073 | A retention of 2 s trimmed a final append before its retry, so it was rightly `UNKNOWN`. | A further append must be acknowledged within the same deadline. |
 | 12178165 | A `DIVERGED` node counted as a spare. | It does not count. |
 
+Seed 20095592 changed one safety check. A node with a full disk discarded a partial copy while two members held it, and could free the file only 1.7 s
+later. By then the faults had destroyed both members. No node can close that window, because the same faults one step after a prompt deletion
+lose the entry too. `LastCopyIsKept` now judges an ordered deletion when the node executes it. The released records no longer count as
+copies for other nodes, which they did before.
+
 ## Mutations after release 1.0.0
 
 All 46 patches were caught at 37d12814 with the changes of 17f411f5. Eight needed a scenario, because 4,000 seeds miss them: `choose-reference-by-length`, `count-gap-as-copy`,

@@ -13,10 +13,21 @@ public final class DestructionRecorder {
   private final Map<DestructionReason, Long> entryCounts = new EnumMap<>(DestructionReason.class);
 
   private long dataFileCount;
+  private Listener listener = (_, _, _) -> {};
+
+  /** Observes a removal before the log changes. The simulator checks it against all disks. */
+  public interface Listener {
+    void handleRemoval(DestructionReason reason, int logId, OffsetRange range);
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
 
   /** Records the removal of the offsets in {@code range}, unless it is empty. */
   public void recordEntries(DestructionReason reason, int logId, OffsetRange range, long epoch) {
     if (range.countEntries() > 0) {
+      listener.handleRemoval(reason, logId, range);
       entryCounts.merge(reason, range.countEntries(), Long::sum);
       LOGGER.info(
           "logId={} epoch={}: removing fromOffset={} toOffset={} reason={}",

@@ -13,6 +13,7 @@ import io.chainlog.simulator.runtime.SimulatedProcess;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.StorageOptions;
+import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.engine.SharedFileStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -52,6 +53,14 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     store =
         SharedFileStore.openStore(
             node.getName(), disk, disk, runtime, StorageOptions.createTinyOptions(random), random);
+    store
+        .getDestructionRecorder()
+        .setListener(
+            (reason, logId, range) -> {
+              if (reason == DestructionReason.DELETION_ORDER) {
+                LastCopyIsKept.releaseRecords(cluster, node, logId, range);
+              }
+            });
     if (store.getLogs().stream().anyMatch(LogStore::hasDamagedSuffix)) {
       cluster.countState(RareState.DAMAGED_SUFFIX);
     }

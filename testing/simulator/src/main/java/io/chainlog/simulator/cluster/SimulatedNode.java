@@ -8,7 +8,9 @@ import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with a disk, on which at most one node process runs. */
@@ -19,6 +21,7 @@ public final class SimulatedNode {
 
   private final SimulatedCluster cluster;
   private final String name;
+  private final Set<LastCopyIsKept.RecordLocation> releasedRecords = new HashSet<>();
   private MemoryDirectory directory = new MemoryDirectory();
   private @Nullable NodeProcess process;
   private long maxHeapBytes = Long.MAX_VALUE;
@@ -92,6 +95,8 @@ public final class SimulatedNode {
       return;
     }
     writeTrace("start");
+    // A deletion that was not durable is undone by the restart.
+    releasedRecords.clear();
     powered = true;
     process = null;
     runtime = new SimulatedProcess(cluster.getLoop());
@@ -308,6 +313,10 @@ public final class SimulatedNode {
 
   long getDiskLatencyNanos() {
     return diskLatencyNanos;
+  }
+
+  Set<LastCopyIsKept.RecordLocation> getReleasedRecords() {
+    return releasedRecords;
   }
 
   void checkRemoval(String fileName, long keptBytes) {
