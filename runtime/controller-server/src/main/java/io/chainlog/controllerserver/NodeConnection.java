@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.cluster.Suspicion;
+import java.util.List;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -39,6 +41,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private final AtomicReference<@Nullable Poll> queuedPoll = new AtomicReference<>();
 
   private volatile @Nullable PollResponder currentResponder;
+  private List<ReplicaReport> lastReports = List.of();
 
   private NodeConnection(Channel channel, CoreDriver driver, PollBatcher batcher) {
     this.channel = channel;
@@ -101,9 +104,10 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
     if (queuedPoll.getAndSet(poll) == null) {
       batcher.addDelivery(this::deliverQueuedPoll);
     }
-    if (!isAnswered || mayNeedDecision(poll)) {
+    if (!isAnswered || mayNeedDecision(poll, lastReports)) {
       batcher.flushDeliveries();
     }
+    lastReports = poll.replicas();
   }
 
   private boolean tryAnswerPoll(Poll poll) {
@@ -116,13 +120,19 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
     return true;
   }
 
-  private static boolean mayNeedDecision(Poll poll) {
-    for (ReplicaReport report : poll.replicas()) {
-      if (report.status() != ReplicaReport.Status.ACTIVE) {
+  /** A standby repeats its status in every poll, and an observer its suspicions after a fault. */
+  private static boolean mayNeedDecision(Poll poll, List<ReplicaReport> previousReports) {
+    if (poll.stopping() || poll.replicas().size() != previousReports.size()) {
+      return true;
+    }
+    for (int index = 0; index < previousReports.size(); index++) {
+      ReplicaReport report = poll.replicas().get(index);
+      ReplicaReport previous = previousReports.get(index);
+      if (report.status() != previous.status() || report.epoch() != previous.epoch()) {
         return true;
       }
     }
-    return poll.stopping() || !poll.suspicions().isEmpty();
+    return poll.suspicions().stream().anyMatch(Suspicion::isCurrent);
   }
 
   /** Runs on the core's thread. */

@@ -23,11 +23,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
- * A {@link SyntheticNode} on real sockets. As a real node does, it polls every 90 ms or, while it
- * knows no leader, probes every controller at an interval that grows from 180 to 350 ms.
+ * A {@link SyntheticNode} on real sockets. As a real node does, it polls every 100 ms or, while it
+ * knows no leader, probes every controller at an interval that grows from 200 to 350 ms.
  */
 final class PollingNode {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MIN_PROBE_INTERVAL_TICKS = 4;
   private static final int MAX_PROBE_INTERVAL_TICKS = 7;
 
