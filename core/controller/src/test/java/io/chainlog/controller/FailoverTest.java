@@ -180,7 +180,10 @@ class FailoverTest {
     middle.diskStalled = true;
     cluster.waitUntilChain(145, head, tail);
     cluster.runFor(1000);
-    assertThat(cluster.getMemberIds()).hasSize(2);
+    assertThat(cluster.getMemberIds())
+        .hasSize(3)
+        .startsWith(head.id, tail.id)
+        .doesNotContain(middle.id);
   }
 
   @Test

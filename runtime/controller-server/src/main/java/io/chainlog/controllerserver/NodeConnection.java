@@ -1,10 +1,9 @@
 package io.chainlog.controllerserver;
 
-import io.chainlog.cluster.Suspicion;
-import java.util.List;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -19,6 +18,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;

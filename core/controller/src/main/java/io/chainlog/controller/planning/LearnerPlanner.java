@@ -1,6 +1,7 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -117,7 +118,8 @@ final class LearnerPlanner {
 
   private List<ReplicaView> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {
     long stalledCount = learners.stream().filter(view::isStalledLearner).count();
-    long missingCount = missingMemberCount - (learners.size() - stalledCount);
+    long missingCount =
+        missingMemberCount - learners.stream().filter(this::isExpectedToJoin).count();
     var chosen = new ArrayList<ReplicaView>();
     for (ReplicaView learner : learners) {
       if (view.isStalledLearner(learner) && stalledCount > MAX_STALLED_LEARNERS) {
@@ -136,6 +138,15 @@ final class LearnerPlanner {
       placement.recordReplica(view, candidate.node());
     }
     return chosen;
+  }
+
+  /** A busy chain does not stay short for the sake of a removed member that is still stalled. */
+  private boolean isExpectedToJoin(ReplicaView learner) {
+    return !view.isStalledLearner(learner)
+        && !(view.isBusy()
+            && view.shortMs() >= Timeouts.BUSY_SPARE_DELAY_MS
+            && Admission.assessLearner(learner, health.getRetainedMembers())
+                .isAtLeast(Suspicion.Severity.STALLED));
   }
 
   private @Nullable ReplicaView findCandidate(List<ReplicaView> learners) {

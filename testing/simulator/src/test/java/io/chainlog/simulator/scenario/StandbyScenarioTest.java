@@ -46,6 +46,19 @@ class StandbyScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
+  void recruitsIdleNodeWithoutWaitingForASilentFormerMember() {
+    startChainWithStandby();
+    nodeB.crashProcess();
+    runLoad(1_000);
+
+    nodeC.pauseProcess();
+    runLoad(250);
+
+    assertThat(getMembers()).containsExactly(nodeA, standby, spare);
+    assertRecovery();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
   void swapsStutteringMiddle() {
     startChainWithStandby();
     assertSteadyAfterOneSecond(nodeB, createStutter(nodeB, 0, 30, 200));
