@@ -182,6 +182,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 44e1a05a, with two more fixes | 12,000,000 | 200,400 | 2 |
 | 579c0775 | 13,000,000 | 200,400 | 1 |
 | 8a47147e, with the change of 91b19fae | 14,000,000 | 200,400 | 1 |
+| cdcef6d5 | 20,000,000 | 200,000 | 2 |
 
 | Seed | Cause | Test |
 | --- | --- | --- |
@@ -197,6 +198,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 11112040 | The only request id of a trimmed entry was on a holder that had not seen its commit, and nothing made that holder a learner. | `recoversTrimmedRequestIdFromHolderThatHasNotSeenItsCommit` |
 | 13024925 | Any two holders made a member slow, but only members' reports kept a learner out, so three nodes replaced each other in turn. | `keepsSlowTailWhileHoldersOutsideTheChainReportTheStandbyAsSlow` |
 | 14125945 | A member skipped entries and then trimmed them. It bounded their timestamps by its last, older batch, so a lookup by time got the start offset instead of `OFFSET_TRIMMED`. | `knowsNoTimestampBoundAfterTrimOfSkippedEntries` |
+| 20180239 | After a hint file was lost, the rebuild skipped a gap, so the member stayed `SYNCING`. | `rebuildsLostHintsOfLogWithGap` |
 
 For 7153630, a replica could also report a fence only after its last sync, but a stalled disk would then block recoveries. Reports carry the unsynced end instead.
 

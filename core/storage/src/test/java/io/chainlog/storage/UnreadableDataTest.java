@@ -223,6 +223,23 @@ final class UnreadableDataTest {
   }
 
   @Test
+  void rebuildsLostHintsOfLogWithGap() {
+    appendAndRestart(10);
+    getLog(1).discardRange(new OffsetRange(0, 4));
+    var gap = RecordBatch.createGap(4, getLog(1).getEpochHistory().getEpochAt(0), 0, 0);
+    getLog(1).fillBatches(List.of(gap), () -> {});
+    fixture.runFor(2 * CHECKPOINT_DELAY_MS);
+    fixture.listFiles(".hints").forEach(fixture.disk::deleteFile);
+    assertThat(fixture.findRequest(getLog(1), "c", 12))
+        .isInstanceOf(LookupResult.Undetermined.class);
+
+    fixture.runFor(60_000);
+
+    assertThat(getLog(1).hasDeduplicationState()).isTrue();
+    assertThat(fixture.findRequest(getLog(1), "c", 12)).isInstanceOf(LookupResult.Found.class);
+  }
+
+  @Test
   void continuesAtMarkerAfterLostRecordsOfAnotherLog() throws IOException {
     fixture.appendUpTo(getLog(2), 10);
     getLog(1).appendBatch(RecordBatch.createMarker(2, 0));

@@ -179,6 +179,14 @@ final class LogState {
     return true;
   }
 
+  /** Records the loss of all hints. A gap needs none, and no rebuild reads it. */
+  void uncoverHints() {
+    uncoveredOffsets.addRange(startOffset, commitOffset);
+    for (OffsetRange gap : gapOffsets.listRanges()) {
+      uncoveredOffsets.removeRange(gap.fromOffset(), gap.toOffset());
+    }
+  }
+
   /** Returns the parts of committed {@code ranges} whose entries this replica cannot read. */
   List<OffsetRange> selectRangesWithoutEntries(List<OffsetRange> ranges) {
     List<OffsetRange> unreadableRanges =

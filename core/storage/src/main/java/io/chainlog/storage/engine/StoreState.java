@@ -186,8 +186,7 @@ final class StoreState {
       LOGGER.warn("file={} is damaged, rebuilding the hints of all logs", run.file().name());
       hints.getRuns().forEach(retired -> retiredFiles.add(retired.file()));
       hints.replaceRuns(hints.getRuns(), List.of());
-      logs.values()
-          .forEach(log -> log.uncoveredOffsets.addRange(log.startOffset, log.commitOffset));
+      logs.values().forEach(LogState::uncoverHints);
     }
   }
 
