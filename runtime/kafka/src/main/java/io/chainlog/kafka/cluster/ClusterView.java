@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.KeyHash;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
   private final long clusterId;
   private final String localNodeId;
+  private final String localClientAddress;
   private final boolean isCurrent;
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
@@ -49,6 +51,8 @@ public final class ClusterView {
     this.clusterId = clusterId;
     this.localNodeId = localNodeId;
     this.isCurrent = isCurrent;
+    NodeDescriptor localNode = table.nodeFinder().apply(localNodeId);
+    localClientAddress = localNode == null ? "" : localNode.clientAddress();
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
     var nodeIds = new TreeSet<>(Set.of(localNodeId));
     for (TopicDescriptor topic : table.topics()) {
@@ -125,6 +129,19 @@ public final class ClusterView {
     return topic != null
         && log.index() < topic.logIds().size()
         && isLocalLeader(topic, log.index());
+  }
+
+  /** Returns this node's address for native clients if it holds the whole log, or null. */
+  public @Nullable String findLocalSource(TopicDescriptor topic, int partition) {
+    ChainConfiguration chain = chains.get(topic.logIds().get(partition));
+    return chain != null
+            && chain.members().stream()
+                .anyMatch(
+                    member ->
+                        member.state() == ChainMember.State.SERVING
+                            && member.identity().nodeId().equals(localNodeId))
+        ? localClientAddress
+        : null;
   }
 
   /** Returns the id of a topic, which changes when it is created again, or -1 if there is none. */

@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,9 @@ final class PartitionFetch {
   private final FetchPartition request;
   private PartitionData response = new PartitionData();
   private long nextOffset;
+
+  /** The native client prefers followers, whose entries would cross the network twice. */
+  private @Nullable String localAddress;
 
   PartitionFetch(ChainlogClient client, String topic, FetchPartition request) {
     this.client = client;
@@ -69,8 +73,13 @@ final class PartitionFetch {
     return Results.callAsync(
             () -> {
               exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
-              exchange.checkLeadership(log);
-              CompletableFuture<LogRange> range = client.getOffsetRange(log).copy();
+              localAddress =
+                  exchange.getView().findLocalSource(exchange.checkLeadership(log), log.index());
+              CompletableFuture<LogRange> range =
+                  (localAddress == null
+                          ? client.getOffsetRange(log)
+                          : client.getOffsetRangeFromMember(localAddress, log))
+                      .copy();
               var _ =
                   timeout.thenRun(
                       () -> range.completeExceptionally(Errors.NOT_LEADER_OR_FOLLOWER.exception()));
@@ -92,8 +101,9 @@ final class PartitionFetch {
   /** Returns the entries that {@link #addEntries} takes, or none after a failure. */
   CompletableFuture<List<LogEntry>> readEntries() {
     int entryCount = (int) Math.min(Integer.MAX_VALUE, response.highWatermark() - nextOffset);
-    return client
-        .read(log, nextOffset, entryCount)
+    return (localAddress == null
+            ? client.read(log, nextOffset, entryCount)
+            : client.readFromMember(localAddress, log, nextOffset, entryCount))
         .thenApply(ReadResult::entries)
         .exceptionallyCompose(failure -> recordFailure(failure).thenApply(_ -> List.of()));
   }
