@@ -38,6 +38,7 @@ public final class Fetch {
   private static final int RANGE_TIMEOUT_MS = 1000;
 
   private final ClusterAccess cluster;
+  private final ChainlogClient client;
   private final MemoryGate memory;
   private final KafkaExchange exchange;
   private final int minBytes;
@@ -55,7 +56,7 @@ public final class Fetch {
     deadlineNanos =
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(Math.min(request.maxWaitMs(), MAX_WAIT_MS));
-    ChainlogClient client = cluster.getClient();
+    client = cluster.getClient();
     for (FetchRequestData.FetchTopic topic : request.topics()) {
       for (FetchRequestData.FetchPartition partition : topic.partitions()) {
         exchange.checkFirstMention(new LogName(topic.topic(), partition.partition()));
@@ -68,11 +69,11 @@ public final class Fetch {
     CompletableFuture<Boolean> timer = cluster.startTimer(RANGE_TIMEOUT_MS);
     return Results.mapAll(partitions, partition -> partition.queryRange(exchange, timer))
         .whenComplete((_, _) -> timer.complete(false))
-        .thenComposeAsync(
-            _ ->
-                readPartitions(
-                    partitions.stream().filter(PartitionFetch::hasUnreadEntries).toList(), 0),
-            cluster.loop())
+        .thenComposeAsync(_ -> readAndRespond(), cluster.loop());
+  }
+
+  private CompletableFuture<FetchResponseData> readAndRespond() {
+    return readPartitions(partitions.stream().filter(PartitionFetch::hasUnreadEntries).toList(), 0)
         .thenCompose(this::respondOrWait);
   }
 
@@ -144,12 +145,19 @@ public final class Fetch {
     CompletableFuture<Boolean> timeout = cluster.startTimer(remainingMs);
     List<Subscription> subscriptions =
         partitions.stream().map(partition -> partition.watchLog(timeout)).toList();
-    return timeout.thenComposeAsync(
-        hasTimedOut -> {
-          subscriptions.forEach(Subscription::close);
-          return hasTimedOut ? CompletableFuture.completedFuture(createResponse()) : runFetch();
-        },
-        cluster.loop());
+    return timeout
+        // This runs once the client has delivered the rest of the first entry's batch.
+        .whenCompleteAsync(
+            (_, _) -> subscriptions.forEach(Subscription::close), client.getEventLoop())
+        .thenComposeAsync(
+            hasTimedOut -> {
+              partitions.forEach(PartitionFetch::applyDeliveries);
+              if (partitions.stream().anyMatch(PartitionFetch::hasUnreadEntries)) {
+                return readAndRespond();
+              }
+              return hasTimedOut ? CompletableFuture.completedFuture(createResponse()) : runFetch();
+            },
+            cluster.loop());
   }
 
   private FetchResponseData createResponse() {

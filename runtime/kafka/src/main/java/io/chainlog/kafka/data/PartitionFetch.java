@@ -33,6 +33,9 @@ final class PartitionFetch {
   private PartitionData response = new PartitionData();
   private long nextOffset;
 
+  /** The end of the entries that {@link #watchLog} has seen. */
+  private volatile long deliveredEndOffset;
+
   /** The native client prefers followers, whose entries would cross the network twice. */
   private @Nullable String localAddress;
 
@@ -115,6 +118,15 @@ final class PartitionFetch {
     records.lastBatch().ifPresent(batch -> nextOffset = batch.nextOffset());
   }
 
+  /**
+   * Raises the high watermark to the entries that a subscription has seen. That needs no read
+   * barrier: they are committed, and the range was queried after the request had arrived.
+   */
+  void applyDeliveries() {
+    long endOffset = Math.max(response.highWatermark(), deliveredEndOffset);
+    response.setHighWatermark(endOffset).setLastStableOffset(endOffset);
+  }
+
   /** Completes {@code change} when the log has a further entry, or the subscription fails. */
   Subscription watchLog(CompletableFuture<Boolean> change) {
     return client.subscribe(
@@ -123,6 +135,7 @@ final class PartitionFetch {
         new SubscriptionListener() {
           @Override
           public void handleEntry(LogEntry entry) {
+            deliveredEndOffset = entry.getOffset() + 1;
             change.complete(false);
           }
 
