@@ -133,12 +133,7 @@ final class KafkaIT {
                 + "00ffffffff000000000000000100100000"
                 + "000000000100017400000002"
                 + "00000000000000000000000000100000".repeat(2))) {
-      HostPort address = HostPort.parseAddress(cluster.getKafkaBootstrap().getFirst());
-      try (var socket = new Socket(address.host(), address.port())) {
-        socket.setSoTimeout((int) TIMEOUT.toMillis());
-        socket.getOutputStream().write(HexFormat.of().parseHex(frame));
-        assertThat(socket.getInputStream().read()).isEqualTo(-1);
-      }
+      assertThat(isAnsweredByClose(frame)).isTrue();
     }
 
     assertThatThrownBy(() -> produceRecord(Map.of("enable.idempotence", false), null))
@@ -242,6 +237,22 @@ final class KafkaIT {
   }
 
   @Test
+  void servesTheAddedPartitionsOfARecreatedTopic() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    produceRecord(Map.of(), "old");
+    try (Admin admin = Admin.create(settings)) {
+      admin.deleteTopics(List.of(PARTITION.topic())).all().get();
+      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 2, (short) 1))).all().get();
+    }
+
+    try (var producer = createProducer(Map.of())) {
+      assertThat(
+              producer.send(new ProducerRecord<>(PARTITION.topic(), 1, null, "new")).get().offset())
+          .isZero();
+    }
+  }
+
+  @Test
   void refusesProducersAsNotLeaderWithoutTheControllers() throws Exception {
     startCluster(createOptions(directory, 1, 1));
     try (var producer = createProducer(Map.of())) {
@@ -257,6 +268,8 @@ final class KafkaIT {
       // A request that starts before the gateway's view expires has its connection closed instead.
       Clusters.createWait("the refusal or the disconnection")
           .until(() -> readMetrics().contains("=\"not_leader"));
+      // An error code for this OffsetFetch would stop librdkafka's consumer permanently.
+      assertThat(isAnsweredByClose("0000001100090002000000010000000167ffffffff")).isTrue();
       controller.resumeProcess();
       assertThat(result.get().offset()).isEqualTo(1);
     }
@@ -310,6 +323,15 @@ final class KafkaIT {
             () ->
                 consumer.poll(Duration.ofMillis(100)).records(PARTITION).stream()
                     .anyMatch(record -> record.key().equals(key)));
+  }
+
+  private boolean isAnsweredByClose(String hexFrame) throws IOException {
+    HostPort address = HostPort.parseAddress(cluster.getKafkaBootstrap().getFirst());
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.getOutputStream().write(HexFormat.of().parseHex(hexFrame));
+      return socket.getInputStream().read() == -1;
+    }
   }
 
   private String readMetrics() throws IOException {

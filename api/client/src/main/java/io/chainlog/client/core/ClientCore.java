@@ -171,7 +171,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Integer> getLogId(LogName log) {
-    return routes.resolveLog(log).thenApply(CachedRoute::getLogId);
+    return resolveLog(log).thenApply(CachedRoute::getLogId);
   }
 
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
@@ -260,8 +260,12 @@ public final class ClientCore {
     return readPool;
   }
 
+  /** No node sees a request for an index past the cached logs, so none reports a new topic. */
   CompletableFuture<CachedRoute> resolveLog(LogName log) {
-    return routes.resolveLog(log);
+    List<CachedRoute> cachedLogs = routes.findTopic(log.topic());
+    return cachedLogs != null && log.index() >= cachedLogs.size()
+        ? getRoutes(log.topic()).thenCompose(unused -> routes.resolveLog(log))
+        : routes.resolveLog(log);
   }
 
   private static Query.Target targetAddress(String address, @Nullable CachedRoute log) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -213,6 +214,11 @@ public final class OffsetApis {
 
   private static CompletableFuture<OffsetFetchResponseData> createFailure(
       KafkaExchange exchange, OffsetFetchRequestData request, short errorCode) {
+    if (Errors.forCode(errorCode).exception() instanceof RetriableException temporary) {
+      // After such a code, librdkafka never starts its partitions. It retries after a
+      // disconnection.
+      throw temporary;
+    }
     if (exchange.getVersion() >= FIRST_VERSION_WITH_GROUP_ERROR) {
       return CompletableFuture.completedFuture(
           new OffsetFetchResponseData().setErrorCode(errorCode));
