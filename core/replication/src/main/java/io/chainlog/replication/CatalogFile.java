@@ -2,8 +2,6 @@ package io.chainlog.replication;
 
 /** The file of a data directory that holds its {@link io.chainlog.cluster.CatalogRecord}. */
 public interface CatalogFile {
-  String NAME = "catalog";
-
   /** Returns the content at the start of the process, which is empty if there was none. */
   byte[] getInitialContent();
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>file := crc32c:u32 message</pre>
  */
 public sealed interface CatalogRecord {
+  String FILE_NAME = "catalog";
+
   MessageCodec<CatalogRecord> CODEC = new MessageCodec<>(CatalogRecord.class);
 
   /**

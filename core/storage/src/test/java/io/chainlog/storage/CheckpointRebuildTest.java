@@ -3,6 +3,13 @@ package io.chainlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Stream;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.Lineage;
+import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
@@ -147,6 +154,76 @@ final class CheckpointRebuildTest {
         .hasMessageContaining("no record of logId=1");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void writesNoCheckpointIfReadsFailInOnePass(int failingPass) throws IOException {
+    getLog().appendBatch(RecordBatch.createMarker(1, 0));
+    fixture.appendUpTo(getLog(), 10);
+    endStreamFile();
+    // Each pass begins with a query of the file's size.
+    var passesByName = new HashMap<String, Integer>();
+    fixture.disk.setReadFault(
+        (name, _, byteCount) -> {
+          if (passesByName.merge(name, byteCount == 0 ? 1 : 0, Integer::sum) == failingPass
+              && byteCount > 0) {
+            throw new IOException("Input/output error");
+          }
+        });
+
+    assertThatThrownBy(() -> rebuildAndRestart(/* assumesComplete= */ true))
+        .hasMessageContainingAll("cannot read file=", "Input/output error");
+    assertThat(fixture.listFiles(".checkpoint")).isEmpty();
+
+    fixture.disk.setReadFault(MemoryDirectory.ReadFault.NONE);
+    rebuildAndRestart(/* assumesComplete= */ true);
+    assertThat(getLog().getEndOffset()).isEqualTo(10);
+    assertThat(getLog().getMissingRanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsCatalogOnlyIfItListsRebuiltLog(int listedLogId, @TempDir Path directory)
+      throws IOException {
+    getLog().appendBatch(RecordBatch.createMarker(1, 0));
+    fixture.appendUpTo(getLog(), 10);
+    endStreamFile();
+    for (String name : fixture.listFiles(".data")) {
+      var content = new byte[(int) fixture.disk.getFileSize(name)];
+      fixture.disk.readFile(name, 0, content);
+      Files.write(directory.resolve(name), content);
+    }
+    var topic = new TopicDescriptor("events", 7, List.of(listedLogId), 3, 2, 0, 0);
+    var catalog = new Catalog(0, 3, List.of(topic), List.of(), List.of(), List.of());
+    Files.write(
+        directory.resolve(CatalogRecord.FILE_NAME),
+        CatalogRecord.encodeRecord(
+            new CatalogRecord.Stored(fixture.store.getStorageId(), 5, Lineage.EMPTY, 6, catalog)));
+    Path output = directory.resolve("output");
+
+    DirectoryRebuilder.rebuildDirectory(directory, null, Set.of(1), false, output);
+
+    Path catalogFile = output.resolve(CatalogRecord.FILE_NAME);
+    if (listedLogId != 1) {
+      assertThat(catalogFile).doesNotExist();
+      return;
+    }
+    fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
+    try (Stream<Path> files = Files.list(output)) {
+      for (Path file : files.toList()) {
+        String name = file.getFileName().toString();
+        fixture.disk.createFile(name);
+        fixture.disk.writeFile(name, 0, List.of(Files.readAllBytes(file)));
+        fixture.disk.syncFile(name);
+      }
+    }
+    fixture.disk.syncDirectory();
+    fixture.losePowerAndRestart();
+    assertThat(getLog().getEndOffset()).isEqualTo(10);
+    assertThat(CatalogRecord.decodeRecord(Files.readAllBytes(catalogFile)))
+        .isEqualTo(
+            new CatalogRecord.Stored(fixture.store.getStorageId(), 5, Lineage.EMPTY, 6, catalog));
+  }
+
   private void assertHeldBatches(List<Long> expectedEpochs) {
     RangeSet missingOffsets = RangeSet.copyRanges(getLog().getMissingRanges());
     for (int offset = 0; offset < getLog().getEndOffset(); offset++) {
@@ -176,6 +253,7 @@ final class CheckpointRebuildTest {
         names.stream().map(StoreFile::parseName).toList(),
         Set.of(1),
         assumesComplete,
+        fixture.random.nextLong(1, Long.MAX_VALUE),
         fixture.random);
     fixture.losePowerAndRestart();
     fixture.runFor(5000);

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.storage.io.ReadRetryDirectory;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.Frame;
@@ -42,25 +43,30 @@ public final class CheckpointRebuilder {
    * @param dataFiles all files of {@code directory}: at least one, and all of one storage id
    * @param assumesComplete whether the replicas lacked no range, and no data file is lost or
    *     damaged
+   * @param registeredStorageId the id by which the controllers will know the directory
+   * @throws IOException if a read fails, because the checkpoint would omit intact entries
    */
   public static List<RebuiltLog> rebuildCheckpoint(
       StorageDirectory directory,
       List<StoreFile> dataFiles,
       Set<Integer> logIds,
       boolean assumesComplete,
+      long registeredStorageId,
       RandomGenerator random)
       throws IOException {
-    var rebuilder = new CheckpointRebuilder(directory, dataFiles.getFirst().storageId());
-    // Under the former id, it would count as the member's disk, also for the logs that it lacks.
-    rebuilder.state.registeredStorageId = random.nextLong(1, Long.MAX_VALUE);
+    var checkedDirectory = new ReadRetryDirectory(directory, () -> 0);
+    var rebuilder = new CheckpointRebuilder(checkedDirectory, dataFiles.getFirst().storageId());
+    rebuilder.state.registeredStorageId = registeredStorageId;
     for (StoreFile file : dataFiles) {
       rebuilder.collectEvidence(file);
+      checkedDirectory.checkReadsSucceeded(List.of(file.name()));
     }
     for (int logId : logIds) {
       rebuilder.createLog(logId, assumesComplete);
     }
     for (StoreFile file : dataFiles) {
       rebuilder.indexFile(file);
+      checkedDirectory.checkReadsSucceeded(List.of(file.name()));
     }
     Recovery.writeFirstCheckpoint(directory, rebuilder.state, random);
     return rebuilder.state.logs.values().stream()

@@ -1,5 +1,8 @@
 package io.chainlog.storage.engine;
 
+import java.nio.file.NoSuchFileException;
+import io.chainlog.platform.DurableFiles;
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.DiskDirectory;
 import java.io.IOException;
@@ -41,8 +44,37 @@ public final class DirectoryRebuilder {
       for (StoreFile file : dataFiles) {
         linkOrCopyFile(sourceDirectory.resolve(file.name()), outputDirectory.resolve(file.name()));
       }
+      var random = new SecureRandom();
+      // Under the former id, it would count as the member's disk, also for the logs that it lacks.
+      long newStorageId = random.nextLong(1, Long.MAX_VALUE);
+      copyCatalog(sourceDirectory, outputDirectory, logIds, newStorageId);
       return CheckpointRebuilder.rebuildCheckpoint(
-          output, dataFiles, logIds, assumesComplete, new SecureRandom());
+          output, dataFiles, logIds, assumesComplete, newStorageId, random);
+    }
+  }
+
+  /**
+   * Keeps the names of the topics for an adoption. A catalog that does not list all {@code logIds}
+   * is older than the logs or of another cluster, and is omitted like a damaged one.
+   */
+  private static void copyCatalog(
+      Path sourceDirectory, Path outputDirectory, Set<Integer> logIds, long newStorageId)
+      throws IOException {
+    CatalogRecord.Stored source;
+    try {
+      source = CatalogRecord.decodeRecord(Files.readAllBytes(sourceDirectory.resolve(CatalogRecord.FILE_NAME)));
+    } catch (NoSuchFileException _) {
+      return;
+    }
+    if (source != null
+        && source.catalog().topics().stream()
+            .flatMap(topic -> topic.logIds().stream())
+            .collect(Collectors.toSet())
+            .containsAll(logIds)) {
+      DurableFiles.writeFile(
+          outputDirectory.resolve(CatalogRecord.FILE_NAME),
+          CatalogRecord.encodeRecord(
+              new CatalogRecord.Stored(newStorageId, source.version(), source.lineage(), source.registrationLeadershipId(), source.catalog())));
     }
   }
 

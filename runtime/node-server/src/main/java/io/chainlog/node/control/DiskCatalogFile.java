@@ -1,5 +1,6 @@
 package io.chainlog.node.control;
 
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.replication.CatalogFile;
 import java.io.IOException;
@@ -30,7 +31,7 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
   public DiskCatalogFile(Path dataDirectory) {
-    path = dataDirectory.resolve(NAME);
+    path = dataDirectory.resolve(CatalogRecord.FILE_NAME);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.replication.CatalogFile;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
@@ -7,13 +8,13 @@ import java.util.List;
 
 /** The catalog as a file of the simulated disk, so that it shares that disk's faults. */
 record SimulatedCatalogFile(MemoryDirectory directory) implements CatalogFile {
-  private static final String TEMPORARY_NAME = NAME + ".tmp";
+  private static final String TEMPORARY_NAME = CatalogRecord.FILE_NAME + ".tmp";
 
   @Override
   public byte[] getInitialContent() {
     try {
-      byte[] content = new byte[(int) directory.getFileSize(NAME)];
-      directory.readFile(NAME, 0, content);
+      byte[] content = new byte[(int) directory.getFileSize(CatalogRecord.FILE_NAME)];
+      directory.readFile(CatalogRecord.FILE_NAME, 0, content);
       return content;
     } catch (IOException _) {
       return new byte[0];
@@ -29,7 +30,7 @@ record SimulatedCatalogFile(MemoryDirectory directory) implements CatalogFile {
       } finally {
         directory.deleteFile(TEMPORARY_NAME);
       }
-      writeFile(NAME, content);
+      writeFile(CatalogRecord.FILE_NAME, content);
       directory.syncDirectory();
     } catch (IOException _) {
       // The node goes on without a current catalog.

@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.Response;
@@ -82,7 +83,7 @@ class ControlPlaneScenarioTest extends Scenario {
     startChain(2);
     operator.setAdoptsNodeState(true);
     cluster.getConsensus().restoreLog(0);
-    nodeA.corruptFile(CatalogFile.NAME);
+    nodeA.corruptFile(CatalogRecord.FILE_NAME);
     cluster.getNodes().forEach(Scenario::restartNode);
 
     runFor(2000);
