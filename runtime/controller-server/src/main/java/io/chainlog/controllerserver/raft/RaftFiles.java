@@ -123,11 +123,19 @@ final class RaftFiles {
     FileUtils.deleteFully(logDirectory.resolveSibling("tmp"));
   }
 
-  /** Replaces the files that have no checksum, and drops a log that the snapshot supersedes. */
+  /**
+   * Replaces the files that have no checksum, and drops a torn write and a log that the snapshot
+   * supersedes. The last segment must have no {@linkplain #findDamagedSegment damage}.
+   */
   void prepareStart() throws IOException {
     Files.createDirectories(logDirectory);
     Files.createDirectories(snapshotDirectory);
     deletePartialSnapshots();
+    for (LogSegmentPath segment : listSegments()) {
+      if (isOpen(segment)) {
+        SegmentDamage.truncateTornSuffix(segment.getPath());
+      }
+    }
     Path membersFile = logDirectory.resolve("raft-meta.conf");
     Files.deleteIfExists(membersFile);
     Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
@@ -172,7 +180,7 @@ final class RaftFiles {
     var entries = new ArrayList<EntryId>();
     for (LogSegmentPath segment : listSegments()) {
       String name = segment.getPath().getFileName().toString();
-      boolean open = name.contains("inprogress");
+      boolean open = isOpen(segment);
       int firstPosition = entries.size();
       LogSegment.readSegmentFile(
           segment.getPath().toFile(),
@@ -181,6 +189,10 @@ final class RaftFiles {
           open ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
           null,
           entry -> entries.add(new EntryId(entry.getTerm(), entry.getIndex())));
+      // Ratis also ends an open segment at a read error.
+      if (open && entries.size() - firstPosition != SegmentDamage.countIntactEntries(segment.getPath())) {
+        throw new IOException("cannot read all intact entries of segment " + name);
+      }
       if (!open
           && (entries.size() == firstPosition || !name.endsWith("-" + entries.getLast().index()))) {
         throw new IOException("segment " + name + " is truncated");
@@ -191,6 +203,14 @@ final class RaftFiles {
       throw new IOException("a segment is missing before index=" + entries.getLast().index());
     }
     return entries;
+  }
+
+  private static boolean isOpen(LogSegmentPath segment) {
+    return segment.getPath().getFileName().toString().contains("inprogress");
+  }
+
+  boolean hasSnapshot() throws IOException {
+    return findLatestSnapshot().isPresent();
   }
 
   private List<LogSegmentPath> listSegments() throws IOException {

@@ -87,8 +87,8 @@ final class RaftSettings {
     // With this on, a follower acknowledges and drops a batch that starts where a pending one does.
     Log.setAppendEntriesComposeEnabled(properties, false);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
-    // Truncates a torn last segment. RaftFiles has verified all others before Ratis starts.
-    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    // Otherwise Ratis truncates a segment at a read error. RaftFiles has removed a torn write.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(1024L * snapshotIntervalEntries));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));
     // By default a follower that is down keeps every log from being purged.

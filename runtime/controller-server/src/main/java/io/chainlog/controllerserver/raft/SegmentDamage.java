@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,24 +15,29 @@ import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
- * A bad entry in the last log segment that may have been synced. Ratis takes every bad entry there
- * for a torn write. A torn entry lacks its first or last sector, and no intact entry follows it.
+ * A bad entry in the last log segment that may have been synced. A torn entry lacks its first or last sector, and no intact entry follows it.
  *
  * <pre>segment := "RaftLog1" (length:varint entry crc32c:i32)* zeros</pre>
  *
  * @param intactLength the number of bytes before the bad entry
  */
 record SegmentDamage(Path segment, int intactLength) {
+  private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+
+  private record IntactPrefix(int length, int entryCount) {}
+
+  static int countIntactEntries(Path segment) throws IOException {
+    return findIntactPrefix(Files.readAllBytes(segment)).entryCount();
+  }
+
+  /** Removes a torn write, which is all that follows the entries of a segment without damage. */
+  static void truncateTornSuffix(Path segment) throws IOException {
+    truncateFile(segment, findIntactPrefix(Files.readAllBytes(segment)).length());
+  }
+
   static Optional<SegmentDamage> findDamage(Path segment) throws IOException {
     byte[] content = Files.readAllBytes(segment);
-    int position = SegmentedRaftLogFormat.getHeaderLength();
-    if (content.length > 0 && content[0] == 0) {
-      // Ratis discards a segment whose header was zeroed.
-      position = 0;
-    }
-    while (isIntactEntry(content, position)) {
-      position = findChecksumPosition(content, position) + Integer.BYTES;
-    }
+    int position = findIntactPrefix(content).length();
     int checksumPosition = findChecksumPosition(content, position);
     boolean isDamaged =
         checksumPosition >= 0 && ByteBuffer.wrap(content).getInt(checksumPosition) != 0;
@@ -44,14 +51,30 @@ record SegmentDamage(Path segment, int intactLength) {
   void truncateSegment(Path backupDirectory) throws IOException {
     DurableFiles.writeFile(
         backupDirectory.resolve(segment.getFileName()), Files.readAllBytes(segment));
-    try (var channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-      channel.truncate(intactLength).force(true);
-    }
+    truncateFile(segment, intactLength);
   }
 
   @Override
   public String toString() {
     return "segment %s is damaged at position=%d".formatted(segment.getFileName(), intactLength);
+  }
+
+  private static void truncateFile(Path file, int length) throws IOException {
+    try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.truncate(length).force(true);
+    }
+  }
+
+  private static IntactPrefix findIntactPrefix(byte[] content) {
+    if (!Arrays.equals(Arrays.copyOf(content, HEADER.length), HEADER)) {
+      return new IntactPrefix(0, 0);
+    }
+    int position = HEADER.length;
+    int entryCount = 0;
+    for (; isIntactEntry(content, position); entryCount++) {
+      position = findChecksumPosition(content, position) + Integer.BYTES;
+    }
+    return new IntactPrefix(position, entryCount);
   }
 
   private static boolean isIntactEntry(byte[] content, int position) {

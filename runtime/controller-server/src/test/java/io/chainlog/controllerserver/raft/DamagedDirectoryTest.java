@@ -3,6 +3,15 @@ package io.chainlog.controllerserver.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.transport.HostPort;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.conf.RaftProperties;
 import io.chainlog.controllerserver.ControllerRecovery;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -114,6 +123,58 @@ class DamagedDirectoryTest {
 
       assertThat(group.getReplica(group.waitForLeader()).commands).hasSize(3);
     }
+  }
+
+  @Test
+  void keepsSegmentWithDamagedHeader() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(3);
+      group.stopAll();
+      group.startAll();
+      group.commitCommands(3);
+      group.stopAll();
+      corruptCommand(root, "Log1");
+
+      assertThatThrownBy(group::startAll).hasMessageContaining("controller restore");
+    }
+  }
+
+  /** The changed byte stands for a read that fails only after the verification. */
+  @Test
+  void ratisKeepsSegmentThatItCannotRead() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(5);
+    }
+    corruptCommand(root, "#3");
+    Path segment = findFile(root, "log_inprogress_\\d+");
+    byte[] content = Files.readAllBytes(segment);
+    RaftProperties properties =
+        RaftSettings.createProperties(
+            root.resolve("c0/raft"), new HostPort("127.0.0.1", 1), TestGroup.SNAPSHOT_INTERVAL_ENTRIES);
+    RaftPeerId id = RaftPeerId.valueOf("c0");
+
+    try (RaftStorage storage =
+            RaftStorage.newBuilder()
+                .setDirectory(segment.resolve("../..").normalize().toFile())
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+                .setLogCorruptionPolicy(RaftServerConfigKeys.Log.corruptionPolicy(properties))
+                .build()) {
+      storage.initialize();
+      try (SegmentedRaftLog log =
+          SegmentedRaftLog.newBuilder()
+              .setMemberId(RaftGroupMemberId.valueOf(id, RaftFiles.RATIS_GROUP))
+              .setStorage(storage)
+              .setProperties(properties)
+              .build()) {
+        assertThatThrownBy(() -> log.open(RaftLog.INVALID_LOG_INDEX, null))
+            .isInstanceOf(IOException.class);
+      }
+    }
+
+    assertThat(segment).hasBinaryContent(content);
   }
 
   @Test
