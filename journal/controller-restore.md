@@ -99,9 +99,25 @@ In the same run the replica is now `DIVERGED`. The cost: a node that returns aft
 first change of each chain after an outage of the controllers starts a new term. The rolled-back history now also wins an adoption, so that is refused if the two
 histories gave one log id to different topics.
 
+## Copied directories
+
+A file-level copy is recognizable, so only such a start has to wait for all nodes.
+
+| Evidence | Assessment |
+| --- | --- |
+| The inode number | ext4 reuses it after a deletion. It is the fallback where there is no birth time. |
+| The change time | `chown -R` and a hard link change it too. |
+| The birth time of a file that is written once | Misses a restore that overwrites in place, or that skips unchanged files. |
+| The birth time of a file that is replaced every 3 s | Chosen. |
+
+| Reaction | Assessment |
+| --- | --- |
+| A copy counts as empty, so a group of copies elects nobody | Safe, but a cluster whose directories were all moved, or a single controller on a new disk, would need a restore and an adoption. |
+| A leader on a copy halts until all nodes have polled | Chosen. The halt is replicated, and ends by itself if no node knows more. A lost change of a size limit is not noticed if all nodes have restarted. |
+
 ## Not solved
 
-- Copying old directories back to all controllers, without `controller restore`, is noticed only through nodes that know more. Until one polls,
+- Rolling all controllers back by block-level snapshots, without `controller restore`, is noticed only through nodes that know more. Until one polls,
   acknowledged offsets can be assigned again. The guarantees list this as an assumption.
 - A node that joined after the backup is unknown if every node that stored it is also lost. The preview says that entries which
   the listed nodes lack are lost.

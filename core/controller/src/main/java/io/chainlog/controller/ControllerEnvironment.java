@@ -30,6 +30,14 @@ public interface ControllerEnvironment {
     return 0;
   }
 
+  /**
+   * Returns whether this controller has started on a copy of its directory, which may be an old
+   * backup, and has applied no command of a running leader since.
+   */
+  default boolean isDirectoryCopied() {
+    return false;
+  }
+
   /** Runs a task that reads no mutable state of the core, on another thread if there is one. */
   default void runInBackground(Runnable task) {
     task.run();

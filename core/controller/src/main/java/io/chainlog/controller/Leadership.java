@@ -75,6 +75,7 @@ final class Leadership {
   private final AdminQueue adminQueue;
   private final RequestCounts requestCounts;
   private final StaleStateGuard guard;
+  private final boolean isDirectoryCopied;
 
   /** Null until the leadership has started. */
   private @Nullable Reconciler reconciler;
@@ -96,6 +97,7 @@ final class Leadership {
     this.state = state;
     this.requestCounts = requestCounts;
     guard = new StaleStateGuard(state);
+    isDirectoryCopied = environment.isDirectoryCopied();
     published = new PublishedState(state.getTable(), scheduler::getMonotonicNanos);
     clock = new ClockEstimator(scheduler::getWallClockMillis, state::getRecordedTimeMs);
     submitter = new CommandSubmitter(environment, state, published, clock);
@@ -176,8 +178,14 @@ final class Leadership {
     if (guard.isHalted() && !registry.isRevoked()) {
       registry.revokeResponders();
     } else if (!guard.isHalted() && registry.isRevoked()) {
-      reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
+      replaceHaltedReconciler(nowMs);
     }
+  }
+
+  /** No process registers during a halt, so the table's addresses may be those of an original. */
+  private void replaceHaltedReconciler(long nowMs) {
+    reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
+    reconciler.getRegistry().expectColdStart();
   }
 
   void handleConnectionClose(PollConnection connection) {
@@ -243,7 +251,7 @@ final class Leadership {
           reconciler.handleChange(change, nowMs);
         }
       } else if (!changes.isEmpty()) {
-        reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
+        replaceHaltedReconciler(nowMs);
       }
       guard.handleCommit(environment.getRestoreId(), nowMs);
       followHalt(nowMs);
@@ -265,7 +273,11 @@ final class Leadership {
   }
 
   private void submitStart(long nowMs) {
-    var changes = new ArrayList<>(planSettings(skipEpochsOfColdStart(nowMs)));
+    ClusterSettings settings = skipEpochsOfColdStart(nowMs);
+    if (isDirectoryCopied) {
+      settings = settings.withRestore(settings.restore().withAwaitsNodes(true));
+    }
+    var changes = new ArrayList<>(planSettings(settings));
     changes.add(new Change.StartLeadership(environment.generateRandomLong()));
     submitter.submitChanges(
         changes,

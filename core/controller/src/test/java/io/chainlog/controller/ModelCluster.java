@@ -36,6 +36,7 @@ final class ModelCluster implements ControllerEnvironment {
   boolean hasMajority = true;
   long commitDelayMs = 5;
   long restoreId;
+  boolean directoryCopied;
   long logBytes;
   long endOffset;
   long copiedBytes;
@@ -100,6 +101,11 @@ final class ModelCluster implements ControllerEnvironment {
   @Override
   public long getRestoreId() {
     return restoreId;
+  }
+
+  @Override
+  public boolean isDirectoryCopied() {
+    return directoryCopied;
   }
 
   @Override

@@ -87,6 +87,65 @@ class RestoreTest {
   }
 
   @Test
+  void startsNoEpochFromCopiedDirectoryWhileNodesOfLaterChainAreDown() {
+    head.killProcess();
+    cluster.waitUntilChain(3000, middle, tail, spare);
+    middle.killProcess();
+    cluster.endOffset = 5000;
+    cluster.waitUntilChain(3000, tail, spare);
+    List.of(tail, spare).forEach(ModelNode::killProcess);
+    middle.replicas.get(0).position = head.replicas.get(0).position;
+    middle.catalog = head.catalog;
+    cluster.directoryCopied = true;
+    cluster.replaceLeader(oldSnapshot);
+    List.of(head, middle).forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    cluster.directoryCopied = false;
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+
+    assertThat(cluster.getLog().epoch()).isEqualTo(1);
+    assertThat(cluster.getStatus().halt()).contains("copied data directory", tail.id, spare.id);
+
+    List.of(tail, spare).forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getChanges()).anyMatch(change -> change.reason().contains("offset 5000"));
+  }
+
+  @Test
+  void resumesCopyOfAllDirectoriesWithSuspendedAgeLimit() {
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 60_000, false));
+    cluster.runFor(500);
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.runFor(120_000);
+    cluster.directoryCopied = true;
+    cluster.replaceLeader(snapshot);
+    List.of(head, middle, tail).forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().halt()).contains(spare.id).doesNotContain("adopt-node-state");
+
+    spare.startProcess();
+    cluster.waitUntilWhole(10_000);
+
+    assertThat(cluster.listTopics()).isNotEmpty().noneMatch(TopicDescriptor::hasActiveAgeLimit);
+  }
+
+  @Test
+  void confirmsNoPollOfEmptyNodeOnceNodeWithDataHasPolled() {
+    loseControllerDisks();
+    cluster.runFor(400);
+    ModelNode emptyNode = cluster.addNode();
+
+    cluster.runFor(5000);
+
+    assertThat(emptyNode.confirmedSequence).isZero();
+  }
+
+  @Test
   void namesTopicByFirstLogIdIfNoNodeHasCatalog() {
     cluster.sendAdmin(new AdminRequest.CreateTopic("later", 2, 3, 2, 0, 0));
     cluster.waitUntilWhole(1000);
@@ -592,7 +651,10 @@ class RestoreTest {
   void rebuildsTableWithNodeThatHasJoinedTheEmptyControllers() {
     tail.wipeDisk();
     tail.startProcess();
+    cluster.nodes.forEach(node -> node.paused = !node.equals(tail));
     loseControllerDisks();
+    cluster.runFor(500);
+    cluster.nodes.forEach(node -> node.paused = false);
     cluster.runFor(5000);
     assertThat(tail.clusterId).isNotIn(0L, head.clusterId);
 

@@ -3,15 +3,12 @@ package io.chainlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.HashMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
-import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.cluster.Lineage;
-import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.engine.CheckpointRebuilder;
 import io.chainlog.storage.engine.DirectoryRebuilder;
@@ -23,13 +20,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that has only its data files serves their entries again, and no truncated one. */
 final class CheckpointRebuildTest {

@@ -214,6 +214,11 @@ final class CoreDriver implements ReplicatedState {
     }
 
     @Override
+    public boolean isDirectoryCopied() {
+      return getReplica().isDirectoryCopied();
+    }
+
+    @Override
     public void runInBackground(Runnable task) {
       ForkJoinPool.commonPool().execute(() -> scheduler.runGuarded(task));
     }

@@ -154,7 +154,12 @@ public final class Adoption {
         nextLogId + (nodes.stream().allMatch(NodeView::isLive) ? 0 : SKIPPED_LOG_ID_COUNT);
     var restore =
         new RestoreRecord(
-            restoreId, "", topicGeneration, knownEpoch + SKIPPED_NUMBER_COUNT, minLogId);
+            restoreId,
+            "",
+            topicGeneration,
+            knownEpoch + SKIPPED_NUMBER_COUNT,
+            minLogId,
+            /* awaitsNodes= */ false);
     changes.add(
         new Change.PutSettings(
             settings

@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>After a restore. That halt ends by itself if every node has kept running and none knows
  *       more than the table.
+ *   <li>After a leader has started on a copied directory. That halt ends by itself once every node
+ *       has polled and none knows more than the table.
  *   <li>If a node proves that decisions were lost. That halt is part of the replicated state, so it
  *       outlasts both the leader and that node.
  *   <li>While most nodes have another history, as when every controller has lost its disk. A table
@@ -98,7 +100,7 @@ public final class StaleStateGuard {
   }
 
   public boolean isHalted() {
-    return !newerState.isEmpty() || isRestored() || isOutnumbered;
+    return !newerState.isEmpty() || isRestored() || restore.awaitsNodes() || isOutnumbered;
   }
 
   private boolean isRestored() {
@@ -167,10 +169,11 @@ public final class StaleStateGuard {
     }
     boolean areMostPollersForeign = foreignNodes.size() > consistentNodeIds.size();
     isOutnumbered =
-        (isOutnumbered || hasObservedNodes(nowMs))
-            && (hasOnlyForeignData(nowMs)
-                || (areMostPollersForeign
-                    && (isOutnumbered || 2L * foreignNodes.size() > countExpectedNodes())));
+        hasOnlyForeignData(nowMs)
+            || (areMostPollersForeign
+                && (isOutnumbered
+                    || (hasObservedNodes(nowMs)
+                        && 2L * foreignNodes.size() > countExpectedNodes())));
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
       return new PollReply.Halted(recordObservation(poll, conflict, nowMs));
@@ -186,7 +189,10 @@ public final class StaleStateGuard {
         : new PollReply.Halted(false);
   }
 
-  /** No number of empty nodes confirms a table without logs against a node with replicas. */
+  /**
+   * No number of empty nodes confirms a table without logs against a node with replicas. The halt
+   * is immediate, because a confirmed empty node tells clients that their topics do not exist.
+   */
   private boolean hasOnlyForeignData(long nowMs) {
     return state.getLogIds().isEmpty()
         && foreignNodes.values().stream()
@@ -232,19 +238,32 @@ public final class StaleStateGuard {
     var next = restore;
     if (!newerState.isEmpty()) {
       next = restore.withNewerState(newerState);
-    } else if (isRestored() && hasObservedNodes(nowMs) && isTableConfirmed(nowMs)) {
-      next = restore.withRestoreId(restoreId);
+    } else if ((isRestored() || restore.awaitsNodes())
+        && hasObservedNodes(nowMs)
+        && isTableConfirmed(nowMs)) {
+      next =
+          restore
+              .withRestoreId(isRestored() ? restoreId : restore.restoreId())
+              .withAwaitsNodes(false);
     }
     return next.equals(restore)
         ? List.of()
         : List.of(new Change.PutSettings(state.getSettings().withRestore(next)));
   }
 
-  /** A restarted node has no table, so it cannot show that a change of settings was lost. */
+  /**
+   * A restarted node has no table, so it cannot show that a change of settings was lost. Without a
+   * restore it still counts, so that a cluster whose directories were all moved needs no command.
+   */
   private boolean isTableConfirmed(long nowMs) {
-    return listObservations().stream().allMatch(observation -> observation.conflict() == null)
+    return !hasConflict()
         && viewNodes(nowMs).stream()
-            .allMatch(node -> node.isLost() || (node.isLive() && node.hasTable(1)));
+            .allMatch(
+                node -> node.isLost() || (node.isLive() && (!isRestored() || node.hasTable(1))));
+  }
+
+  private boolean hasConflict() {
+    return listObservations().stream().anyMatch(observation -> observation.conflict() != null);
   }
 
   /** Nodes that the table lacks get this long to poll. */
@@ -264,12 +283,18 @@ public final class StaleStateGuard {
     return isOutnumbered
         ? "most nodes with data have another history than the controllers: "
             + Objects.requireNonNull(foreignNodes.firstEntry().getValue().conflict()).description()
-        : "the controllers were restored, and their table may be older than the nodes' state";
+        : "the controllers %s, and their table may be older than the nodes' state"
+            .formatted(isRestored() ? "were restored" : "have started on a copied data directory");
   }
 
   /** Returns what ends the halt. */
   String formatAdvice(long nowMs) {
     List<NodeView> missingNodes = findMissingNodes(nowMs);
+    if (newerState.isEmpty() && !isRestored() && !isOutnumbered && !hasConflict()) {
+      return missingNodes.isEmpty()
+          ? "wait until all nodes have polled"
+          : Diagnosis.formatRestartAdvice(missingNodes);
+    }
     return (isOutnumbered && !isRestored()
             ? "start the controllers on their own data directories, or if those are lost, "
             : "")

@@ -12,24 +12,31 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param baseEpoch every running epoch since the last adoption or cold start is higher, and no lost
  *     decision's epoch is
  * @param minLogId new logs get no lower id, because a lost decision may have issued it
+ * @param awaitsNodes whether a leader has started on a copied directory, and the table has not been
+ *     compared with all nodes since
  */
 public record RestoreRecord(
     long restoreId,
     String newerState,
     long topicGeneration,
     long baseEpoch,
-    @JsonProperty(defaultValue = "0") int minLogId) {
-  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0);
+    @JsonProperty(defaultValue = "0") int minLogId,
+    @JsonProperty(defaultValue = "false") boolean awaitsNodes) {
+  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false);
 
   public RestoreRecord withRestoreId(long value) {
-    return new RestoreRecord(value, newerState, topicGeneration, baseEpoch, minLogId);
+    return new RestoreRecord(value, newerState, topicGeneration, baseEpoch, minLogId, awaitsNodes);
   }
 
   public RestoreRecord withBaseEpoch(long value) {
-    return new RestoreRecord(restoreId, newerState, topicGeneration, value, minLogId);
+    return new RestoreRecord(restoreId, newerState, topicGeneration, value, minLogId, awaitsNodes);
+  }
+
+  public RestoreRecord withAwaitsNodes(boolean value) {
+    return new RestoreRecord(restoreId, newerState, topicGeneration, baseEpoch, minLogId, value);
   }
 
   public RestoreRecord withNewerState(String value) {
-    return new RestoreRecord(restoreId, value, topicGeneration, baseEpoch, minLogId);
+    return new RestoreRecord(restoreId, value, topicGeneration, baseEpoch, minLogId, awaitsNodes);
   }
 }

@@ -1,6 +1,5 @@
 package io.chainlog.storage.engine;
 
-import io.chainlog.storage.io.ReadRetryDirectory;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.Frame;
@@ -10,6 +9,7 @@ import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.BatchRun;
 import io.chainlog.storage.index.DataFile;
+import io.chainlog.storage.io.ReadRetryDirectory;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package io.chainlog.storage.engine;
 
-import java.nio.file.NoSuchFileException;
-import io.chainlog.platform.DurableFiles;
 import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.platform.DurableFiles;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.DiskDirectory;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -62,7 +62,9 @@ public final class DirectoryRebuilder {
       throws IOException {
     CatalogRecord.Stored source;
     try {
-      source = CatalogRecord.decodeRecord(Files.readAllBytes(sourceDirectory.resolve(CatalogRecord.FILE_NAME)));
+      source =
+          CatalogRecord.decodeRecord(
+              Files.readAllBytes(sourceDirectory.resolve(CatalogRecord.FILE_NAME)));
     } catch (NoSuchFileException _) {
       return;
     }
@@ -74,7 +76,12 @@ public final class DirectoryRebuilder {
       DurableFiles.writeFile(
           outputDirectory.resolve(CatalogRecord.FILE_NAME),
           CatalogRecord.encodeRecord(
-              new CatalogRecord.Stored(newStorageId, source.version(), source.lineage(), source.registrationLeadershipId(), source.catalog())));
+              new CatalogRecord.Stored(
+                  newStorageId,
+                  source.version(),
+                  source.lineage(),
+                  source.registrationLeadershipId(),
+                  source.catalog())));
     }
   }
 

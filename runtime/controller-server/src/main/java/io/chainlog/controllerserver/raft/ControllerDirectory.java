@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * lock            held while a process uses the directory
  * identity        see {@link DirectoryIdentity}
+ * identity-stamp  see {@link CopyDetector}
  * raft/           see {@link RaftFiles}
  * refilling       exists while the log may lack entries that this controller acknowledged
  * damaged-TIME/   a former raft/ or segment that failed verification; never read again or deleted

@@ -190,7 +190,9 @@ final class RaftFiles {
           null,
           entry -> entries.add(new EntryId(entry.getTerm(), entry.getIndex())));
       // Ratis also ends an open segment at a read error.
-      if (open && entries.size() - firstPosition != SegmentDamage.countIntactEntries(segment.getPath())) {
+      if (open
+          && entries.size() - firstPosition
+              != SegmentDamage.countIntactEntries(segment.getPath())) {
         throw new IOException("cannot read all intact entries of segment " + name);
       }
       if (!open

@@ -62,6 +62,7 @@ public final class RaftReplica implements Closeable {
   private final RaftServer.Division division;
   private final LocalVoter voter;
   private final PeerMonitor monitor;
+  private final CopyDetector copyDetector;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
 
@@ -116,6 +117,7 @@ public final class RaftReplica implements Closeable {
     this.server = server;
     division = server.getDivision(RaftFiles.RATIS_GROUP);
     voter = new LocalVoter(division, directory);
+    copyDetector = new CopyDetector(config.dataDirectory());
     monitor =
         new PeerMonitor(
             voter,
@@ -151,6 +153,12 @@ public final class RaftReplica implements Closeable {
               .setParameters(RaftSettings.createParameters(filter, options.security()))
               .build();
       server.start();
+      // Ratis ignores a snapshot whose checksum file it cannot read.
+      if (directory.getRaftFiles().hasSnapshot()
+          && server.getDivision(RaftFiles.RATIS_GROUP).getStateMachine().getLatestSnapshot()
+              == null) {
+        throw new IOException("cannot read the snapshot in " + config.dataDirectory());
+      }
       directory.getRaftFiles().syncDirectories();
       return new RaftReplica(config, directory, filter, server, state);
     } catch (IOException | RuntimeException exception) {
@@ -172,6 +180,20 @@ public final class RaftReplica implements Closeable {
   public void joinGroup() {
     filter.attachVoter(voter);
     monitor.startThread();
+    copyDetector.startRenewals(this::hasAppliedCurrentCommand);
+  }
+
+  /** See {@link io.chainlog.controller.ControllerEnvironment#isDirectoryCopied}. */
+  public boolean isDirectoryCopied() {
+    return copyDetector.isCopied() && !hasAppliedCurrentCommand();
+  }
+
+  /** A leader on a copied directory records that with its first command. */
+  private boolean hasAppliedCurrentCommand() {
+    // Without a leader, the current term may still be that of the copied log.
+    return !getLeaderId().isEmpty()
+        && ((RatisStateMachine) division.getStateMachine()).getLastCommandTerm()
+            == division.getInfo().getCurrentTerm();
   }
 
   /** Appends a command if this replica leads. Only its application shows that it committed. */
@@ -361,6 +383,7 @@ public final class RaftReplica implements Closeable {
   @Override
   public void close() throws IOException {
     monitor.close();
+    copyDetector.close();
     try (directory) {
       server.close();
     }

@@ -37,6 +37,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile LogEntryProto configurationEntry = LogEntryProto.getDefaultInstance();
 
   private volatile boolean hasSnapshot;
+  private volatile long lastCommandTerm = -1;
 
   /** The content of the latest snapshot file, from which damage to that file is repaired. */
   private volatile @Nullable CachedSnapshot cachedSnapshot;
@@ -84,6 +85,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     state.applyCommand(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    lastCommandTerm = entry.getTerm();
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
@@ -135,6 +137,11 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
     state.handleFailure(new IOException("cannot write the Raft log: " + cause, cause));
+  }
+
+  /** Returns the term of the last command that this process has applied, or -1. */
+  long getLastCommandTerm() {
+    return lastCommandTerm;
   }
 
   /** Rewrites the latest snapshot if it is damaged. Ratis would send it without verification. */

@@ -1,21 +1,21 @@
 package io.chainlog.controllerserver.raft;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
- * A bad entry in the last log segment that may have been synced. A torn entry lacks its first or last sector, and no intact entry follows it.
+ * A bad entry in the last log segment that may have been synced. A torn entry lacks its first or
+ * last sector, and no intact entry follows it.
  *
  * <pre>segment := "RaftLog1" (length:varint entry crc32c:i32)* zeros</pre>
  *

@@ -3,16 +3,8 @@ package io.chainlog.controllerserver.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainlog.transport.HostPort;
-import org.apache.ratis.util.SizeInBytes;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.protocol.RaftGroupMemberId;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.conf.RaftProperties;
 import io.chainlog.controllerserver.ControllerRecovery;
+import io.chainlog.transport.HostPort;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,6 +13,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -152,16 +152,18 @@ class DamagedDirectoryTest {
     byte[] content = Files.readAllBytes(segment);
     RaftProperties properties =
         RaftSettings.createProperties(
-            root.resolve("c0/raft"), new HostPort("127.0.0.1", 1), TestGroup.SNAPSHOT_INTERVAL_ENTRIES);
+            root.resolve("c0/raft"),
+            new HostPort("127.0.0.1", 1),
+            TestGroup.SNAPSHOT_INTERVAL_ENTRIES);
     RaftPeerId id = RaftPeerId.valueOf("c0");
 
     try (RaftStorage storage =
-            RaftStorage.newBuilder()
-                .setDirectory(segment.resolve("../..").normalize().toFile())
-                .setOption(RaftStorage.StartupOption.RECOVER)
-                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
-                .setLogCorruptionPolicy(RaftServerConfigKeys.Log.corruptionPolicy(properties))
-                .build()) {
+        RaftStorage.newBuilder()
+            .setDirectory(segment.resolve("../..").normalize().toFile())
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+            .setLogCorruptionPolicy(RaftServerConfigKeys.Log.corruptionPolicy(properties))
+            .build()) {
       storage.initialize();
       try (SegmentedRaftLog log =
           SegmentedRaftLog.newBuilder()

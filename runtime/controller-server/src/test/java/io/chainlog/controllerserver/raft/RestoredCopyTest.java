@@ -5,15 +5,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerPeer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A controller of a restored copy, which has the original's ids and a log of a higher term. */
 class RestoredCopyTest {
+  @Test
+  void reportsCopiedDirectoryUntilLeaderHasCommitted(@TempDir Path root) throws IOException {
+    try (var original = new TestGroup(root.resolve("original"), 3)) {
+      original.startAll();
+      original.assertNothingLost();
+    }
+    TestGroup.copyDirectory(root.resolve("original"), root.resolve("copy"));
+    Files.move(root.resolve("original"), root.resolve("renamed"));
+
+    for (String name : List.of("renamed", "copy", "copy")) {
+      try (var group = new TestGroup(root.resolve(name), 3)) {
+        group.startAll();
+        assertThat(group.getReplica(group.waitForLeader()).replica.isDirectoryCopied())
+            .isEqualTo(name.equals("copy"));
+      }
+    }
+    try (var copy = new TestGroup(root.resolve("copy"), 3)) {
+      copy.startAll();
+      copy.commitCommands(1);
+      for (ControllerPeer peer : copy.peers) {
+        TestGroup.waitUntil(() -> !copy.getReplica(peer.id()).replica.isDirectoryCopied());
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesCopyWithAddressesOfOriginals(boolean isOriginalRunning, @TempDir Path root)

@@ -6,7 +6,6 @@ import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.Response;
-import io.chainlog.replication.CatalogFile;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
