@@ -15,7 +15,8 @@ public record Catalog(
     List<TopicDescriptor> topics,
     List<TopicDescriptor> deletedTopics,
     List<Node> nodes,
-    List<AcceptedLoss> losses) {
+    List<AcceptedLoss> losses,
+    long clusterId) {
   /** A registered data directory. {@code removed} tells that an operator has removed it. */
   public record Node(
       String nodeId, long storageId, String clientAddress, String peerAddress, boolean removed) {}

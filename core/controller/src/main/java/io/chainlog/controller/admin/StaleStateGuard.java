@@ -196,7 +196,9 @@ public final class StaleStateGuard {
   private boolean hasOnlyForeignData(long nowMs) {
     return state.getLogIds().isEmpty()
         && foreignNodes.values().stream()
-            .anyMatch(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty());
+            .filter(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty())
+            // Clients use no node without a cluster id, so another must join to relay the adoption.
+            .anyMatch(node -> node.poll().clusterId() != 0 || isOutnumbered || hasObservedNodes(nowMs));
   }
 
   /** Returns whether the process may be the node that the table means, and not a copy of it. */

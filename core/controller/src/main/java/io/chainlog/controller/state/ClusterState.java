@@ -260,7 +260,7 @@ public final class ClusterState {
         getTopics(),
         List.copyOf(deletedTopics.values()),
         getNodes().stream().map(NodeRecord::createCatalogEntry).toList(),
-        losses);
+        losses, settings.clusterId());
   }
 
   public Lineage getLineage() {

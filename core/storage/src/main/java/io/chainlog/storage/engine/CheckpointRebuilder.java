@@ -28,6 +28,13 @@ public final class CheckpointRebuilder {
   /** {@code missingRanges} includes trimmed offsets, because no data file records a trim. */
   public record RebuiltLog(int logId, long endOffset, List<OffsetRange> missingRanges) {}
 
+  /**
+   * The ids by which the controllers will know the directory.
+   *
+   * @param clusterId applies if the data file that recorded it was deleted; 0 if unknown
+   */
+  public record Identity(long clusterId, long storageId) {}
+
   private final StorageDirectory directory;
   private final StoreState state;
   private final Map<Integer, HistoryEvidence> evidenceByLogId = new HashMap<>();
@@ -43,7 +50,6 @@ public final class CheckpointRebuilder {
    * @param dataFiles all files of {@code directory}: at least one, and all of one storage id
    * @param assumesComplete whether the replicas lacked no range, and no data file is lost or
    *     damaged
-   * @param registeredStorageId the id by which the controllers will know the directory
    * @throws IOException if a read fails, because the checkpoint would omit intact entries
    */
   public static List<RebuiltLog> rebuildCheckpoint(
@@ -51,12 +57,13 @@ public final class CheckpointRebuilder {
       List<StoreFile> dataFiles,
       Set<Integer> logIds,
       boolean assumesComplete,
-      long registeredStorageId,
+      Identity identity,
       RandomGenerator random)
       throws IOException {
     var checkedDirectory = new ReadRetryDirectory(directory, () -> 0);
     var rebuilder = new CheckpointRebuilder(checkedDirectory, dataFiles.getFirst().storageId());
-    rebuilder.state.registeredStorageId = registeredStorageId;
+    rebuilder.state.registeredStorageId = identity.storageId();
+    rebuilder.state.clusterId = identity.clusterId();
     for (StoreFile file : dataFiles) {
       rebuilder.collectEvidence(file);
       checkedDirectory.checkReadsSucceeded(List.of(file.name()));

@@ -47,42 +47,34 @@ public final class DirectoryRebuilder {
       var random = new SecureRandom();
       // Under the former id, it would count as the member's disk, also for the logs that it lacks.
       long newStorageId = random.nextLong(1, Long.MAX_VALUE);
-      copyCatalog(sourceDirectory, outputDirectory, logIds, newStorageId);
+      CatalogRecord.Stored source = findCatalog(sourceDirectory, logIds);
+      if (source != null) {
+        DurableFiles.writeFile(
+            outputDirectory.resolve(CatalogRecord.FILE_NAME),
+            CatalogRecord.encodeRecord(
+                new CatalogRecord.Stored(newStorageId, source.version(), source.lineage(), source.registrationLeadershipId(), source.catalog())));
+      }
+      var identity = new CheckpointRebuilder.Identity(source == null ? 0 : source.catalog().clusterId(), newStorageId);
       return CheckpointRebuilder.rebuildCheckpoint(
-          output, dataFiles, logIds, assumesComplete, newStorageId, random);
+          output, dataFiles, logIds, assumesComplete, identity, random);
     }
   }
 
   /**
-   * Keeps the names of the topics for an adoption. A catalog that does not list all {@code logIds}
-   * is older than the logs or of another cluster, and is omitted like a damaged one.
+   * Returns null if the catalog is absent or damaged, or does not list all {@code logIds} and so is
+   * older than the logs or of another cluster.
    */
-  private static void copyCatalog(
-      Path sourceDirectory, Path outputDirectory, Set<Integer> logIds, long newStorageId)
+  private static CatalogRecord.@Nullable Stored findCatalog(Path directory, Set<Integer> logIds)
       throws IOException {
-    CatalogRecord.Stored source;
-    try {
-      source =
-          CatalogRecord.decodeRecord(
-              Files.readAllBytes(sourceDirectory.resolve(CatalogRecord.FILE_NAME)));
-    } catch (NoSuchFileException _) {
-      return;
-    }
-    if (source != null
-        && source.catalog().topics().stream()
-            .flatMap(topic -> topic.logIds().stream())
-            .collect(Collectors.toSet())
-            .containsAll(logIds)) {
-      DurableFiles.writeFile(
-          outputDirectory.resolve(CatalogRecord.FILE_NAME),
-          CatalogRecord.encodeRecord(
-              new CatalogRecord.Stored(
-                  newStorageId,
-                  source.version(),
-                  source.lineage(),
-                  source.registrationLeadershipId(),
-                  source.catalog())));
-    }
+    Path file = directory.resolve(CatalogRecord.FILE_NAME);
+    CatalogRecord.Stored stored = Files.exists(file) ? CatalogRecord.decodeRecord(Files.readAllBytes(file)) : null;
+    return stored != null
+            && stored.catalog().topics().stream()
+                .flatMap(topic -> topic.logIds().stream())
+                .collect(Collectors.toSet())
+                .containsAll(logIds)
+        ? stored
+        : null;
   }
 
   /** A link is safe, because a store neither writes an indexed file nor truncates a linked one. */
