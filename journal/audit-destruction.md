@@ -136,12 +136,56 @@ One more run was not checked: it rebuilt the only directory and emptied the cont
 
 Not covered: read errors from the kernel, wrong clocks, network partitions, and power loss during a rebuild, an adoption or a copy.
 
+## Fifth pass
+
+This pass was whole, and not clean: it found two losses, both through read errors. Two clusters shared each 8-core machine, with three or four nodes and three or five
+controllers, mostly with TLS, under the load of the fourth pass. Each server had its own ext4 on a loop device. Nearly every kill was a power loss, by a shutdown of
+the file system without a flush of its journal. In most runs, other faults overlapped the aimed one at random:
+
+| Fault | Method | Count |
+| --- | --- | --- |
+| Power loss | As above | 439 |
+| Partition, sometimes of one direction's connections | Routing rules on socket marks | 92 |
+| Read errors on one or all nodes | `EIO` from a preloaded `read` and `pread`. Twice the kernel failed a shrunken device | 184 periods |
+| One wrong clock, from 400 days behind to 100 years ahead | A preloaded `clock_gettime` | 153 steps |
+
+The last column counts acknowledged attempts, retries included.
+
+| Path | Aimed faults | Appends |
+| --- | --- | --- |
+| Resumed copy | 3 targets lost power or were killed up to four times each, and were then the only holders. One had a partial copy at all four | 178,099 |
+| Retention by age | 8 wrong clocks of a head or a controller, while the other nodes were down or cut off | 123,149 |
+| Truncation, adoption, Raft log | Cut-off heads that lost power around their truncation; power loss right after an adoption; read errors in starting controllers | 105,218 |
+| Compaction, suspect files | Read errors and power loss on all nodes under low space; failing devices under a copy | 120,315 |
+| Rebuild | Of a sole survivor from 1.0.0, interrupted by a power loss; of members, alternating with hidden and misdirected files | 174,613 |
+| Topic deletion, restore, restored copy | The fourth pass's faults | 272,377 |
+| Surplus replica, partial copy | The same, with 12 executed orders | 237,381 |
+| Accepted loss, client index, trim | The same | 164,918 |
+| Checkpoint compaction | The same, 6 times | 98,286 |
+| Copied controller directories, after the fix | All copied back twice while the later chain was down; one or all directories moved 4 times | 68,217 |
+
+None of these 21 runs lost, duplicated or reordered an entry. Two had false refusals, which are under [Open](#open). Two more runs reproduced defects.
+
+| Defect | Reproduction | Fix |
+| --- | --- | --- |
+| `node rebuild` took temporary read errors for damage. It succeeded, and the accepted loss gave up intact entries. | Real processes under load, with 15% of the reads failing: acknowledged entries lost, and retries appended again | It fails at a read error. |
+| Ratis truncated or deleted a segment of the Raft log if one read failed during a start. It also deleted the last segment if its header was damaged. | One controller and one `EIO`: a segment was deleted in 2 of 2 starts, and one of them led with an older table | Ratis throws, and only a verified torn write is removed. 6 of 6 starts then kept every byte. |
+| All controllers are copied back from a backup, as in the fourth pass. | Real processes under load: 1,190 violations of P1 | [The leader waits for all nodes.](controller-restore.md#copied-directories) |
+
+Empty controllers now halt as soon as a node with data polls, and a rebuilt directory keeps its source's catalog. A run of the latter stalled and was not checked: no node
+had a cluster id, so none relayed the adoption. The catalog now has that id.
+
+In the first two rounds the script did not sync its backups before a power loss, so some were damaged as well as old. Not covered: packet loss in one direction of a connection,
+the power loss of a disk with a volatile cache, file systems other than ext4, and a read error in a controller's snapshot, whose new check has no test.
+
 ## Open
 
 - No whole pass has been clean yet.
-- A rollback of all controllers without `controller restore` can assign acknowledged offsets again.
-- An empty node that joins empty controllers before the others poll belongs to a new cluster, and answers `UNKNOWN_TOPIC` until the adoption. This
-  occurred in two runs, and refused three HTTP appends. A client that knows its cluster id does not use that node.
-- A rebuilt directory has no catalog. If no other node and no controller has one, its logs are adopted as one topic `adopted-N`.
+- A rollback of all controllers by block-level snapshots, or to a backup of 1.0.0, can assign acknowledged offsets again without `controller restore`.
+- An empty node answers `UNKNOWN_TOPIC` if it has joined empty controllers and no node with data has polled them yet.
+- A node whose wall clock is past a credential's expiry refuses it as `UNAUTHENTICATED`, which is final. This refused three HTTP appends at a skew of 100 years.
+- A controller with peers sets its Raft log aside after a temporary read error in its verification. If a majority does, the table must be rebuilt from the nodes.
+- A node exits if a read fails during a write.
+- If no node has a cluster id or a catalog, an empty node must join the empty controllers first, because only it can relay the adoption.
 - A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
 - The [mixtures with a restored copy](identity.md#not-solved) that go unnoticed.

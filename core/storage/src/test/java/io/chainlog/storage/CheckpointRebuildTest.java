@@ -193,7 +193,8 @@ final class CheckpointRebuildTest {
       Files.write(directory.resolve(name), content);
     }
     var topic = new TopicDescriptor("events", 7, List.of(listedLogId), 3, 2, 0, 0);
-    var catalog = new Catalog(0, 3, List.of(topic), List.of(), List.of(), List.of(), /* clusterId= */ 9);
+    var catalog =
+        new Catalog(0, 3, List.of(topic), List.of(), List.of(), List.of(), /* clusterId= */ 9);
     Files.write(
         directory.resolve(CatalogRecord.FILE_NAME),
         CatalogRecord.encodeRecord(
@@ -254,7 +255,8 @@ final class CheckpointRebuildTest {
         names.stream().map(StoreFile::parseName).toList(),
         Set.of(1),
         assumesComplete,
-        new CheckpointRebuilder.Identity(/* clusterId= */ 0, fixture.random.nextLong(1, Long.MAX_VALUE)),
+        new CheckpointRebuilder.Identity(
+            /* clusterId= */ 0, fixture.random.nextLong(1, Long.MAX_VALUE)),
         fixture.random);
     fixture.losePowerAndRestart();
     fixture.runFor(5000);

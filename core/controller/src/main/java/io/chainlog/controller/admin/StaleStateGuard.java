@@ -198,7 +198,8 @@ public final class StaleStateGuard {
         && foreignNodes.values().stream()
             .filter(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty())
             // Clients use no node without a cluster id, so another must join to relay the adoption.
-            .anyMatch(node -> node.poll().clusterId() != 0 || isOutnumbered || hasObservedNodes(nowMs));
+            .anyMatch(
+                node -> node.poll().clusterId() != 0 || isOutnumbered || hasObservedNodes(nowMs));
   }
 
   /** Returns whether the process may be the node that the table means, and not a copy of it. */

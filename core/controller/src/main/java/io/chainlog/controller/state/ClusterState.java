@@ -260,7 +260,8 @@ public final class ClusterState {
         getTopics(),
         List.copyOf(deletedTopics.values()),
         getNodes().stream().map(NodeRecord::createCatalogEntry).toList(),
-        losses, settings.clusterId());
+        losses,
+        settings.clusterId());
   }
 
   public Lineage getLineage() {

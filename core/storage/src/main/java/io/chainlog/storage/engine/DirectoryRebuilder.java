@@ -7,7 +7,6 @@ import io.chainlog.storage.io.DiskDirectory;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -52,9 +51,16 @@ public final class DirectoryRebuilder {
         DurableFiles.writeFile(
             outputDirectory.resolve(CatalogRecord.FILE_NAME),
             CatalogRecord.encodeRecord(
-                new CatalogRecord.Stored(newStorageId, source.version(), source.lineage(), source.registrationLeadershipId(), source.catalog())));
+                new CatalogRecord.Stored(
+                    newStorageId,
+                    source.version(),
+                    source.lineage(),
+                    source.registrationLeadershipId(),
+                    source.catalog())));
       }
-      var identity = new CheckpointRebuilder.Identity(source == null ? 0 : source.catalog().clusterId(), newStorageId);
+      var identity =
+          new CheckpointRebuilder.Identity(
+              source == null ? 0 : source.catalog().clusterId(), newStorageId);
       return CheckpointRebuilder.rebuildCheckpoint(
           output, dataFiles, logIds, assumesComplete, identity, random);
     }
@@ -67,7 +73,8 @@ public final class DirectoryRebuilder {
   private static CatalogRecord.@Nullable Stored findCatalog(Path directory, Set<Integer> logIds)
       throws IOException {
     Path file = directory.resolve(CatalogRecord.FILE_NAME);
-    CatalogRecord.Stored stored = Files.exists(file) ? CatalogRecord.decodeRecord(Files.readAllBytes(file)) : null;
+    CatalogRecord.Stored stored =
+        Files.exists(file) ? CatalogRecord.decodeRecord(Files.readAllBytes(file)) : null;
     return stored != null
             && stored.catalog().topics().stream()
                 .flatMap(topic -> topic.logIds().stream())
