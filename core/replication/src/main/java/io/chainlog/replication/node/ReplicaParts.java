@@ -15,6 +15,8 @@ import io.chainlog.replication.copy.CopyServices;
 import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
 import io.chainlog.replication.dedup.RequestIdExchange;
+import io.chainlog.replication.ingress.IngressService;
+import io.chainlog.replication.ingress.IngressServices;
 import io.chainlog.replication.read.ReadService;
 import io.chainlog.replication.read.ReadServices;
 import io.chainlog.storage.LogStore;
@@ -107,6 +109,21 @@ final class ReplicaParts {
   CopySource createCopySource() {
     return new CopySource(
         log, node, node.getScheduler(), node.getWorkScheduler(), node.getBulkPacer());
+  }
+
+  IngressService createIngressService() {
+    return new IngressService(
+        new IngressServices(
+            log,
+            appender,
+            refuser,
+            node,
+            node.getScheduler(),
+            node.getTable(),
+            node.getHealth(),
+            node.getAppendBudget(),
+            node.getIngressPolicy(),
+            flushRequester));
   }
 
   RetentionTracker createRetentionTracker() {

@@ -4,6 +4,7 @@ import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.replication.health.FailureTimeouts;
+import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
@@ -45,6 +46,7 @@ public record NodeConfig(
     Duration copyDeadline,
     Duration roundInterval,
     Duration failureTimeout,
+    IngressPolicy ingressPolicy,
     boolean oversubscribed,
     boolean livenessConnections,
     @Nullable KafkaConfig kafka) {
