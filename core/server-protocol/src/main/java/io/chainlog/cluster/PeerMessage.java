@@ -122,6 +122,10 @@ public sealed interface PeerMessage {
   record ProbeReply(long sequence, long pendingSyncNanos, long recentSyncNanos)
       implements NodeMessage {}
 
+  /** A head tells its members that appends are waiting, so that they pause their readers. */
+  @Tag(52)
+  record AppendBacklog() implements NodeMessage {}
+
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)
   record LeaseRelease(int logId, long epoch) implements PeerMessage {}

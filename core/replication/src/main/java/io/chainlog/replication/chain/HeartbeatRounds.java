@@ -111,7 +111,7 @@ public final class HeartbeatRounds {
     hasTickedSinceRenewal = true;
   }
 
-  void sendToMembers(PeerMessage message) {
+  public void sendToMembers(PeerMessage message) {
     for (Peer peer : peers) {
       services.messenger().sendMessage(peer.identity, message);
     }

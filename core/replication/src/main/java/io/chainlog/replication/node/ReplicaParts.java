@@ -155,6 +155,7 @@ final class ReplicaParts {
             node.getAppendBudget(),
             node.getLatencies(),
             requestIds,
+            node.getWorkScheduler(),
             node::hasMajorityContact,
             flushRequester),
         role);
