@@ -58,7 +58,10 @@ public final class HeartbeatRounds {
       roundTripNanos = Math.max(roundTripNanos, services.health().getBaselineNanos(peer.identity));
     }
     this.leaseDuration =
-        new LeaseDuration(services.health().getTimeouts().getMinimumLeaseNanos(), roundTripNanos);
+        new LeaseDuration(
+            services.health().getTimeouts().getMinimumLeaseNanos(),
+            roundTripNanos,
+            services.appender().computeAppendsPerSecond());
   }
 
   /** Starts a round that asks for no lease. */
