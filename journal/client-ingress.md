@@ -48,8 +48,8 @@ The head at 21,000/s with TLS, from async-profiler on a shared machine, in µs f
 | Core | 9 | No call site above 0.6 |
 | Writer | 2 | |
 
-A loopback `send` includes the receiver's TCP input. What remains is one request and one reply packet for each append, so more capacity needs ingress
-on more than one machine, which is not built.
+A loopback `send` includes the receiver's TCP input. What remains is one request and one reply packet for each append, so I expected more capacity from ingress
+on more than one machine. [It did not pay](forwarded-appends.md).
 
 ## TLS handshakes
 

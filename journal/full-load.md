@@ -36,7 +36,7 @@ A shortened workload on the same three sets of machines, one run each:
 | No optimizing compiler, no replay | 1,278; 426; 905 |
 
 Wrong guesses: that recompilation, or a replay on the successor, explains the wait. No variant stands out from the spread, so none was kept.
-The head needs spare capacity. Ingress on several machines gave the minimal chain 1.3 times as much, and is not built. Why single appends
+The head needs spare capacity. Ingress on several machines gave the minimal chain 1.3 times as much, but [did not pay here](forwarded-appends.md). Why single appends
 wait 8 to 11 s at full size while their log's p50 is near 100 ms is not traced; TCP's backoff after repeated losses is a candidate.
 
 ## Minimum retransmission timeout
@@ -59,7 +59,7 @@ of 49 ms and 14 MB/s each, with the server idle. That limit is the test network'
 
 ## Waits without a fault
 
-Before ingress was spread, a head's machine handled 3.4 packets per append. Of those, 0.45 were its own bare acknowledgements, because
+A head's machine handled 3.4 packets per append. Of those, 0.45 were its own bare acknowledgements, because
 a reply came later than TCP's delayed acknowledgement. On such a machine every store checkpoint, one in 12 s, caused a wait of 240 to 620 ms.
 It takes only 0.1 to 0.2 s of a core, and about as much of the compiler. After a failover the worst waits were those of clients that had
 to connect to the saturated head; the others' appends were in flight for about 500 ms.

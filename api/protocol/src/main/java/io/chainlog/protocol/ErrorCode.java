@@ -58,15 +58,6 @@ public enum ErrorCode {
     this.fallback = fallback;
   }
 
-  public static @Nullable ErrorCode findCode(int wireValue) {
-    for (ErrorCode code : values()) {
-      if (code.wireValue == wireValue) {
-        return code;
-      }
-    }
-    return null;
-  }
-
   /** Returns this code as a connection with {@code options} receives it. */
   public ErrorCode convertCode(ProtocolOptions options) {
     return fallback == null || options.hasExtendedResponses() ? this : fallback;

@@ -42,12 +42,6 @@ public sealed interface Request {
       implements LogRequest {}
 
   /**
-   * A long poll at the head from a client that appends through the ingress at {@code address}. It
-   * is answered by {@link Response.Ingress} when the client should return to the head.
-   */
-  record WatchIngress(int correlationId, int logId, String address) implements LogRequest {}
-
-  /**
    * Tells a follower that the head has acknowledged nothing for {@code waitedMs} beyond the link's
    * least round trip. It has no response.
    *

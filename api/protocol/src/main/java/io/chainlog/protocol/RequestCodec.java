@@ -43,7 +43,6 @@ public final class RequestCodec {
   private static final int ADMIN = 14;
   private static final int WATCH_ROUTE = 40;
   private static final int REPORT_LATE_APPEND = 41;
-  private static final int WATCH_INGRESS = 45;
 
   private RequestCodec() {}
 
@@ -78,8 +77,6 @@ public final class RequestCodec {
     } else if (request instanceof Request.ReportLateAppend report) {
       writeString(beginLogFrame(output, REPORT_LATE_APPEND, report), report.headAddress());
       output.writeInt(report.waitedMs()).writeBoolean(report.isConnected());
-    } else if (request instanceof Request.WatchIngress watch) {
-      writeString(beginLogFrame(output, WATCH_INGRESS, watch), watch.address());
     } else if (request instanceof Request.Read read) {
       beginLogFrame(output, READ, read)
           .writeLong(read.fromOffset())
@@ -152,7 +149,6 @@ public final class RequestCodec {
       case REPORT_LATE_APPEND ->
           new Request.ReportLateAppend(
               id, frame.readInt(), readString(frame), frame.readInt(), frame.readBoolean());
-      case WATCH_INGRESS -> new Request.WatchIngress(id, frame.readInt(), readString(frame));
       case APPEND_TYPE ->
           new Request.Append(id, frame.readInt(), frame.readLong(), readEntry(frame));
       case APPEND_GROUP_TYPE ->

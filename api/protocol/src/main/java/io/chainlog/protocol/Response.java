@@ -62,11 +62,5 @@ public sealed interface Response {
   /** The node is about to stop, so the second address of each log that it heads becomes head. */
   record Stopping(int correlationId) implements Response {}
 
-  /**
-   * From a head: send the log's appends to {@code address}, which forwards them, or to the head if
-   * it is empty. An assignment has correlation id 0, and the client may ignore it.
-   */
-  record Ingress(int correlationId, int logId, String address) implements Response {}
-
   record Admin(int correlationId, String json) implements Response {}
 }

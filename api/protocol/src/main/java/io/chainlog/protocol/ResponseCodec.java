@@ -25,7 +25,6 @@ public final class ResponseCodec {
   private static final int QUERY_RESULT = 74;
   private static final int ADMIN = 75;
   private static final int STOPPING = 76;
-  private static final int INGRESS = 80;
 
   private ResponseCodec() {}
 
@@ -64,9 +63,6 @@ public final class ResponseCodec {
       beginFrame(output, PONG, correlationId);
     } else if (response instanceof Response.Stopping) {
       beginFrame(output, STOPPING, correlationId);
-    } else if (response instanceof Response.Ingress ingress) {
-      writeString(
-          beginFrame(output, INGRESS, correlationId).writeInt(ingress.logId()), ingress.address());
     } else if (response instanceof Response.Topic topic) {
       writeString(beginFrame(output, TOPIC, correlationId), topic.name());
       output.writeInt(topic.logs().size());
@@ -114,7 +110,6 @@ public final class ResponseCodec {
               id, frame.readLong(), readString(frame), frame.readInt(), frame.readLong());
       case PONG -> new Response.Pong(id);
       case STOPPING -> new Response.Stopping(id);
-      case INGRESS -> new Response.Ingress(id, frame.readInt(), readString(frame));
       case TOPIC -> readTopic(id, frame);
       case ROUTE -> new Response.Route(id, readRoute(frame));
       case ACKNOWLEDGED -> new Response.Acknowledged(id, frame.readLong(), frame.readLong());
@@ -155,11 +150,12 @@ public final class ResponseCodec {
 
   private static ErrorCode readErrorCode(ByteBuf frame) {
     int wireValue = frame.readUnsignedShort();
-    ErrorCode code = ErrorCode.findCode(wireValue);
-    if (code == null) {
-      throw new MalformedDataException("unknown error code=" + wireValue);
+    for (ErrorCode code : ErrorCode.values()) {
+      if (code.getWireValue() == wireValue) {
+        return code;
+      }
     }
-    return code;
+    throw new MalformedDataException("unknown error code=" + wireValue);
   }
 
   private static Response.Topic readTopic(int correlationId, ByteBuf frame) {

@@ -41,7 +41,6 @@ final class MessageSamples {
         new Request.GetRoute(id, logId),
         new Request.WatchRoute(
             id, logId, random.nextLong(), random.nextInt(), random.nextBoolean()),
-        new Request.WatchIngress(id, logId, createText()),
         new Request.ReportLateAppend(
             id, logId, createText(), random.nextInt(), random.nextBoolean()),
         new Request.Append(id, logId, random.nextLong(), createEntry()),
@@ -68,7 +67,6 @@ final class MessageSamples {
             id, random.nextLong(), createText(), random.nextInt(), random.nextLong()),
         new Response.Pong(id),
         new Response.Stopping(id),
-        new Response.Ingress(id, random.nextInt(), createText()),
         new Response.Topic(
             id,
             createText(),

@@ -122,10 +122,6 @@ public sealed interface PeerMessage {
   record ProbeReply(long sequence, long pendingSyncNanos, long recentSyncNanos)
       implements NodeMessage {}
 
-  /** A head tells its members that appends are waiting, so that they pause their readers. */
-  @Tag(52)
-  record AppendBacklog() implements NodeMessage {}
-
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)
   record LeaseRelease(int logId, long epoch) implements PeerMessage {}
@@ -232,51 +228,4 @@ public sealed interface PeerMessage {
       boolean committed,
       List<OffsetRange> possibleRanges)
       implements RequestIdMessage {}
-
-  /**
-   * A message on a link between an ingress and a head. Its epoch is the one that opened the link.
-   */
-  sealed interface RelayMessage extends PeerMessage {}
-
-  /** An append of a client, which the ingress has checked and authorized. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record ForwardedAppend(int attemptId, int sessionId, long previousRequestId, byte[] entry) {}
-
-  /**
-   * The appends that an ingress has received since its last message. Without any, it is a
-   * heartbeat.
-   *
-   * @param linkId rises with each link of one process
-   * @param sequence counts the link's messages in this direction, from 0
-   * @param available whether the head may assign clients to the ingress
-   * @param endedSessionIds the sessions whose appends have all been answered
-   */
-  @Tag(50)
-  record Forward(
-      int logId,
-      long epoch,
-      long linkId,
-      long sequence,
-      boolean available,
-      int maxPayloadBytes,
-      List<ForwardedAppend> appends,
-      List<Integer> endedSessionIds)
-      implements RelayMessage {}
-
-  /**
-   * @param offset of the acknowledged entry, or {@link #NO_OFFSET}
-   * @param errorCode the wire value of a refusal's code, or 0 if the outcome is unknown
-   */
-  record ForwardAnswer(int attemptId, long offset, int errorCode, String message) {}
-
-  /** The head's answers to forwarded appends. It admits nothing more from a {@code closed} link. */
-  @Tag(51)
-  record ForwardReply(
-      int logId,
-      long epoch,
-      long linkId,
-      long sequence,
-      boolean closed,
-      List<ForwardAnswer> answers)
-      implements RelayMessage {}
 }

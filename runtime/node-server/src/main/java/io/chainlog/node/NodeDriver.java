@@ -14,7 +14,6 @@ import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.replication.CatalogFile;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.storage.NodeStore;
@@ -120,11 +119,6 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
-  public IngressPolicy getIngressPolicy() {
-    return runtime.config().ingressPolicy();
-  }
-
-  @Override
   public void stopWithError(String reason) {
     runtime.coreLoop().failNode(new IOException(reason));
   }
@@ -134,8 +128,6 @@ final class NodeDriver implements NodeEnvironment {
       runtime
           .coreLoop()
           .recordEntries(replicate.batch().getEntryCount(), replicate.batch().getByteCount());
-    } else if (message instanceof PeerMessage.Forward forward) {
-      runtime.coreLoop().recordEntries(forward.appends().size(), 0);
     }
     core.handlePeerMessage(sender, message);
   }

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeInstrumentation;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
@@ -104,7 +103,6 @@ final class TestCluster implements AutoCloseable {
             NodeEnvironment.DEFAULT_COPY_DEADLINE,
             NodeConfig.DEFAULT_ROUND_INTERVAL,
             NodeConfig.DEFAULT_FAILURE_TIMEOUT,
-            IngressPolicy.DEFAULT,
             /* oversubscribed= */ false,
             /* livenessConnections= */ !nodeId.equals(NODE_WITHOUT_LIVENESS),
             /* kafka= */ null);

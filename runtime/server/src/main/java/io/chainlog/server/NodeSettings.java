@@ -8,7 +8,6 @@ import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
@@ -72,11 +71,6 @@ public final class NodeSettings {
           "failure-timeout",
           "DURATION",
           "Least delay at which a peer counts as late, up to 500ms. Default: 8ms");
-  private static final Setting INGRESS_RATE =
-      new Setting(
-          "ingress-rate",
-          "N",
-          "Appends/s from which a log's other replicas also take its appends. Default: 24000");
   private static final Setting LIVENESS_CONNECTIONS =
       new Setting(
           "liveness-connections",
@@ -126,7 +120,6 @@ public final class NodeSettings {
             MAX_PAYLOAD,
             CLIENT_THREADS,
             FAILURE_TIMEOUT,
-            INGRESS_RATE,
             OVERSUBSCRIBED,
             LIVENESS_CONNECTIONS,
             COPY_DEADLINE,
@@ -169,10 +162,6 @@ public final class NodeSettings {
             .findValue(
                 FAILURE_TIMEOUT, text -> NodeConfig.checkFailureTimeout(Units.parseDuration(text)))
             .orElse(NodeConfig.DEFAULT_FAILURE_TIMEOUT),
-        settings
-            .findValue(
-                INGRESS_RATE, text -> IngressPolicy.DEFAULT.withRate(Settings.parseInteger(text)))
-            .orElse(IngressPolicy.DEFAULT),
         settings.isEnabled(OVERSUBSCRIBED),
         settings.findValue(LIVENESS_CONNECTIONS, Settings::parseBoolean).orElse(true),
         settings

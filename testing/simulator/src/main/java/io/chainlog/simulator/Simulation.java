@@ -1,7 +1,6 @@
 package io.chainlog.simulator;
 
 import io.chainlog.cluster.ChainConfiguration;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
@@ -61,9 +60,6 @@ public final class Simulation {
     EventLoop loop = cluster.getLoop();
     if (loop.drawChance(0.5)) {
       cluster.setMinimumFailureTimeoutNanos(EventLoop.convertMillis(loop.drawLogUniform(2, 100)));
-    }
-    if (loop.drawChance(0.5)) {
-      cluster.setIngressPolicy(new IngressPolicy((int) loop.drawLogUniform(1, 10), 1));
     }
     cluster.startProcesses();
     var operator = new Operator(cluster);

@@ -38,7 +38,6 @@ final class AppendStream extends PendingOperation {
   private final CachedRoute log;
   private final RequestIdTracker requestIds;
   private final RouteWatch routeWatch;
-  private final IngressSelector ingressSelector;
   private final CongestionWindow window;
 
   private @Nullable PendingAppend oldest;
@@ -74,7 +73,6 @@ final class AppendStream extends PendingOperation {
     this.log = log;
     this.requestIds = new RequestIdTracker(context, this);
     this.routeWatch = producer.getPool().getAppendWatch(log);
-    this.ingressSelector = producer.getPool().getIngressSelector(log);
     this.window = new CongestionWindow(context.roundTrips);
   }
 
@@ -133,9 +131,7 @@ final class AppendStream extends PendingOperation {
             timeoutNanos - (nowNanos - oldest.submitNanos));
     if (session != null) {
       delayNanos = Math.min(delayNanos, session.getBackoffNanos(nowNanos));
-      if (isSessionAtHead()) {
-        delayNanos = Math.min(delayNanos, reportIfLate(session, waitedNanos));
-      }
+      delayNanos = Math.min(delayNanos, reportIfLate(session, waitedNanos));
     }
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
@@ -172,9 +168,6 @@ final class AppendStream extends PendingOperation {
       return;
     }
     ChainlogException failure = source.createFailure(response);
-    if (failure.getErrorCode() == ErrorCode.NOT_HEAD) {
-      ingressSelector.handleRedirect(source);
-    }
     if (failure.getErrorCode().isRetryable()) {
       startRetry(failure, nowNanos);
     } else {
@@ -293,27 +286,18 @@ final class AppendStream extends PendingOperation {
     return follower == null ? lateNanos / 2 : lateNanos;
   }
 
-  private boolean isSessionAtHead() {
-    return session != null && session.getAddress().equals(log.getHeadAddress());
-  }
-
   private void followRoute(long nowNanos) {
     if (log.getEpoch() != routeEpoch) {
       routeEpoch = log.getEpoch();
       retryNanos = nowNanos;
       retryCount = 0;
     }
-    String address = ingressSelector.selectAddress(nowNanos - progressNanos, nowNanos);
-    boolean mustMove =
-        address != null && (session == null || !session.getAddress().equals(address));
-    if (mustMove && isSessionAtHead() && !window.isEmpty()) {
-      // The move to an ingress waits for the head's answers, so that nothing is resent.
-      isDraining = true;
-    } else if (mustMove) {
+    String headAddress = log.getHeadAddress();
+    if (headAddress != null && (session == null || !session.getAddress().equals(headAddress))) {
       for (PendingAppend append = oldest; append != null; append = append.next) {
         cancelAttempt(append);
       }
-      session = producer.getPool().getSession(Objects.requireNonNull(address));
+      session = producer.getPool().getSession(headAddress);
       window.restartWindow();
       recordProgress(nowNanos);
       isDraining = true;

@@ -373,8 +373,6 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       dispatchResponse(response);
     } else if (response instanceof Response.Stopping) {
       pool.handleStopNotice(address);
-    } else if (response instanceof Response.Ingress notice) {
-      pool.handleIngressNotice(address, notice);
     } else if (response instanceof Response.Refused refused
         && refused.code() == ErrorCode.UNAUTHENTICATED) {
       // The credential may have been renewed since this handshake, so the next one decides.

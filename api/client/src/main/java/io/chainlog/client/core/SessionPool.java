@@ -2,7 +2,6 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ final class SessionPool {
   private final Map<CachedRoute, RouteWatch> appendWatches = new LinkedHashMap<>();
   private final Map<CachedRoute, RouteWatch> readWatches = new LinkedHashMap<>();
   private final HandshakePacer handshakePacer;
-  private final Map<CachedRoute, IngressSelector> ingressSelectors = new LinkedHashMap<>();
   private boolean isClosed;
 
   SessionPool(CoreContext context, @Nullable String credential, long idleTimeoutNanos) {
@@ -85,19 +83,6 @@ final class SessionPool {
   void handleReconnection(String address, long durationNanos, long nowNanos) {
     handshakePacer.recordReconnection(durationNanos, nowNanos);
     appendWatches.values().forEach(watch -> watch.handleReconnection(address));
-  }
-
-  IngressSelector getIngressSelector(CachedRoute log) {
-    return ingressSelectors.computeIfAbsent(log, key -> new IngressSelector(this, log));
-  }
-
-  void handleIngressNotice(String senderAddress, Response.Ingress notice) {
-    ingressSelectors.forEach(
-        (log, selector) -> {
-          if (log.getLogId() == notice.logId()) {
-            selector.handleNotice(senderAddress, notice.address());
-          }
-        });
   }
 
   void handleStopNotice(String address) {

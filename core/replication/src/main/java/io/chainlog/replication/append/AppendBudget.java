@@ -29,7 +29,7 @@ public final class AppendBudget {
   }
 
   /** One log's use of a limit. */
-  public static final class Account {
+  static final class Account {
     private final Limit limit;
     private long logBytes;
 
@@ -44,14 +44,14 @@ public final class AppendBudget {
     }
 
     /** Bulk senders leave a quarter of each limit to the others. */
-    public boolean hasBulkCapacity() {
+    boolean hasBulkCapacity() {
       return logBytes < RESERVE_THRESHOLD_BYTES
           ? hasCapacity()
           : logBytes < limit.logLimitBytes / 4 * 3
               && limit.nodeBytes < limit.nodeLimitBytes / 4 * 3;
     }
 
-    public void addBytes(long byteCount) {
+    void addBytes(long byteCount) {
       logBytes += byteCount;
       limit.nodeBytes += byteCount;
     }
@@ -75,10 +75,5 @@ public final class AppendBudget {
     long unitBytes = limits.getAppendUnitBytes();
     uncommitted = new Limit(unitBytes, 2 * unitBytes, limits.getAppendReserveBytes());
     held = new Limit(3 * unitBytes, 4 * unitBytes, limits.getAppendReserveBytes());
-  }
-
-  /** Returns an account for appends that wait outside a head. */
-  public Account openHeldAccount() {
-    return held.openAccount();
   }
 }

@@ -1,7 +1,5 @@
 package io.chainlog.replication.append;
 
-import java.util.concurrent.TimeUnit;
-import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
@@ -19,15 +17,6 @@ import io.chainlog.replication.metrics.AppendTimer;
  * while that client has a lookup in progress. Both keep a connection's order of arrival.
  */
 public final class AppendPipeline {
-  /** More unanswered bytes than the log takes in this time are a backlog. */
-  private static final long BACKLOG_MS = 70;
-
-  private static final long MIN_BACKLOG_BYTES = 512 << 10;
-  private static final long BACKLOG_NOTICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  /** A flush admits this many waiting appends, so that the chain starts on them at once. */
-  private static final int MAX_ADMISSIONS_PER_FLUSH = 256;
-
   private final AppendServices services;
   private final AppendSequencer sequencer;
   private final AppendAdmission admission;
@@ -39,14 +28,11 @@ public final class AppendPipeline {
   private MemberRole role;
   private boolean outOfSpace;
   private long sealNanos;
-  private long backlogNoticeNanos;
-  private boolean continuationScheduled;
 
   public AppendPipeline(AppendServices services, MemberRole role) {
     this.services = services;
     this.role = role;
     this.sealNanos = services.scheduler().getMonotonicNanos();
-    this.backlogNoticeNanos = sealNanos - BACKLOG_NOTICE_INTERVAL_NANOS;
     this.sequencer = new AppendSequencer(services);
     this.timer =
         new AppendTimer(
@@ -129,59 +115,20 @@ public final class AppendPipeline {
     if (sequencer.getEntries().getFirstOffset() > firstOffset) {
       waiting.promoteSparseFlows();
     }
-    announceBacklog();
-    admitWaitingAppends();
+    while (clientQueues.hasReadyClient() && canAdmit()) {
+      clientQueues.resumeReadyClient();
+    }
+    while (!waiting.isEmpty() && canAdmit()) {
+      HeldAppend held = waiting.pollAppend(sequencer.getBulkWindow().hasCapacity());
+      if (held == null) {
+        break;
+      }
+      clientQueues.dispatchAppend(held);
+    }
     sequencer.getBulkWindow().scheduleBurstEnd(services.scheduler(), services.flushRequester());
     if (sequencer.hasOpenBatch() && role.hasAppendedMarker() && isSealDue()) {
       sequencer.sealBatch();
       sealNanos = services.scheduler().getMonotonicNanos();
-    }
-  }
-
-  private void admitWaitingAppends() {
-    for (int count = 0; hasWaitingAppends() && canAdmit(); count++) {
-      if (count == MAX_ADMISSIONS_PER_FLUSH) {
-        scheduleContinuation();
-        return;
-      }
-      if (clientQueues.hasReadyClient()) {
-        clientQueues.resumeReadyClient();
-        continue;
-      }
-      HeldAppend held = waiting.pollAppend(sequencer.getBulkWindow().hasCapacity());
-      if (held == null) {
-        return;
-      }
-      clientQueues.dispatchAppend(held);
-    }
-  }
-
-  private void scheduleContinuation() {
-    if (!continuationScheduled) {
-      continuationScheduled = true;
-      services
-          .scheduler()
-          .schedule(
-              0,
-              () -> {
-                continuationScheduled = false;
-                services.flushRequester().run();
-              });
-    }
-  }
-
-  private void announceBacklog() {
-    long unansweredBytes = heldAccount.getBytes() + sequencer.getUncommittedBytes();
-    if (unansweredBytes < MIN_BACKLOG_BYTES) {
-      return;
-    }
-    long nowNanos = services.scheduler().getMonotonicNanos();
-    if (nowNanos - backlogNoticeNanos >= BACKLOG_NOTICE_INTERVAL_NANOS
-        && unansweredBytes
-            >= services.appender().computeAppendBytesPerSecond() * BACKLOG_MS / 1000) {
-      backlogNoticeNanos = nowNanos;
-      services.workScheduler().recordAppendBacklog();
-      role.getHeartbeats().sendToMembers(new PeerMessage.AppendBacklog());
     }
   }
 

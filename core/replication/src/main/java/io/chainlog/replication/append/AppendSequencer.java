@@ -54,10 +54,6 @@ final class AppendSequencer {
     return account.hasCapacity();
   }
 
-  long getUncommittedBytes() {
-    return account.getBytes();
-  }
-
   boolean hasOpenBatch() {
     return openByteCount > RecordBatch.HEADER_BYTES;
   }

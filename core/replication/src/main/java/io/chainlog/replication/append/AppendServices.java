@@ -1,6 +1,5 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.LogAppender;
@@ -24,6 +23,5 @@ public record AppendServices(
     AppendBudget appendBudget,
     NodeLatencies latencies,
     RequestIdExchange requestIds,
-    WorkScheduler workScheduler,
     BooleanSupplier majorityContact,
     Runnable flushRequester) {}

@@ -58,10 +58,7 @@ public final class HeartbeatRounds {
       roundTripNanos = Math.max(roundTripNanos, services.health().getBaselineNanos(peer.identity));
     }
     this.leaseDuration =
-        new LeaseDuration(
-            services.health().getTimeouts().getMinimumLeaseNanos(),
-            roundTripNanos,
-            services.appender().computeAppendsPerSecond());
+        new LeaseDuration(services.health().getTimeouts().getMinimumLeaseNanos(), roundTripNanos);
   }
 
   /** Starts a round that asks for no lease. */
@@ -114,7 +111,7 @@ public final class HeartbeatRounds {
     hasTickedSinceRenewal = true;
   }
 
-  public void sendToMembers(PeerMessage message) {
+  void sendToMembers(PeerMessage message) {
     for (Peer peer : peers) {
       services.messenger().sendMessage(peer.identity, message);
     }

@@ -13,27 +13,15 @@ final class LeaseDuration {
   /** A log with few appends is renewed only by ticks, and needs a lease that spans them. */
   private static final long MAX_SPARSE_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
-  /** The first lease of an epoch reaches its limit at 20,000 appends/s. */
-  private static final long MIN_BACKLOG_APPENDS_PER_SECOND = 4000;
-
-  private static final long BACKLOG_NANOS_PER_APPEND_RATE = 15_000;
-  private static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
-
   private final long minimumNanos;
   private long targetNanos;
   private boolean hasRenewed;
   private long renewalNanos;
   private long adjustmentNanos;
 
-  /**
-   * An epoch of a busy log begins with a backlog, which delays the replies. Its first lease allows
-   * for that, because growing to it would stop admission for several round trips.
-   */
-  LeaseDuration(long minimumNanos, long roundTripNanos, long appendsPerSecond) {
+  LeaseDuration(long minimumNanos, long roundTripNanos) {
     this.minimumNanos = Math.min(minimumNanos, MAXIMUM_NANOS);
-    long backlogNanos =
-        (appendsPerSecond - MIN_BACKLOG_APPENDS_PER_SECOND) * BACKLOG_NANOS_PER_APPEND_RATE;
-    setTarget(Math.max(4 * roundTripNanos, Math.min(backlogNanos, MAX_BACKLOG_NANOS)));
+    setTarget(4 * roundTripNanos);
   }
 
   boolean isRenewalDue(long nowNanos) {
@@ -52,14 +40,14 @@ final class LeaseDuration {
     return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(targetNanos, sparseNanos));
   }
 
-  /** Changes the lease at most once in a round trip, to keep it at 2 to 8 of them. */
+  /** Doubles or halves the lease, at most once in a round trip, to keep it at 2 to 8 of them. */
   void recordRound(long sendNanos, long nowNanos) {
     if (!hasRenewed || sendNanos - adjustmentNanos < 0) {
       return;
     }
     long roundTripNanos = nowNanos - sendNanos;
     if (2 * roundTripNanos > targetNanos) {
-      setTarget(Math.max(2 * targetNanos, 3 * roundTripNanos));
+      setTarget(2 * targetNanos);
       adjustmentNanos = nowNanos;
     } else if (8 * roundTripNanos < targetNanos) {
       setTarget(targetNanos / 2);

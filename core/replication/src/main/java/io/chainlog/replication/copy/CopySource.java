@@ -68,7 +68,7 @@ public final class CopySource {
   }
 
   private void serveFetch(NodeIdentity requester, PeerMessage.Fetch fetch, int delayMs) {
-    if (delayMs + RETRY_DELAY_MS <= fetch.maxDelayMs() && (workScheduler.isChainCongested() || workScheduler.isBulkPaused())) {
+    if (delayMs + RETRY_DELAY_MS <= fetch.maxDelayMs() && workScheduler.isChainCongested()) {
       scheduler.schedule(
           TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS),
           () -> serveFetch(requester, fetch, delayMs + RETRY_DELAY_MS));

@@ -13,7 +13,6 @@ import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.PeerHealthMonitor;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.replication.schedule.FollowerBudget;
 import io.chainlog.replication.schedule.WorkScheduler;
@@ -129,10 +128,6 @@ final class NodeComponents implements PeerMessenger {
 
   long getCopyDeadlineNanos() {
     return environment.getCopyDeadlineNanos();
-  }
-
-  IngressPolicy getIngressPolicy() {
-    return environment.getIngressPolicy();
   }
 
   BulkPacer getBulkPacer() {

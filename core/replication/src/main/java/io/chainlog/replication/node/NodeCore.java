@@ -142,8 +142,6 @@ public final class NodeCore {
       components.getHealth().handleProbe(sender, probe);
     } else if (message instanceof PeerMessage.ProbeReply reply) {
       components.getHealth().handleProbeReply(sender, reply);
-    } else if (message instanceof PeerMessage.AppendBacklog) {
-      components.getWorkScheduler().recordAppendBacklog();
     } else if (replica != null) {
       replica.handlePeerMessage(sender, message);
       if (message instanceof PeerMessage.RangeReport && replica.executeDeletionOrder()) {

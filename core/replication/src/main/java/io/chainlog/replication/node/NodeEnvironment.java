@@ -5,7 +5,6 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.health.FailureTimeouts;
-import io.chainlog.replication.ingress.IngressPolicy;
 import java.time.Duration;
 
 /** The outputs of a {@link NodeCore}. No method blocks or calls back into it. */
@@ -48,10 +47,6 @@ public interface NodeEnvironment {
   /** Returns the time within which a copy should finish, even if that delays appends. */
   default long getCopyDeadlineNanos() {
     return DEFAULT_COPY_DEADLINE.toNanos();
-  }
-
-  default IngressPolicy getIngressPolicy() {
-    return IngressPolicy.DEFAULT;
   }
 
   /** Ends the process with an error: its disk failed or the controller rejected it. */

@@ -25,7 +25,6 @@ import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
 import io.chainlog.replication.destruction.CopyConfirmations;
 import io.chainlog.replication.health.ChainMonitor;
-import io.chainlog.replication.ingress.IngressService;
 import io.chainlog.replication.read.ReadService;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayDeque;
@@ -65,7 +64,6 @@ final class Replica {
   private final LeaseGrants leaseGrants = new LeaseGrants();
   private final ChainMonitor monitor;
   private final ReadService reads;
-  private final IngressService ingress;
   private final RangeCopier copier;
   private final CopySource copySource;
   private final CopyConfirmations confirmations;
@@ -88,7 +86,6 @@ final class Replica {
     this.parts = new ReplicaParts(node, log, () -> flushQueue.requestFlush(this));
     this.monitor = new ChainMonitor(node.getHealth(), node.getScheduler(), node::requestUrgentPoll);
     this.reads = parts.createReadService();
-    this.ingress = parts.createIngressService();
     this.copier = parts.createRangeCopier();
     this.copySource = parts.createCopySource();
     this.confirmations = new CopyConfirmations(log, node::getNowNanos, node::sendMessage);
@@ -121,11 +118,6 @@ final class Replica {
   void handleRouteQuery(ClientConnection connection) {
     recordActivity();
     monitor.recordRouteQuery(connection);
-  }
-
-  /** Returns whether most clients probably append through an ingress. */
-  boolean hasIngresses() {
-    return ingress.isBusy();
   }
 
   boolean isMember() {
@@ -174,7 +166,6 @@ final class Replica {
             ? member
             : null);
     copier.setConfiguration(role == null ? null : next);
-    ingress.setConfiguration(role == null ? null : next);
     if (appends != null) {
       appends.setOutOfSpace(next.repairs().outOfSpace());
     }
@@ -201,15 +192,9 @@ final class Replica {
     reads.setRole(null);
     monitor.setPeers(List.of());
     copier.setConfiguration(null);
-    ingress.setConfiguration(null);
   }
 
   void handleAppend(ClientConnection connection, AppendView append) {
-    if (ingress.handleAppend(connection, append)) {
-      recordActivity();
-      parts.requestFlush();
-      return;
-    }
     if (appends == null) {
       parts
           .getRefuser()
@@ -230,16 +215,11 @@ final class Replica {
 
   void handleReadRequest(ClientConnection connection, Request.LogRequest request) {
     recordActivity();
-    if (request instanceof Request.WatchIngress poll) {
-      ingress.handlePoll(connection, poll);
-    } else {
-      reads.handleRequest(connection, request);
-    }
+    reads.handleRequest(connection, request);
   }
 
   void handleClientClose(ClientConnection connection) {
     reads.handleClientClose(connection);
-    ingress.handleClientClose(connection);
   }
 
   void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
@@ -280,7 +260,6 @@ final class Replica {
     idleReport = null;
     monitor.handleTick(isChainDelayed(), nowNanos);
     reads.handleTick();
-    ingress.handleTick(nowNanos);
     role.handleTick();
     parts.getRequestIds().handleTick();
     copier.handleTick();
@@ -301,11 +280,9 @@ final class Replica {
     if (monitor.isBusy() && role instanceof MemberRole member && member.isHead()) {
       member.getHeartbeats().renewLease();
     }
-    ingress.flushAppends();
     if (appends != null) {
       appends.flushAppends();
     }
-    ingress.flushAnswers();
     long commitOffset = log.getCommitOffset();
     ReplicaReport.Status status = role.getStatus();
     role.flushMessages();
@@ -417,12 +394,10 @@ final class Replica {
       if (appends == null) {
         LOGGER.info("logId={} epoch={}: this node is the head", log.getLogId(), getEpoch());
         appends = parts.createAppendPipeline(member);
-        ingress.startTerm(appends, getEpoch());
       }
       appends.setRole(member);
     } else if (appends != null && previousRole instanceof MemberRole formerHead) {
       formerHead.releaseLease();
-      ingress.endTerm();
       appends.closePipeline();
       appends = null;
     }
@@ -455,11 +430,6 @@ final class Replica {
         earlyMessages.remove();
       }
       earlyMessages.add(new EarlyMessage(sender, message));
-    } else if (message instanceof PeerMessage.RelayMessage relayed) {
-      if (relayed instanceof PeerMessage.Forward forward && !forward.appends().isEmpty()) {
-        recordActivity();
-      }
-      ingress.handleMessage(sender, relayed);
     } else if (message.epoch() == getEpoch() && role != null) {
       role.handleMessage(sender, message);
       if (role.getStatus() == ReplicaReport.Status.DIVERGED) {

@@ -15,8 +15,6 @@ import io.chainlog.replication.copy.CopyServices;
 import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
 import io.chainlog.replication.dedup.RequestIdExchange;
-import io.chainlog.replication.ingress.IngressService;
-import io.chainlog.replication.ingress.IngressServices;
 import io.chainlog.replication.read.ReadService;
 import io.chainlog.replication.read.ReadServices;
 import io.chainlog.storage.LogStore;
@@ -111,21 +109,6 @@ final class ReplicaParts {
         log, node, node.getScheduler(), node.getWorkScheduler(), node.getBulkPacer());
   }
 
-  IngressService createIngressService() {
-    return new IngressService(
-        new IngressServices(
-            log,
-            appender,
-            refuser,
-            node,
-            node.getScheduler(),
-            node.getTable(),
-            node.getHealth(),
-            node.getAppendBudget(),
-            node.getIngressPolicy(),
-            flushRequester));
-  }
-
   RetentionTracker createRetentionTracker() {
     return new RetentionTracker(log, node.getScheduler(), node.getTable(), node.getClock());
   }
@@ -155,7 +138,6 @@ final class ReplicaParts {
             node.getAppendBudget(),
             node.getLatencies(),
             requestIds,
-            node.getWorkScheduler(),
             node::hasMajorityContact,
             flushRequester),
         role);

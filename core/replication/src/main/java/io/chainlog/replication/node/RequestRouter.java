@@ -38,7 +38,7 @@ final class RequestRouter {
     this.tableBarrier = tableBarrier;
     this.replicaFinder = replicaFinder;
     this.routeWatchers =
-        new RouteWatchers(node.getScheduler(), table::createRoute, this::pacesSlowly);
+        new RouteWatchers(node.getScheduler(), table::createRoute, this::isListedAsHead);
     table.addRouteListener(routeWatchers::handleChainChange);
   }
 
@@ -116,18 +116,15 @@ final class RequestRouter {
     }
   }
 
-  /** A head has the backlog, and the clients of an ingress do not wait for its address. */
-  private boolean pacesSlowly(int logId) {
+  private boolean isListedAsHead(int logId) {
     ChainConfiguration chain = table.findChain(logId);
-    Replica replica = replicaFinder.apply(logId);
-    return (chain != null && chain.findMemberIndex(node.getIdentity()) == 0)
-        || (replica != null && replica.hasIngresses());
+    return chain != null && chain.findMemberIndex(node.getIdentity()) == 0;
   }
 
   private void routeRead(ClientConnection connection, Request.LogRequest request) {
     Replica replica = replicaFinder.apply(request.logId());
     if (replica != null) {
-      if (request instanceof Request.Subscribe || request instanceof Request.WatchIngress) {
+      if (request instanceof Request.Subscribe) {
         subscribedLogIds
             .computeIfAbsent(connection, _ -> new LinkedHashSet<>())
             .add(request.logId());

@@ -75,15 +75,15 @@ public final class RouteWatchers {
 
   private final Scheduler scheduler;
   private final IntFunction<LogRoute> routeFinder;
-  private final IntPredicate pacesSlowly;
+  private final IntPredicate isHeadOfLog;
   private final Map<Integer, LogWatchers> watchersByLogId = new HashMap<>();
   private final Map<ClientConnection, Set<LogWatchers>> watchedLogs = new HashMap<>();
   private int watcherCount;
 
-  RouteWatchers(Scheduler scheduler, IntFunction<LogRoute> routeFinder, IntPredicate pacesSlowly) {
+  RouteWatchers(Scheduler scheduler, IntFunction<LogRoute> routeFinder, IntPredicate isHeadOfLog) {
     this.scheduler = scheduler;
     this.routeFinder = routeFinder;
-    this.pacesSlowly = pacesSlowly;
+    this.isHeadOfLog = isHeadOfLog;
   }
 
   /** Returns how many connections have a poll of the log at this node. */
@@ -154,7 +154,7 @@ public final class RouteWatchers {
     if (!getPrefix(previous, 1).equals(getPrefix(watchers.route, 1))) {
       answerLateClients(watchers);
       boolean hasOtherAnnouncer =
-          pacesSlowly.test(logId)
+          isHeadOfLog.test(logId)
               && watchers.route.addresses().stream()
                   .skip(1)
                   .anyMatch(previous.addresses()::contains);

@@ -130,7 +130,7 @@ final class ReplicaSubscription {
   }
 
   void pushBatches() {
-    while (canSend() && nextOffset < log.getCommitOffset() && !isPaused()) {
+    while (canSend() && nextOffset < log.getCommitOffset()) {
       List<RecordBatch> batches = nextOffset < log.getStartOffset() ? List.of() : pollBatches();
       if (batches == null) {
         return;
@@ -145,11 +145,6 @@ final class ReplicaSubscription {
     }
   }
 
-  private boolean isPaused() {
-    WorkScheduler work = services.workScheduler();
-    return replaying ? work.isBulkPaused() : work.areTailingReadersPaused();
-  }
-
   private boolean canSend() {
     return !closed && creditBytes > 0 && connection.isWritable();
   }
@@ -159,7 +154,6 @@ final class ReplicaSubscription {
         readAhead.isIdle()
             ? collectCachedBatches((int) Math.min(creditBytes, BulkPacer.CHUNK_BYTES))
             : List.of();
-    replaying &= cached.isEmpty();
     return cached.isEmpty() ? pollDiskBatches() : cached;
   }
 

@@ -22,12 +22,7 @@ public final class WorkScheduler {
   private static final long VISIT_NANOS_PER_SUBSCRIPTION = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long MAX_READER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  private static final long MAX_TAILING_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MAX_BULK_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final LongSupplier chainBacklogNanos;
-  private final ReaderPause tailingPause;
-  private final ReaderPause bulkPause;
   private final BandwidthShare catchUpShare;
   private final BandwidthShare replayShare;
   private int subscriptionCount;
@@ -35,8 +30,6 @@ public final class WorkScheduler {
   /** {@code chainBacklogNanos} tells for how long some chain link has had unsent bytes. */
   public WorkScheduler(Scheduler scheduler, LongSupplier chainBacklogNanos) {
     this.chainBacklogNanos = chainBacklogNanos;
-    tailingPause = new ReaderPause(scheduler, MAX_TAILING_PAUSE_NANOS);
-    bulkPause = new ReaderPause(scheduler, MAX_BULK_PAUSE_NANOS);
     catchUpShare = new BandwidthShare(scheduler, CATCH_UP_DOUBLING_NANOS, this::isChainCongested);
     replayShare =
         new BandwidthShare(
@@ -47,24 +40,6 @@ public final class WorkScheduler {
 
   public boolean isChainCongested() {
     return chainBacklogNanos.getAsLong() > CONGESTION_NANOS;
-  }
-
-  /**
-   * A head of one of this node's chains has a backlog. It drains only as fast as the members' network
-   * exceeds the rate of appends, and each reader would take an equal share of that.
-   */
-  public void recordAppendBacklog() {
-    tailingPause.extendPause();
-    bulkPause.extendPause();
-  }
-
-  public boolean areTailingReadersPaused() {
-    return tailingPause.isActive();
-  }
-
-  /** Returns whether replays and copies wait for a backlog of appends. */
-  public boolean isBulkPaused() {
-    return bulkPause.isActive();
   }
 
   public void addSubscriptions(int count) {

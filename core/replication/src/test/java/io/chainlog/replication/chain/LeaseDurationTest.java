@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class LeaseDurationTest {
-  private LeaseDuration duration = new LeaseDuration(MILLISECONDS.toNanos(16), 0, 0);
+  private final LeaseDuration duration = new LeaseDuration(MILLISECONDS.toNanos(16), 0);
   private long nowNanos;
 
   @Test
@@ -14,23 +14,6 @@ class LeaseDurationTest {
     assertThat(renewRepeatedly(1)).isEqualTo(16);
     assertThat(renewRepeatedly(100)).isBetween(200, 500);
     assertThat(renewRepeatedly(2_000)).isEqualTo(LeaseGrants.MAX_LEASE_MS);
-    assertThat(renewRepeatedly(1)).isEqualTo(16);
-  }
-
-  @Test
-  void coversALongRoundTripAfterOneReply() {
-    duration.startRenewal(0);
-    duration.recordRound(0, MILLISECONDS.toNanos(60));
-
-    assertThat(duration.startRenewal(MILLISECONDS.toNanos(60))).isEqualTo(180);
-    assertThat(duration.startRenewal(MILLISECONDS.toNanos(61))).isEqualTo(180);
-  }
-
-  @Test
-  void startsLongOnABusyLogAndShrinksWithoutABacklog() {
-    duration = new LeaseDuration(MILLISECONDS.toNanos(16), 0, 21_000);
-
-    assertThat(duration.startRenewal(0)).isEqualTo(240);
     assertThat(renewRepeatedly(1)).isEqualTo(16);
   }
 

@@ -18,7 +18,6 @@ public final class PeerCodec {
   public static final int MAX_FRAME_BYTES = 32 << 20;
 
   private static final int TYPICAL_FIELD_BYTES = 256;
-  private static final int RELAYED_FIELD_BYTES = 40;
   private static final MessageCodec<PeerMessage> CODEC = new MessageCodec<>(PeerMessage.class);
 
   private PeerCodec() {}
@@ -31,8 +30,6 @@ public final class PeerCodec {
           case PeerMessage.FetchReply reply ->
               reply.batches().stream().mapToInt(RecordBatch::getByteCount).sum()
                   + Long.BYTES * reply.batches().size();
-          case PeerMessage.Forward forward -> estimateBytes(forward);
-          case PeerMessage.ForwardReply reply -> RELAYED_FIELD_BYTES * reply.answers().size();
           default -> 0;
         };
   }
@@ -54,13 +51,5 @@ public final class PeerCodec {
   public static Optional<PeerMessage> decodeMessage(ByteBuf input, int frameBytes) {
     return Fields.readFrame(
         input, frameBytes, frame -> Optional.ofNullable(CODEC.readMessage(frame)));
-  }
-
-  private static int estimateBytes(PeerMessage.Forward forward) {
-    int byteCount = Long.BYTES * forward.endedSessionIds().size();
-    for (PeerMessage.ForwardedAppend append : forward.appends()) {
-      byteCount += RELAYED_FIELD_BYTES + append.entry().length;
-    }
-    return byteCount;
   }
 }

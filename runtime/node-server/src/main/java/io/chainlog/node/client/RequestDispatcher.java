@@ -157,9 +157,6 @@ final class RequestDispatcher {
       case Request.ReportLateAppend report ->
           authorizeLog(
               refuser, report.logId(), topic -> permissions.allowsAction(Action.APPEND, topic));
-      case Request.WatchIngress poll ->
-          authorizeLog(
-              refuser, poll.logId(), topic -> permissions.allowsAction(Action.APPEND, topic));
       case Request.GetHighestRequestId query ->
           authorizeLog(
               refuser, query.logId(), topic -> allowsLookup(permissions, topic, query.clientId()));

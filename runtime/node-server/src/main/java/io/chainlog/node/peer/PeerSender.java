@@ -12,8 +12,7 @@ import java.util.function.Consumer;
 
 /** The outgoing connections to other nodes. Its methods run on the core loop. */
 public final class PeerSender {
-  /** Commits, leases and probes wait behind what is queued, so it is about one large batch. */
-  private static final long SOFT_LIMIT_BYTES = 512 << 10;
+  private static final long SOFT_LIMIT_BYTES = 4 << 20;
 
   private final NodeRuntime runtime;
   private final Consumer<NodeIdentity> disconnectHandler;

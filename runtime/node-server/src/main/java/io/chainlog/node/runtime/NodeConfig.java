@@ -4,7 +4,6 @@ import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.replication.health.FailureTimeouts;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
@@ -46,7 +45,6 @@ public record NodeConfig(
     Duration copyDeadline,
     Duration roundInterval,
     Duration failureTimeout,
-    IngressPolicy ingressPolicy,
     boolean oversubscribed,
     boolean livenessConnections,
     @Nullable KafkaConfig kafka) {

@@ -6,7 +6,6 @@ import io.chainlog.node.NodeServer;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.warmup.ScriptedController;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.io.StorageDirectory;
@@ -94,7 +93,6 @@ final class WarmUpCluster implements AutoCloseable {
             NodeEnvironment.DEFAULT_COPY_DEADLINE,
             NodeConfig.DEFAULT_ROUND_INTERVAL,
             NodeConfig.DEFAULT_FAILURE_TIMEOUT,
-            IngressPolicy.DEFAULT,
             /* oversubscribed= */ false,
             livenessConnections,
             /* kafka= */ null);

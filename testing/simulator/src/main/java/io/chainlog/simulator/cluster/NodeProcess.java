@@ -4,7 +4,6 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.simulator.invariant.ObservedNode;
@@ -130,8 +129,6 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     } else if (message instanceof PeerMessage.ClientPageReply reply
         && reply.page().resumeKey().length > 0) {
       cluster.countState(RareState.CLIENT_INDEX_COPIED_IN_PAGES);
-    } else if (message instanceof PeerMessage.ForwardReply reply) {
-      cluster.getChecker().recordForwardReply(this, target.identity(), reply);
     } else if (message instanceof PeerMessage.LookupReply) {
       cluster.countState(RareState.LOOKUP_ANSWERED_BY_HOLDER);
     }
@@ -173,11 +170,6 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   @Override
   public long getMinimumFailureTimeoutNanos() {
     return cluster.getMinimumFailureTimeoutNanos();
-  }
-
-  @Override
-  public IngressPolicy getIngressPolicy() {
-    return cluster.getIngressPolicy();
   }
 
   @Override

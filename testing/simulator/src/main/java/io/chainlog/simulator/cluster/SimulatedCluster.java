@@ -6,7 +6,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.replication.health.FailureTimeouts;
-import io.chainlog.replication.ingress.IngressPolicy;
 import io.chainlog.simulator.invariant.InvariantChecker;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.invariant.RareStateCounter;
@@ -40,8 +39,6 @@ public final class SimulatedCluster {
   private long tableVersion;
   private UnaryOperator<Poll> pollFilter = poll -> poll;
   private long minimumFailureTimeoutNanos = FailureTimeouts.DEFAULT_MINIMUM_NANOS;
-
-  private IngressPolicy ingressPolicy = IngressPolicy.DEFAULT;
 
   public SimulatedCluster(EventLoop loop, ClusterShape shape) {
     this.loop = loop;
@@ -91,15 +88,6 @@ public final class SimulatedCluster {
 
   long getMinimumFailureTimeoutNanos() {
     return minimumFailureTimeoutNanos;
-  }
-
-  /** Takes effect for the replicas that nodes open afterwards. */
-  public void setIngressPolicy(IngressPolicy policy) {
-    ingressPolicy = policy;
-  }
-
-  IngressPolicy getIngressPolicy() {
-    return ingressPolicy;
   }
 
   /** Sets a function that changes each poll as it leaves its node. */

@@ -2,8 +2,6 @@ package io.chainlog.simulator.invariant;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
-import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
@@ -114,12 +112,6 @@ public final class InvariantChecker {
   public void checkResponse(ObservedNode node, SentRequest sent, Response response) {
     invariants.forEach(invariant -> invariant.checkResponse(node, sent, response));
     rareStates.countResponse(sent, response);
-  }
-
-  public void recordForwardReply(
-      ObservedNode head, NodeIdentity ingress, PeerMessage.ForwardReply reply) {
-    catchUp.checkForwardReply(head, ingress, reply);
-    rareStates.countForwardReply(reply);
   }
 
   /** Records the order in which an application submits appends to the client library. */

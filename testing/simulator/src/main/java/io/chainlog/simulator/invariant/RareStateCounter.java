@@ -2,7 +2,6 @@ package io.chainlog.simulator.invariant;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
-import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.Collections;
@@ -54,18 +53,6 @@ public final class RareStateCounter {
         }
       }
       default -> {}
-    }
-  }
-
-  void countForwardReply(PeerMessage.ForwardReply reply) {
-    if (reply.closed()) {
-      countState(RareState.RELAY_LINK_CLOSED);
-    }
-    for (PeerMessage.ForwardAnswer answer : reply.answers()) {
-      countState(
-          answer.offset() == PeerMessage.NO_OFFSET
-              ? RareState.FORWARDED_APPEND_REFUSED
-              : RareState.FORWARDED_APPEND_ACKNOWLEDGED);
     }
   }
 }

@@ -4,7 +4,6 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Response;
 import io.chainlog.storage.LogStore;
 import java.util.HashSet;
@@ -19,10 +18,7 @@ import java.util.Set;
 final class ReturningNodeCatchesUp extends Invariant {
   private record Replica(int logId, NodeIdentity identity) {}
 
-  private record RelayedOffset(Replica ingress, long offset) {}
-
   private final Set<Replica> servingReplicas = new HashSet<>();
-  private final Set<RelayedOffset> relayedOffsets = new HashSet<>();
 
   ReturningNodeCatchesUp() {
     super("P8");
@@ -48,18 +44,6 @@ final class ReturningNodeCatchesUp extends Invariant {
     }
   }
 
-  /** An ingress passes on a head's acknowledgement, so that head is the one that answers. */
-  void checkForwardReply(ObservedNode head, NodeIdentity ingress, PeerMessage.ForwardReply reply) {
-    requireThat(
-        servingReplicas.contains(new Replica(reply.logId(), head.getIdentity())),
-        "%s sent %s but has never been a serving member",
-        head,
-        reply);
-    for (PeerMessage.ForwardAnswer answer : reply.answers()) {
-      relayedOffsets.add(new RelayedOffset(new Replica(reply.logId(), ingress), answer.offset()));
-    }
-  }
-
   @Override
   void checkStep(ObservedNode node, LogStore replica, ReferenceLog log) {
     if (log.getCommitOffset() == 0 || !node.isActingHead(log.getLogId())) {
@@ -75,15 +59,14 @@ final class ReturningNodeCatchesUp extends Invariant {
 
   @Override
   void checkResponse(ObservedNode node, SentRequest sent, Response response) {
-    var replica = new Replica(sent.log().getLogId(), node.getIdentity());
     boolean describesLog =
-        (response instanceof Response.Acknowledged acknowledged
-                && !relayedOffsets.contains(new RelayedOffset(replica, acknowledged.offset())))
+        response instanceof Response.Acknowledged
             || response instanceof Response.Entries
             || response instanceof Response.OffsetRange
             || response instanceof Response.QueryResult;
     requireThat(
-        !describesLog || servingReplicas.contains(replica),
+        !describesLog
+            || servingReplicas.contains(new Replica(sent.log().getLogId(), node.getIdentity())),
         "%s sent %s but has never been a serving member",
         node,
         response);

@@ -19,8 +19,6 @@ final class MessageSizes {
           case Response.Entries entries -> RecordBatch.countBytes(entries.batches());
           case Request.AppendGroup group -> group.entries().length;
           case Request.Append append -> append.entry().length;
-          case PeerMessage.Forward forward ->
-              forward.appends().stream().mapToInt(append -> append.entry().length).sum();
           default -> 0;
         };
   }

@@ -31,7 +31,8 @@ import java.util.stream.IntStream;
 public final class VerifiedLoad implements AutoCloseable {
   public static final LogName LOG = new LogName(LocalCluster.DEFAULT_TOPIC, 0);
 
-  private static final int DEFAULT_CLIENT_COUNT = 8;
+  private static final int CLIENT_COUNT = 8;
+  private static final int ROUND_INTERVAL_MS = 8;
 
   private record Event(long offset, String clientId, long requestId, String payload) {
     Event(LogEntry entry) {
@@ -52,13 +53,8 @@ public final class VerifiedLoad implements AutoCloseable {
   private final Queue<Event> delivered = new ConcurrentLinkedQueue<>();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
 
-  public VerifiedLoad(LocalCluster cluster) {
-    this(cluster, DEFAULT_CLIENT_COUNT);
-  }
-
-  /** The clients together send one append in each millisecond. */
   @SuppressWarnings("FutureReturnValueIgnored") // A round that throws fails every later wait.
-  public VerifiedLoad(LocalCluster cluster, int clientCount) {
+  public VerifiedLoad(LocalCluster cluster) {
     this.cluster = cluster;
     runtime =
         ClientRuntime.start(
@@ -68,16 +64,16 @@ public final class VerifiedLoad implements AutoCloseable {
                 .setAppendTimeout(Clusters.TIMEOUT)
                 .build());
     clients =
-        IntStream.range(0, clientCount)
+        IntStream.range(0, CLIENT_COUNT)
             .mapToObj(index -> runtime.createClient("scanner-" + index))
             .toList();
     runtime.createClient("reader").subscribe(LOG, StartPosition.atOffset(0), new Recorder());
-    timer.scheduleAtFixedRate(this::appendRound, 0, clientCount, TimeUnit.MILLISECONDS);
+    timer.scheduleAtFixedRate(this::appendRound, 0, ROUND_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Waits until everything submitted before this call, and some more, is acknowledged. */
   public void waitForProgress() {
-    waitForAcknowledgements((roundCount.get() + 20) * clients.size());
+    waitForAcknowledgements((roundCount.get() + 20) * CLIENT_COUNT);
   }
 
   public int getAcknowledgedCount() {
@@ -88,7 +84,7 @@ public final class VerifiedLoad implements AutoCloseable {
   public void verifyHistory() {
     waitForProgress();
     timer.close();
-    int expectedCount = roundCount.get() * clients.size();
+    int expectedCount = roundCount.get() * CLIENT_COUNT;
     waitForAcknowledgements(expectedCount);
     List<Event> expected =
         acknowledged.stream().sorted(Comparator.comparingLong(Event::offset)).toList();
