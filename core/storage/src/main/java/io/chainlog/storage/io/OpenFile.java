@@ -133,7 +133,7 @@ final class OpenFile {
     }
     writeBuffer(buffer, bufferPosition);
     if (fillBytes > 0) {
-      fillPolicy.recordFill(startNanos, System.nanoTime());
+      fillPolicy.recordFill(fillBytes, startNanos, System.nanoTime());
     }
     filledPosition = Math.max(filledPosition, bufferPosition + paddedLength);
     tailBytes = new byte[length % alignment];

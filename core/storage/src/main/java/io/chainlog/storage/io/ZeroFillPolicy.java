@@ -1,5 +1,7 @@
 package io.chainlog.storage.io;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Decides how many zeros follow a direct write. The first write to a preallocated page changes
  * metadata, which at least doubles the time of its sync. Zeros after it turn the next writes into
@@ -16,6 +18,9 @@ final class ZeroFillPolicy {
   /** Fills take at most a fifth of the writer's time, so a disk without spare bandwidth has few. */
   private static final int PAUSE_FACTOR = 4;
 
+  /** Bounds the wear of the disk to 0.3 TB of zeros a day. */
+  private static final long MAX_BYTES_PER_SECOND = 3_500_000;
+
   private long nextFillNanos;
 
   ZeroFillPolicy(long nowNanos) {
@@ -29,7 +34,8 @@ final class ZeroFillPolicy {
         : Math.max(MIN_FILL_BYTES, WRITES_PER_FILL * (int) writeBytes);
   }
 
-  void recordFill(long startNanos, long endNanos) {
-    nextFillNanos = endNanos + PAUSE_FACTOR * (endNanos - startNanos);
+  void recordFill(int fillBytes, long startNanos, long endNanos) {
+    long ratePauseNanos = TimeUnit.SECONDS.toNanos(fillBytes) / MAX_BYTES_PER_SECOND;
+    nextFillNanos = endNanos + Math.max(ratePauseNanos, PAUSE_FACTOR * (endNanos - startNanos));
   }
 }

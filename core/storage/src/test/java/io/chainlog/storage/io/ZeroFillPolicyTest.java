@@ -21,9 +21,17 @@ final class ZeroFillPolicyTest {
 
   @Test
   void pausesInProportionToTheDurationOfTheLastFill() {
-    policy.recordFill(0, 1000);
+    policy.recordFill(1, 0, 1000);
 
     assertThat(policy.computeFillBytes(WRITE_BYTES, 4999)).isZero();
     assertThat(policy.computeFillBytes(WRITE_BYTES, 5000)).isPositive();
+  }
+
+  @Test
+  void limitsTheRateOfZeros() {
+    policy.recordFill(350_000, 0, 0);
+
+    assertThat(policy.computeFillBytes(WRITE_BYTES, 99_999_999)).isZero();
+    assertThat(policy.computeFillBytes(WRITE_BYTES, 100_000_000)).isPositive();
   }
 }
