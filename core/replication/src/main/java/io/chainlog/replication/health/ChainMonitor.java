@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  *       at the full rate, and a head keeps its lease.
  *   <li>{@code WORKING} for 1 s after other pending work, such as a copy or a new epoch. It handles
  *       every tick.
- *   <li>{@code IDLE} otherwise. It sends no message, and handles a tick about once a second.
+ *   <li>{@code IDLE} otherwise. It sends no message, and handles a tick about every 2 s.
  * </ul>
  */
 public final class ChainMonitor {
@@ -27,7 +27,7 @@ public final class ChainMonitor {
   private static final long APPENDS_PER_SECOND_PER_MS = 30;
 
   private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1100);
+  private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1900);
   private static final long STALLED_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A member that is removed after a stall of this length is not readmitted at once. */
