@@ -48,12 +48,12 @@ public final class MessageCodec<T> {
   }
 
   private static ValueCodec createCodec(Class<?> type) {
-    ValueCodec scalarCodec =
-        ScalarCodec.CODECS.get(MethodType.methodType(type).wrap().returnType());
+    Class<?> boxedType = MethodType.methodType(type).wrap().returnType();
+    ValueCodec scalarCodec = ScalarCodec.CODECS.get(type);
     if (scalarCodec != null) {
       return scalarCodec;
-    } else if (type.isEnum()) {
-      return ScalarCodec.createEnumCodec(type);
+    } else if (NumberCodec.supportsType(boxedType)) {
+      return new NumberCodec(boxedType);
     } else if (type.isSealed()) {
       return new UnionCodec(type, CODECS::get);
     } else if (type.isRecord()) {

@@ -21,6 +21,10 @@ final class RecordCodec implements ValueCodec {
    * @param codec of the elements, if the component is a list
    */
   private record Component(Method accessor, ValueCodec codec, boolean repeated, boolean nullable) {
+    boolean isPlainNumber() {
+      return codec instanceof NumberCodec && !repeated && !nullable;
+    }
+
     @Nullable Object getDefaultValue() {
       return repeated ? List.of() : nullable ? null : codec.getDefaultValue();
     }
@@ -67,7 +71,12 @@ final class RecordCodec implements ValueCodec {
     for (int index = 0; index < components.length; index++) {
       Component component = components[index];
       Object value = getComponentValue(component, record);
-      if (value instanceof List<?> elements) {
+      if (value != null && component.isPlainNumber()) {
+        if (NumberCodec.convertToNumber(value) != 0) {
+          WireFormat.writeVarint(output, WireFormat.createKey(index + 1, WireFormat.VARINT));
+          ((NumberCodec) component.codec()).writeValue(output, value);
+        }
+      } else if (value instanceof List<?> elements) {
         for (Object element : elements) {
           component.codec().writeField(output, index + 1, element);
         }
@@ -89,7 +98,11 @@ final class RecordCodec implements ValueCodec {
         WireFormat.skipValue(input, key);
       } else {
         int index = (int) tag - 1;
-        Object value = components[index].codec().readField(input, key);
+        ValueCodec codec = components[index].codec();
+        Object value =
+            codec instanceof NumberCodec number && WireFormat.getWireType(key) == WireFormat.VARINT
+                ? number.readValue(input)
+                : codec.readField(input, key);
         values[index] = components[index].repeated() ? addElement(values[index], value) : value;
       }
     }

@@ -1,5 +1,7 @@
 package io.chainlog.cluster.wire;
 
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.chainlog.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
@@ -14,7 +16,7 @@ final class UnionCodec implements ValueCodec {
 
   private final Class<?> type;
   private final Map<Class<?>, Variant> variantsByType = new HashMap<>();
-  private final Map<Long, ValueCodec> codecsByTag = new HashMap<>();
+  private final LongObjectMap<ValueCodec> codecsByTag = new LongObjectHashMap<>();
 
   UnionCodec(Class<?> type, Function<Class<?>, ValueCodec> codecLookup) {
     this.type = type;

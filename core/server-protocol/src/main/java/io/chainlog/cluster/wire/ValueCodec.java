@@ -36,7 +36,7 @@ interface ValueCodec {
               .formatted(WireFormat.getTag(key), WireFormat.getWireType(key), getWireType()));
     }
     return readValue(
-        getWireType() == WireFormat.VARINT
+        WireFormat.getWireType(key) == WireFormat.VARINT
             ? input
             : input.readSlice(WireFormat.readByteCount(input)));
   }
