@@ -1,6 +1,8 @@
 package io.chainlog.replication.node;
 
 import io.chainlog.protocol.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +12,7 @@ final class FlushQueue {
   private static final long CONNECTION_RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private final Scheduler scheduler;
-  private final LinkedHashSet<Replica> ready = new LinkedHashSet<>();
+  private final ArrayDeque<Replica> ready = new ArrayDeque<>();
   private final Set<Replica> waitingForSync = new LinkedHashSet<>();
   private final Set<Replica> waitingForConnection = new LinkedHashSet<>();
 
@@ -19,21 +21,25 @@ final class FlushQueue {
   }
 
   void requestFlush(Replica replica) {
-    ready.add(replica);
+    if (!replica.isFlushQueued) {
+      replica.isFlushQueued = true;
+      ready.add(replica);
+    }
   }
 
-  Set<Replica> getReadyReplicas() {
+  Collection<Replica> getReadyReplicas() {
     return ready;
   }
 
   void handleSync() {
-    ready.addAll(waitingForSync);
+    waitingForSync.forEach(this::requestFlush);
     waitingForSync.clear();
   }
 
   void flushReplicas() {
     while (!ready.isEmpty()) {
       Replica replica = ready.removeFirst();
+      replica.isFlushQueued = false;
       replica.flushReplica();
       if (replica.isWaitingForSync()) {
         waitingForSync.add(replica);
@@ -48,7 +54,7 @@ final class FlushQueue {
   }
 
   private void retryBlockedReplicas() {
-    ready.addAll(waitingForConnection);
+    waitingForConnection.forEach(this::requestFlush);
     waitingForConnection.clear();
   }
 }

@@ -77,6 +77,9 @@ final class Replica {
 
   private boolean diverged;
 
+  /** Belongs to the {@link FlushQueue}. */
+  boolean isFlushQueued;
+
   /** The report of an idle replica, until its next input or tick. */
   private @Nullable ReplicaReport idleReport;
 

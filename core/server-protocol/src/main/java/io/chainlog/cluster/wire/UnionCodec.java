@@ -1,9 +1,9 @@
 package io.chainlog.cluster.wire;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.chainlog.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -29,7 +29,10 @@ final class ClientChannel implements ClientConnection {
   private static final int MAX_BUFFER_GROWTH_BYTES = 16 << 10;
 
   /** The logs to which the credential was found to allow appends. Confined to the core loop. */
-  final BitSet appendableLogIds = new BitSet(0);
+  private final BitSet appendableLogIds = new BitSet(0);
+
+  /** One of them, which saves a device with one log two cache misses for each append. */
+  private int lastAppendableLogId = -1;
 
   private final Channel channel;
   private final ClientLoop loop;
@@ -99,6 +102,17 @@ final class ClientChannel implements ClientConnection {
   public boolean isWritable() {
     return transitBytes.get() + getUnsentBytes() < UNSENT_LIMIT_BYTES
         && loop.getTransitBudget().hasCapacity();
+  }
+
+  /** Runs on the core loop. */
+  boolean isLogAppendable(int logId) {
+    return logId >= 0 && (logId == lastAppendableLogId || appendableLogIds.get(logId));
+  }
+
+  /** Runs on the core loop. */
+  void addAppendableLog(int logId) {
+    appendableLogIds.set(logId);
+    lastAppendableLogId = logId;
   }
 
   ClientSession getSession() {

@@ -54,7 +54,7 @@ final class RequestDispatcher {
     }
     int logId = append.getLogId();
     // A log keeps its topic within a generation, so each connection is checked once for each log.
-    if (logId < 0 || !client.appendableLogIds.get(logId)) {
+    if (!client.isLogAppendable(logId)) {
       Predicate<String> isAllowed =
           topic -> getPermissions(client).allowsAction(Action.APPEND, topic);
       Refuser refuser =
@@ -76,7 +76,7 @@ final class RequestDispatcher {
       if (topic != null && topic.name().equals(TopicNames.CHECKPOINTS)) {
         append.setViolation(findCheckpointViolation(append, topic));
       } else if (topic != null) {
-        client.appendableLogIds.set(logId);
+        client.addAppendableLog(logId);
       }
     }
     core.handleAppend(client, append);
