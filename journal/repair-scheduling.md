@@ -17,3 +17,25 @@ copies shared a spare and neither finished, or an urgent copy filled the disk of
   the 1 GiB that a node keeps free as available, so a copy filled the disk, was discarded to free it, and started again: 3.5 GB copied for
   0.6 GB stored. The model's disks had no reserve. Moves out of a shared rack had also put two growing logs on one node within
   seconds of a removal; they now wait 10 s and need headroom.
+
+## The loss of a rack on real machines
+
+Four logs on 14 nodes of 2 cores in three racks, with TLS, 6,000 appends/s and retention by size. Each disk holds one log and not two. One rack
+with four replicas freezes, and two spares remain. A copy's target is killed at 36% and a source at 66%. Two nodes are added 120 s after the loss.
+No run had a violation or an unacknowledged append, but the check of the third did not finish in time.
+
+| Run | What went wrong | Cause | Change |
+| --- | --- | --- | --- |
+| 1: logs of 1.3 GB | Both restarted targets went to another short log, and both copied that one. Three logs stayed short. | A crashed member leaves as a learner, because its poll connection closes a moment later. That did not restart its timer, so the reservation expired at once. The model closed the connection first. | The timer restarts, and a short chain keeps the reservation. |
+| | | The second learner stayed as a standby. | No incomplete standby stays beside a large copy. |
+| | 23 removals, most for a stalled disk | With less than 2 GiB free, compaction rewrote the oldest file whenever a sixteenth of it was trimmed: every 2 to 10 s. | Only from 1.25 GiB. In a test the rewritten bytes fell from 16 times the log to under 2. |
+| 2: logs of 1.9 GB | Two disks filled before any fault. | While the logs grew, slow members were replaced by nodes that already had a log. | An optional copy needs space for the retention sizes, unless a member lacks as much. |
+| 3 | Nothing, but the script missed the source. | | |
+| 4 | Nothing | | |
+
+In run 4 one log took its standby at once, and one was whole after 82 s, at a cap of 30 MB/s and with 0.99 times its bytes copied. The other two
+reported the missing space, and were whole 75 s after the nodes were added. The worst append took 1.3 s. Newly started targets were still removed a few times
+for syncs of 50 to 110 ms, which was not traced.
+
+Run 2 also showed a state that stays: a node with old replicas of two short logs has space for neither. Deleting one would trade a copy of one log for a copy of
+the other, so both wait for a node.

@@ -9,7 +9,7 @@ A replica that 1.0.0 copied at 16 MB/s had 750,000 segments and checkpoints of 4
 
 Every checkpoint ends the open data files, and every copy write requested a checkpoint within 2 s. A copy now gets one when its file
 is full, when it is idle for 2 s, or when it ends. At 16 MB/s that is one file in 16 s, so by arithmetic an eighth of the segments.
-A crash repeats at most one file of the copy.
+A crash then repeated at most one file of the copy.
 
 Retention had the same effect more slowly: a trim requested a checkpoint within 30 s, which is 70 MB of an average log. That delay now
 grows by 50 ms for each data file. A trim needs no prompt checkpoint, because a restart repeats it.
@@ -41,3 +41,14 @@ stall of 13 to 40 ms at every size, which was not traced.
 Deletions shared the checkpoint's queue, so the 8,000 files of a replica would have held back the next checkpoint and every copy. They now
 have their own queue and take a tenth of its time. Each checkpoint lists the files that are still to be deleted, which is also how
 recovery tells them from foreign files.
+
+## A copied replica under retention
+
+Twelve streams used to split a copy by halving it, so every file held twelve distant parts of the log. By reading, retention then frees no file until
+half of the log is trimmed, and compaction rewrites the rest: a 2 TB replica would need 3 TB. The benchmark had that layout and trimmed half of it,
+and I had not asked why no file was deleted. Streams now take adjacent stripes of a quarter file.
+
+## A crash during a copy
+
+A crash repeated the open copy file, up to 256 MiB. Ending that file after a sixty-fourth of the log was built first, and multiplied the files of a slow
+copy. Recovery now reads the file instead, which costs at most one more file at startup.
