@@ -8,6 +8,7 @@ import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,9 @@ final class FileDeleter {
 
   /** Bounds the pause after a deletion that a stalled disk has delayed. */
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The inputs of a hint merge can have gigabytes, which must not delay the next checkpoint. */
+  private static final long MAX_PROMPT_DELETION_BYTES = 64 << 20;
 
   private final StoreRuntime runtime;
   private final StorageDirectory directory;
@@ -48,7 +52,26 @@ final class FileDeleter {
 
   /** Deletes files without entries that the durable checkpoint does not refer to. */
   void deleteMetadataFiles(List<StoreFile> files) {
-    runOnFiles(TaskQueue.CHECKPOINT, files, file -> directory.deleteFile(file.name()), () -> {});
+    var largeFiles = new ArrayList<StoreFile>();
+    runOnFiles(
+        TaskQueue.CHECKPOINT,
+        files,
+        file -> {
+          if (isLargeHintFile(file)) {
+            largeFiles.add(file);
+          } else {
+            directory.deleteFile(file.name());
+          }
+        },
+        () -> {
+          if (!largeFiles.isEmpty()) {
+            runOnFiles(
+                TaskQueue.DELETION,
+                largeFiles,
+                file -> directory.deleteFile(file.name()),
+                () -> {});
+          }
+        });
   }
 
   /** Deletes, one at a time, data files that the durable checkpoint lists as obsolete. */
@@ -65,6 +88,15 @@ final class FileDeleter {
     }
     if (wasIdle) {
       deleteNextDataFile();
+    }
+  }
+
+  private boolean isLargeHintFile(StoreFile file) {
+    try {
+      return file.kind() == StoreFile.Kind.HINTS
+          && directory.getFileSize(file.name()) > MAX_PROMPT_DELETION_BYTES;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * every sync until it has finished. See {@code journal/failover.md}.
  */
 final class GradualDeletion {
-  static final int STEP_BYTES = 8 << 20;
+  static final int STEP_BYTES = 2 << 20;
 
   private GradualDeletion() {}
 
