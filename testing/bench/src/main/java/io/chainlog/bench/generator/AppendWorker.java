@@ -26,11 +26,8 @@ final class AppendWorker {
   /** Arrivals closer together than this share one wake-up. The delay counts in their latency. */
   private static final long MIN_TIMER_NANOS = 100_000;
 
-  /**
-   * After this many arrivals the thread reads its sockets before it continues. It exceeds the
-   * arrivals during a round of slow handshakes, through which real devices go on submitting.
-   */
-  private static final int MAX_ARRIVALS_PER_WAKEUP = 8192;
+  /** After this many arrivals the thread reads its sockets before it continues. */
+  private static final int MAX_ARRIVALS_PER_WAKEUP = 128;
 
   private static final int CONCURRENT_CONNECTS = 64;
 
