@@ -65,7 +65,7 @@ Thread CPU time of handshakes in memory, on a shared machine. Cells are two runs
 | The JDK's provider | 1,863, 1,323 | 978 |
 
 I expected resumption to save most of a handshake. It saves a sixth, because it still exchanges keys. X25519 alone saves 30% and gives up the default's
-post-quantum protection, so it is not used. 2,500 handshakes cost 0.8 s of a core either way. They therefore run on separate threads, and clients
+post-quantum protection, so it was not used [at first](reconnect-storm.md). 2,500 handshakes cost 0.8 s of a core either way. They therefore run on separate threads, and clients
 connect to the head's successor in advance.
 
 ## Rounds alone, measured later
