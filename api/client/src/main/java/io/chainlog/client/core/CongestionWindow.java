@@ -5,7 +5,7 @@ package io.chainlog.client.core;
  *
  * <p>The window doubles in each round trip without queueing delay, and halves in each one with too
  * much. The backlog of a heavy sender therefore waits at that sender, where it delays nobody else
- * and is never resent. After a refusal the stream probes with one append.
+ * and is never resent. After a refusal the stream probes with one append, and doubles from there.
  */
 final class CongestionWindow {
   /** Holds what a busy device submits during a failover, so that it needs no second round trip. */
@@ -75,7 +75,10 @@ final class CongestionWindow {
     long queueingNanos = delayNanos - baseDelayNanos;
     long targetNanos = Math.max(MIN_TARGET_DELAY_NANOS, baseDelayNanos / 2);
     long limitBytes = Math.max(getLimitBytes(), byteCount);
-    if (queueingNanos > targetNanos && windowBytes < limitBytes) {
+    if (isProbing && !link.isSlowLink()) {
+      // Delay must not keep this stream below the window that all other streams have anyway.
+      windowBytes = limitBytes + byteCount;
+    } else if (queueingNanos > targetNanos && windowBytes < limitBytes) {
       // The delay persists at the least window, so the chain itself may have become slower.
       baseDelayNanos += targetNanos / 64;
       windowBytes = 0;
@@ -87,8 +90,8 @@ final class CongestionWindow {
               ? byteCount
               : byteCount / 8;
       windowBytes = Math.min(limitBytes + increaseBytes, MAX_BYTES);
-      isProbing &= windowBytes < getInitialBytes();
     }
+    isProbing &= windowBytes < getInitialBytes();
   }
 
   /** Records the first refusal of a round trip, whose attempt was just removed. */
