@@ -77,9 +77,6 @@ public final class BulkPacer {
     boolean yielding = servedCopy && streamCount == 0 && congestion.getLoad() > MAX_SOURCE_LOAD;
     // Waiting reads take every second turn.
     double requiredRate = (double) requiredBytesPerSecond * (reads.isEmpty() ? 1 : 2);
-    if (congestion.isIdle() && !isCongested() && streamCount == 0 && !servedCopy) {
-      limiter.doubleRateIfLimiting();
-    }
     limiter.adjustRate(
         isCongested() || sourceCongested || yielding, Math.max(MIN_BYTES_PER_SECOND, requiredRate));
     sourceCongested = false;

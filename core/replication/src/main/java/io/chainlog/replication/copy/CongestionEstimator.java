@@ -51,11 +51,6 @@ final class CongestionEstimator {
     return load;
   }
 
-  /** Returns whether the node has no appends that a transfer could delay. */
-  boolean isIdle() {
-    return scheduler.getMonotonicNanos() - lastSyncNanos > IDLE_NANOS;
-  }
-
   double getBaselineRoundTripNanos() {
     return roundTrips.getBaselineLatencyNanos();
   }
@@ -86,9 +81,10 @@ final class CongestionEstimator {
   void handleTick() {
     double addedNanos = syncs.takeAddedNanos() + roundTrips.takeAddedNanos();
     double baselineNanos = syncs.getBaselineLatencyNanos() + roundTrips.getBaselineLatencyNanos();
+    boolean idle = scheduler.getMonotonicNanos() - lastSyncNanos > IDLE_NANOS;
     double toleratedNanos =
         baselineNanos * (TOLERATED_SLOWDOWN - 1)
-            + (isIdle() ? IDLE_TOLERATED_DELAY_NANOS : TOLERATED_DELAY_NANOS);
+            + (idle ? IDLE_TOLERATED_DELAY_NANOS : TOLERATED_DELAY_NANOS);
     double tickLoad = Math.clamp(addedNanos / toleratedNanos, -MAX_TICK_LOAD, MAX_TICK_LOAD);
     load += (tickLoad - load) / SMOOTHED_TICK_COUNT;
   }

@@ -37,13 +37,6 @@ final class TransferRateLimiter {
     nextStartNanos += computeDurationNanos(byteCount);
   }
 
-  /** Shortens the ramp while the transfers compete with no append and no copy. */
-  void doubleRateIfLimiting() {
-    if (hasDelayedTransfer) {
-      bytesPerSecond *= 2;
-    }
-  }
-
   /** Above the initial rate, only a transfer that had to wait raises the rate. */
   void adjustRate(boolean congested, double minBytesPerSecond) {
     if (congested) {

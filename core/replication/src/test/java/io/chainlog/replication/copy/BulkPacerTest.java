@@ -170,15 +170,6 @@ class BulkPacerTest {
     assertThat(runFor(1000)).isBetween(85, 130);
   }
 
-  @Test
-  void raisesRateWithinFourTicksOnNodeWithoutAppends() {
-    scheduler.nowMs += 1500;
-    submitEndlessReads();
-    runFor(100);
-
-    assertThat(runFor(100)).isGreaterThan(90);
-  }
-
   private void submitEndlessReads() {
     pacer.submitRead(
         () -> {
