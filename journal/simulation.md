@@ -101,8 +101,8 @@ A model that wrote none of these changes compared each with release 1.0.0.
 | The client's test of shared route queries | Vacuous: it counted `GetRoute`, which long polls replaced | It bounds the polls and late reports of each client. Each device has its own polls by design, so the bound of 40 for a group is gone. |
 | The epoch checks of P1, P3 and P8 called the product's `EpochHistory.containsBatch` | Less strict: a wrong term would have satisfied them | An earlier marker counts only if every published epoch since has the same head process. |
 | The operator also gives up an epoch whose members have a damaged suffix | As strict for safety: the invariants allow only the loss of destroyed ranges. It needs injected damage on that disk | `hasDamagedEntry` ends with the disk. |
-| One cloned node in a run | A fault that 1.0.0's simulator lacked, but the limit hid a halt of the leader | See `ControlPlaneFaults`. |
-| P2 allows `REQUEST_EXPIRED` for an undecidable id after an accepted loss | Stricter than 1.0.0 for trims, which allowed every id below the highest trimmed one. 1.0.0's runs had no accepted loss | |
+| One cloned node in a run | A fault that 1.0.0's simulator lacked, but the limit hid a halt of the leader | The halt is fixed, and any node may be cloned. |
+| P2 allows `REQUEST_EXPIRED` for an undecidable id after an accepted loss | Stricter than 1.0.0 for trims, which allowed every id below the highest trimmed one. 1.0.0's runs had no accepted loss | The check of `FindRequest` shares this rule, as the guarantees state it. |
 | `RaftReplicaTest` lists both authorities | As strict: no assertion changed, and `CredentialTest` covers the refusal of an unrelated one | |
 | `WorkloadParserTest`'s default actions | As strict: it requires exactly the actions of 1.0.0 | |
 
