@@ -51,7 +51,7 @@ final class RoundPacer {
       intervalNanos =
           (long) connectionCount * loopCount >= MIN_NODE_CONNECTION_COUNT * windowCount
                   && requestCount * loopCount <= MAX_NODE_REQUEST_COUNT * windowCount
-              ? maxIntervalNanos
+              ? io.chainlog.protocol.Knobs.get("m", maxIntervalNanos / 1000) * 1000
               : 0;
       windowStartNanos = pollNanos;
       connectionCount = 0;
