@@ -134,7 +134,7 @@ public final class AppendPipeline {
 
   /** A stalled disk must not keep batches from the other members, whose progress exposes it. */
   private boolean isSealDue() {
-    return (!services.store().isWriterBusy())
+    return !services.store().isWriterBusy()
         || services.scheduler().getMonotonicNanos() - sealNanos
             >= Math.min(
                 services.health().getTimeouts().getTimeoutNanos() / 2, Ticks.TICK_NANOS / 2);

@@ -29,12 +29,13 @@ final class ZeroFillPolicy {
 
   /** Returns the zeros to add to a write of {@code writeBytes} that reaches an unwritten page. */
   int computeFillBytes(long writeBytes, long nowNanos) {
-    return writeBytes > io.chainlog.protocol.Knobs.get("z", 32) * 1024 || nowNanos - nextFillNanos < 0
+    return writeBytes > MAX_WRITE_BYTES || nowNanos - nextFillNanos < 0
         ? 0
         : Math.max(MIN_FILL_BYTES, WRITES_PER_FILL * (int) writeBytes);
   }
 
   void recordFill(int fillBytes, long startNanos, long endNanos) {
-    nextFillNanos = endNanos + Math.max(io.chainlog.protocol.Knobs.get("zp", 0) * 1_000_000, PAUSE_FACTOR * (endNanos - startNanos));
+    long ratePauseNanos = TimeUnit.SECONDS.toNanos(fillBytes) / MAX_BYTES_PER_SECOND;
+    nextFillNanos = endNanos + Math.max(ratePauseNanos, PAUSE_FACTOR * (endNanos - startNanos));
   }
 }

@@ -136,7 +136,7 @@ final class ClientChannel implements ClientConnection {
     if (idleSocket == null && output == null) {
       idleSocket = DirectSender.findIdleSocket(channel);
     }
-    if (idleSocket == null || io.chainlog.protocol.Knobs.get("d", 1) == 0 || holdsAcknowledgement) {
+    if (idleSocket == null || holdsAcknowledgement) {
       ByteBuf buffer = reserveBuffer(ResponseCodec.ACKNOWLEDGED_FRAME_BYTES);
       ResponseCodec.encodeAcknowledgement(correlationId, requestId, offset, buffer);
       return;

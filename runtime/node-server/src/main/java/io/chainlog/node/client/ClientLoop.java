@@ -109,7 +109,7 @@ final class ClientLoop {
       coreResponses = null;
       pendingResponses.add(responses);
       loop.execute(responseEncoder);
-      if (isInRound || io.chainlog.protocol.Knobs.get("u", 0) == 1) {
+      if (isInRound) {
         loop.unparkThread();
       }
     }

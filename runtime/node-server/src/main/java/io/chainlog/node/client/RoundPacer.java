@@ -51,7 +51,7 @@ final class RoundPacer {
       intervalNanos =
           (long) connectionCount * loopCount >= MIN_NODE_CONNECTION_COUNT * windowCount
                   && requestCount * loopCount <= MAX_NODE_REQUEST_COUNT * windowCount
-              ? io.chainlog.protocol.Knobs.get("m", maxIntervalNanos / 1000) * 1000
+              ? maxIntervalNanos
               : 0;
       windowStartNanos = pollNanos;
       connectionCount = 0;

@@ -85,6 +85,6 @@ final class LoopPacer {
       windowEntryCount = 0;
     }
     long delayStepCount = isFull ? 0 : runQueueDelayNanos / DELAY_STEP_NANOS;
-    return io.chainlog.protocol.Knobs.get(intervalNanos == 250_000 ? "co" : "cl", intervalNanos / 1000) * 1000 * Math.clamp(delayStepCount, loaded ? 1 : 0, MAX_INTERVAL_COUNT);
+    return intervalNanos * Math.clamp(delayStepCount, loaded ? 1 : 0, MAX_INTERVAL_COUNT);
   }
 }
