@@ -168,3 +168,18 @@ a second a method needs half a minute to reach the default threshold, and a foll
 From a failure report to the pushed epoch, the slowest decision after one crash took 39, 25 and 17 ms before this round and 14, 14
 and 10 ms after it (alternating runs). That includes waiting for the decision about another log, because only one is in
 flight.
+
+## Fourth round: CPU at 300 nodes
+
+`ControllerScaleBenchmark` with 300 nodes and 64 logs, on a shared 32-core machine at a load average of 10 to 30. The target for all five
+controllers is 0.5 cores, and **it is missed**. Each row is one run.
+
+| | Cores |
+| --- | --- |
+| Before; 0.72 and 0.73 in two runs on a busier machine | 0.59 |
+| Only a changed report or a present suspicion wakes the core at once | 0.64 |
+| The pollers' interval is 100 ms, as that of real nodes, instead of 90. This changes the measurement. | 0.55 |
+
+Each standby's report had counted as urgent. The core's wake-ups fell from 690 to 190 a second and its time from 0.106 to 0.093 cores, which the noise
+of the socket threads hides. Those take 0.31 to 0.36 cores, of which a profile finds about an eighth in Java. The rest is a read and a write for each poll, with
+the loopback delivery. Each follower takes 0.03. Only fewer polls would help, and their interval bounds several timeouts, so it was not changed.

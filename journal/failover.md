@@ -201,3 +201,56 @@ still chosen without regard to load.
 A node without a confirmation for 450 ms polled all five controllers every 45 ms, which is ten times the normal load. At 300 nodes on
 2-core controller machines one slow moment then never ended. Controllers that may lead now get the normal polls, and the others
 are probed at a quarter of the search's age, from 45 to 350 ms.
+
+## With standbys and long polls
+
+One log at 6,000 appends/s from 2,000 clients. Temporary timestamps in all processes gave these times, in ms after the fault's signal. Each column is one
+run. On separate machines (4 cores, TLS, clients behind a 40 ms round trip), the clocks were aligned by the fastest of 40 UDP round trips.
+
+| | One machine: middle crashes | Middle pauses | Head pauses | Separate machines: head crashes | Head freezes |
+| --- | --- | --- | --- | --- | --- |
+| The evidence suffices | 2 | 18 | 41 | 4 | 93 |
+| The command is submitted | 5 | 21 | 42 | 9 | 97 |
+| It has committed | 9 | 27 | 46 | 17 | 106 |
+| The head has the epoch | 11 | 29 | 49 | 21 | 110 |
+| The epoch is active | 17 | 36 | 54 | 47 | 132 |
+| Clients get the new head, first to last | | | 49 to 130 | 43 to 216 | 131 to 244 |
+| Worst wait | 19 | 34 | 59 | 335 | 336 |
+
+On one machine a reconfiguration takes 12 to 17 ms after its evidence, in about ten steps of 0.5 to 2 ms and a Raft commit of 4. The worst append was sent
+about 3 ms before the fault. So the targets of 15 and 20 ms cannot be met while a commit precedes each epoch, whatever the timeout. Epochs that are authorized
+in advance would avoid it, but need a second recovery path, and were not built.
+
+| Finding | Change |
+| --- | --- |
+| A silent head was removed after three timeouts, which was 70 to 100 ms on separate machines. | Two timeouts plus `failure-timeout`: 30 to 55 ms in the later traces. |
+| The new head sent 2,000 route answers while it received 1,300 resent appends, and a resend took up to 190 ms. | The other follower answers, at twice the rate: a resend took 50 to 115 ms. |
+| A distant client reported a late append after three round trips. | It reports after about one and a half. |
+| Scanning 2,000 polls delayed the epoch by up to 1.3 ms. | Polls that need an immediate answer have a map of their own. |
+| Without a standby, a silent member counted as the chain's learner for 500 ms, and no spare was recruited. | The chain is short for 240 to 290 ms instead of 530 to 610. |
+
+These changes were measured only together, in alternating runs on the same machines. The new commit also has the other changes of the same hour.
+
+| Worst wait in ms | `a02b78f9` | After |
+| --- | --- | --- |
+| `depot-link.json`, head crashes | 285, 303, 328 | 222, 264, 261 |
+| Its next head freezes | 299, 322, 305 | 202, 279, 272 |
+| `failover-short.json`, middle pauses | 54, 47, 31, 42, 35 | 45, 31, 30, 38, 31 |
+| Middle crashes | 54, 44, 41, 50, 38 | 24, 32, 23, 36, 27 |
+| Tail is cut off | 50, 45, 40, 37, 42 | 37, 40, 42, 32, 38 |
+| Middle's disk stalls | 68, 40, 32, 37, 38 | 36, 31, 30, 32, 40 |
+| Head crashes | 249, 49, 63, 115, 46 | 91, 47, 34, 67, 50 |
+| Head pauses | 319, 79, 67, 114, 70 | 95, 66, 68, 68, 96 |
+
+The host was contended during the first two runs of `a02b78f9` and the first of the other commit. Only the crash of a middle differs by more than the noise there.
+
+**A middle's crash had become slower than in 1.0.0 in the load generator, not in the servers.** The worst wait came about 100 ms after the fault, when the
+kernel closed the 2,000 standby connections. A flight recording showed class loading and dozens of deoptimizations on threads that each serve 250 clients.
+With only the quick compiler, the worst wait was 29, 22 and 26 ms instead of 41, 47 and 44. `bench` now runs such generators that way, which changes the measurement.
+
+| Rejected | Result |
+| --- | --- |
+| `failure-timeout=5ms` | Middle pauses: 32, 34 and 41 ms against 37, 34 and 37. The measured tail already kept the timeout above the floor. |
+| Separate timeouts for the network and the disk | Not built. On separate machines both reach 10 to 20 ms every few seconds. |
+| Lower compile thresholds in nodes | No difference in one trace on each kind of machine |
+| An 8-core machine for the whole cluster | Its steady p99 was 18 to 48 ms in the first two runs, which hides these effects. |
