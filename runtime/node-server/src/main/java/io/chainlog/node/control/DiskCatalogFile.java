@@ -7,20 +7,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link CatalogFile} on a disk. Its errors are only logged, because every node has a copy. */
+/**
+ * A {@link CatalogFile} on a disk. A failed write is retried and does not stop the node, because
+ * every node has a copy.
+ */
 public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCatalogFile.class);
+  private static final long RETRY_INTERVAL_MS = 1_000;
 
   private final Path path;
+  private final CountDownLatch closed = new CountDownLatch(1);
 
   /** One thread that exists only while it writes. A queued write is replaced by a later one. */
-  private final ExecutorService writer =
+  private final ThreadPoolExecutor writer =
       new ThreadPoolExecutor(
           0,
           1,
@@ -46,18 +51,39 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
 
   @Override
   public void replaceContent(byte[] content) {
-    writer.execute(
-        () -> {
-          try {
-            DurableFiles.writeFile(path, content);
-          } catch (IOException exception) {
-            LOGGER.warn("cannot write file={}: {}", path, exception.toString());
-          }
-        });
+    writer.execute(() -> writeUntilStored(content));
   }
 
   @Override
   public void close() {
+    closed.countDown();
     writer.close();
+  }
+
+  /** Retries until newer content is queued, and once more after this file is closed. */
+  private void writeUntilStored(byte[] content) {
+    boolean lastAttempt = false;
+    for (boolean firstAttempt = true; ; firstAttempt = false) {
+      try {
+        DurableFiles.writeFile(path, content);
+        if (!firstAttempt) {
+          LOGGER.info("wrote file={} after earlier failures", path);
+        }
+        return;
+      } catch (IOException exception) {
+        if (firstAttempt) {
+          LOGGER.warn("cannot write file={}, retrying: {}", path, exception.toString());
+        }
+      }
+      if (lastAttempt || !writer.getQueue().isEmpty()) {
+        return;
+      }
+      try {
+        lastAttempt = closed.await(RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+    }
   }
 }
