@@ -86,12 +86,7 @@ public final class ChainlogDriver implements Driver {
     }
     String credentialFile = endpoint.settings().get(CREDENTIAL_FILE);
     if (credentialFile != null) {
-      try {
-        options.setCredential(Files.readString(Path.of(credentialFile)).replace("\ufeff", ""));
-      } catch (IOException exception) {
-        throw new IllegalArgumentException(
-            "cannot read the credential file " + credentialFile, exception);
-      }
+      options.setCredentialFile(Path.of(credentialFile));
     }
     return options;
   }
