@@ -51,6 +51,7 @@ public final class ServerProcess {
 
   /** Runs {@code starter} on the only argument, and halts with one line if it fails. */
   public static void runMain(String[] arguments, Starter starter) {
+    DnsCache.configureCache();
     int status =
         runReportingFailure(
             () -> {

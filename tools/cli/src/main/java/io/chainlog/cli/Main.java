@@ -14,6 +14,7 @@ import io.chainlog.cli.security.CredentialCommand;
 import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputClosedException;
 import io.chainlog.launcher.CommandPlugin;
+import io.chainlog.server.DnsCache;
 import io.chainlog.server.ErrorMessages;
 import io.chainlog.server.LoggingConfigurator;
 import java.util.LinkedHashMap;
@@ -50,6 +51,7 @@ public final class Main {
     // Library warnings would break the rule that a failure prints one line.
     boolean runsServer = arguments.length > 1 && arguments[1].equals("run");
     System.setProperty(LoggingConfigurator.DEFAULT_LEVEL_PROPERTY, runsServer ? "INFO" : "ERROR");
+    DnsCache.configureCache();
     checkEncoding(arguments);
     int status = createCommandLine(List.of(arguments)).execute(arguments);
     if (runsServer) {
