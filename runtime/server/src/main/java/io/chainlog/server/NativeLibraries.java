@@ -21,8 +21,9 @@ final class NativeLibraries {
     if (cause != null) {
       LoggerFactory.getLogger(NativeLibraries.class)
           .warn(
-              "the native library {} did not load, so {}; if the temporary directory is mounted noexec, set"
-                  + " CHAINLOG_JAVA_OPTS=-Dio.netty.native.workdir=DIRECTORY ({})",
+              "the native library {} did not load, so {}; if the temporary directory is mounted noexec,"
+                  + " which also disables snappy and zstd for Kafka clients, set"
+                  + " CHAINLOG_JAVA_OPTS=-Djava.io.tmpdir=DIRECTORY ({})",
               library,
               effect,
               cause.toString());
