@@ -52,6 +52,42 @@ class MaintenanceTest {
   }
 
   @Test
+  void readmitsRestartedNodeAfterItsWarmUp() {
+    cluster.sendAdmin(createRequest(tail));
+    tail.killProcess();
+    cluster.runFor(3000);
+    assertThat(cluster.getLog().resolution())
+        .startsWith("start " + tail.id)
+        .endsWith("end-maintenance " + tail.id);
+
+    tail.warmingUp = true;
+    tail.startProcess();
+    cluster.runFor(20_000);
+
+    assertThat(cluster.getMemberIds()).containsExactly(head.id, middle.id);
+    assertThat(cluster.getLog().waitReason()).endsWith("rejoins after its warm-up");
+    tail.warmingUp = false;
+    cluster.waitUntilChain(3000, head, middle, tail);
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void readmitsNodeDuringWarmUpIfChainCannotCommit() {
+    cluster.sendAdmin(createRequest(tail));
+    tail.killProcess();
+    cluster.runFor(3000);
+    tail.warmingUp = true;
+    tail.startProcess();
+    cluster.runFor(3000);
+
+    middle.killProcess();
+    cluster.runFor(1000);
+
+    assertThat(cluster.getLog().active()).isTrue();
+    assertThat(cluster.getMemberIds()).contains(head.id, tail.id);
+  }
+
+  @Test
   void replacesNodeOnceGrantHasExpired() {
     cluster.sendAdmin(createRequest(tail));
     tail.killProcess();
@@ -86,6 +122,9 @@ class MaintenanceTest {
     cluster.assertRefusal(
         cluster.sendAdmin(new AdminRequest.BeginMaintenance("", "r1", 1000)),
         "would have 1 serving members");
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.BeginMaintenance("", "r1", 1000)),
+        "request maintenance for each of the nodes");
     cluster.assertRefusal(
         cluster.sendAdmin(new AdminRequest.BeginMaintenance("", "r2", 1000)),
         "no node is in rack 'r2'");

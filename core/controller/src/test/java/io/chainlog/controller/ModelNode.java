@@ -67,6 +67,7 @@ final class ModelNode implements PollConnection {
   boolean running;
   boolean paused;
   boolean stopping;
+  boolean warmingUp;
   boolean diskFull;
   boolean majorityContact = true;
   boolean diskStalled;
@@ -379,6 +380,7 @@ final class ModelNode implements PollConnection {
         reports,
         cluster.scheduler.getWallClockMillis() + clockSkewMs,
         catalog == null ? TableStamp.NONE : catalog.getStamp(),
-        catalogRequested ? catalog : null);
+        catalogRequested ? catalog : null,
+        warmingUp);
   }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicas a report for every replica on the node's disk
  * @param stamp that of the node's table, or before it has one, that of its stored catalog
  * @param catalog present only if a {@link PollReply.Halted} has asked for it
+ * @param warmingUp whether the process still compiles its code, and so would delay a chain
  */
 public record Poll(
     long clusterId,
@@ -36,7 +37,8 @@ public record Poll(
     List<ReplicaReport> replicas,
     long wallClockMs,
     TableStamp stamp,
-    CatalogRecord.@Nullable Stored catalog) {
+    CatalogRecord.@Nullable Stored catalog,
+    boolean warmingUp) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -57,7 +59,8 @@ public record Poll(
         nextReplicas,
         wallClockMs,
         stamp,
-        catalog);
+        catalog,
+        warmingUp);
   }
 
   public Poll omitReplicas(IntPredicate isOmittedLogId) {

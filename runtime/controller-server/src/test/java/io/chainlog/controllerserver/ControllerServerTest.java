@@ -153,7 +153,8 @@ class ControllerServerTest {
                   List.of(),
                   System.currentTimeMillis(),
                   TableStamp.NONE,
-                  null)));
+                  null,
+                  false)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

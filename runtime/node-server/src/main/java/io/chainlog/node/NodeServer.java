@@ -103,6 +103,11 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
+  /** Tells the controllers whether the process runs its warm-up. */
+  public void setWarmingUp(boolean warmingUp) {
+    coreLoop.execute(() -> driver.getCore().setWarmingUp(warmingUp));
+  }
+
   /** Hands the node's roles to other nodes, and then stops it. */
   @Override
   public void close() {

@@ -102,7 +102,8 @@ class CrashDetectionTest {
               List.of(),
               System.currentTimeMillis(),
               TableStamp.NONE,
-              null);
+              null,
+              false);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

@@ -29,7 +29,11 @@ public final class NodeMain {
     NativeLibraries.warnIfUnavailable();
     NodeServer server = NodeServer.startServer(config, instrumentation);
     if (warmsUp) {
-      WarmUp.startNodeWarmUp(config.security().isEnabled(), config.livenessConnections());
+      server.setWarmingUp(true);
+      WarmUp.startNodeWarmUp(
+          config.security().isEnabled(),
+          config.livenessConnections(),
+          () -> server.setWarmingUp(false));
     }
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }

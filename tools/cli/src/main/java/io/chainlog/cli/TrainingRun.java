@@ -38,7 +38,7 @@ public final class TrainingRun {
         run.startServers(index);
       }
       run.runCommands();
-      WarmUp.startNodeWarmUp(/* secure= */ false, /* livenessConnections= */ true).join();
+      WarmUp.startNodeWarmUp(/* secure= */ false, /* livenessConnections= */ true, () -> {}).join();
     } catch (IOException | InterruptedException | RuntimeException e) {
       System.err.println("The training run failed: " + e);
       status = 1;

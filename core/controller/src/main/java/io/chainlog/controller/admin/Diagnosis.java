@@ -59,7 +59,7 @@ record Diagnosis(State state, String reason, String resolution) {
             .formatted(best.getStoredBytes() + SpaceLedger.estimateRequiredBytes(view, best)));
   }
 
-  private static Diagnosis diagnoseChain(ChainHealth health) {
+  static Diagnosis diagnoseChain(ChainHealth health) {
     ChainView view = health.getView();
     if (view.log().isFenced()) {
       return diagnoseRecovery(view);
@@ -121,10 +121,7 @@ record Diagnosis(State state, String reason, String resolution) {
           formatLossAdvice(view));
     }
     if (liveCount < view.topic().chainLength()) {
-      return new Diagnosis(
-          State.SHORT,
-          "%d of %d members are up".formatted(liveCount, view.topic().chainLength()),
-          findRepairAdvice(view));
+      return diagnoseShortChain(view, liveCount);
     }
     List<String> copyingIds =
         selectIds(members, member -> !view.isServing(member) || !member.hasAllEntries());
@@ -135,6 +132,31 @@ record Diagnosis(State state, String reason, String resolution) {
         lateIds.isEmpty() ? "" : "; too slow for copy-deadline on " + String.join(", ", lateIds);
     return new Diagnosis(
         State.COPYING, "copying to " + String.join(", ", copyingIds) + lateness, "");
+  }
+
+  /** No spare takes the position of a node in maintenance, so adding a node would not help. */
+  private static Diagnosis diagnoseShortChain(ChainView view, int liveCount) {
+    String reason = "%d of %d members are up".formatted(liveCount, view.topic().chainLength());
+    ReplicaView awaited =
+        view.replicas().values().stream()
+            .filter(holder -> holder.node().isInMaintenanceFor(view.getChain().logId()))
+            .filter(holder -> !view.isMember(holder) || !holder.node().isLive())
+            .findFirst()
+            .orElse(null);
+    if (awaited == null) {
+      return new Diagnosis(State.SHORT, reason, findRepairAdvice(view));
+    }
+    return new Diagnosis(
+        State.SHORT,
+        "%s; %s is in maintenance%s"
+            .formatted(
+                reason,
+                awaited.getId(),
+                awaited.node().isAwaitingWarmUp() ? " and rejoins after its warm-up" : ""),
+        awaited.node().isLive()
+            ? ""
+            : "start %1$s, or let a spare replace it: chainlog node end-maintenance %1$s"
+                .formatted(awaited.getId()));
   }
 
   private static Diagnosis diagnoseRecovery(ChainView view) {

@@ -53,7 +53,8 @@ public final class MaintenanceOperations {
     List<String> reasons = findStopRisks(selected);
     if (!reasons.isEmpty()) {
       throw AdminException.rejectState(
-          "maintenance would stop %d logs. %s".formatted(reasons.size(), reasons.getFirst()));
+          "maintenance would stop %d logs. %s%s"
+              .formatted(reasons.size(), reasons.getFirst(), formatAlternative(selected)));
     }
     var changes = new ArrayList<Change>();
     for (NodeView node : selected) {
@@ -112,6 +113,23 @@ public final class MaintenanceOperations {
     return selected;
   }
 
+  /**
+   * Names the nodes of a refused rack that may stop, so that one long copy delays only its holders.
+   */
+  private String formatAlternative(List<NodeView> refused) {
+    var safeNodes = new ArrayList<NodeView>();
+    for (NodeView node : refused) {
+      safeNodes.add(node);
+      if (!findStopRisks(safeNodes).isEmpty()) {
+        safeNodes.removeLast();
+      }
+    }
+    return safeNodes.isEmpty()
+        ? " Retry later."
+        : " Retry later, or request maintenance for each of the nodes %s."
+            .formatted(listIds(safeNodes));
+  }
+
   /** Returns a sentence for each log that would accept no appends without {@code stopped}. */
   private List<String> findStopRisks(List<NodeView> stopped) {
     List<String> stoppedIds = listIds(stopped);
@@ -134,7 +152,9 @@ public final class MaintenanceOperations {
       List<String> grantedIds = listIds(others.stream().filter(NodeView::isInMaintenance).toList());
       int remainingCount = others.size() - grantedIds.size();
       if (!view.log().isActive()) {
-        reasons.add("Log %s has no active epoch.".formatted(view.log().formatName()));
+        reasons.add(
+            "Log %s has no active epoch.%s"
+                .formatted(view.log().formatName(), formatDiagnosis(view)));
       } else if (stopped.stream().anyMatch(node -> NodeOperations.isNeeded(view, node))
           && remainingCount < view.topic().minChainLength()) {
         reasons.add(
@@ -144,11 +164,18 @@ public final class MaintenanceOperations {
                     remainingCount,
                     view.topic().minChainLength(),
                     grantedIds.isEmpty()
-                        ? ""
+                        ? formatDiagnosis(view)
                         : " Nodes %s are in maintenance.".formatted(grantedIds)));
       }
     }
     return reasons;
+  }
+
+  private static String formatDiagnosis(ChainView view) {
+    Diagnosis diagnosis = Diagnosis.diagnoseChain(new ChainHealth(view));
+    return diagnosis.reason().isEmpty()
+        ? " Its members are %s.".formatted(view.log().getMemberIds())
+        : " It is %s: %s.".formatted(diagnosis.state(), diagnosis.reason());
   }
 
   private static List<String> listIds(List<NodeView> nodes) {

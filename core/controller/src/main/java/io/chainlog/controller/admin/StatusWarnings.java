@@ -47,7 +47,7 @@ public final class StatusWarnings {
         warnings,
         "chains with two members on one rack or host",
         listColocatedLogs(nodes, logs).stream().map(log -> log.topic() + "/" + log.log()).toList(),
-        "they move once a node elsewhere has space");
+        "they move once a node on another rack and host is up and has space");
     return warnings;
   }
 

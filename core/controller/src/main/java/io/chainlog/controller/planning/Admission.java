@@ -38,9 +38,12 @@ final class Admission {
         .toList();
   }
 
-  /** Returns the worst evidence, present or on probation, between a learner and any member. */
+  /**
+   * Returns the worst evidence, present or on probation, between a learner and any member. A
+   * warm-up after a planned restart counts as a stall; see journal/operations-trial.md.
+   */
   static Severity assessLearner(ReplicaView learner, List<ReplicaView> members) {
-    Severity worst = Severity.NONE;
+    Severity worst = learner.node().isAwaitingWarmUp() ? Severity.STALLED : Severity.NONE;
     for (ReplicaView member : members) {
       Suspicion ofLearner = member.node().findSuspicion(learner.getIdentity());
       if (ofLearner != null) {

@@ -86,6 +86,11 @@ public record NodeView(
     return node.maintenance() != null;
   }
 
+  /** Returns whether it has restarted in maintenance, and its warm-up would delay a chain. */
+  public boolean isAwaitingWarmUp() {
+    return isInMaintenance() && isLive() && poll != null && poll.warmingUp();
+  }
+
   /** Returns whether the log keeps the node's position vacant while it is stopped. */
   public boolean isInMaintenanceFor(int logId) {
     return node.maintenance() != null && node.maintenance().logIds().contains(logId);

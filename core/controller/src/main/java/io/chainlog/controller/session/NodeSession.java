@@ -47,7 +47,10 @@ final class NodeSession {
   void recordPoll(PollConnection source, Poll next, long nowMs, IntConsumer changedLogs) {
     boolean wasSilent = connection == null || measureTimeSinceLastPollMs(nowMs) >= Timeouts.LIVE_MS;
     boolean hasChanged =
-        wasSilent || next.stopping() != poll.stopping() || next.diskFull() != poll.diskFull();
+        wasSilent
+            || next.stopping() != poll.stopping()
+            || next.diskFull() != poll.diskFull()
+            || next.warmingUp() != poll.warmingUp();
     liveSinceMs = wasSilent ? nowMs : liveSinceMs;
     if (!usesConnection(source)) {
       setAuthorized(false);

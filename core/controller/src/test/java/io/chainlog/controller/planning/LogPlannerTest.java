@@ -358,7 +358,8 @@ class LogPlannerTest {
             List.of(report),
             System.currentTimeMillis(),
             TableStamp.NONE,
-            null);
+            null,
+            false);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

@@ -60,6 +60,7 @@ public final class NodeCore {
   private long syncStartNanos;
   private boolean idleTickScheduled;
   private boolean stopping;
+  private boolean warmingUp;
   private boolean catalogRequested;
   private long shutdownStartNanos;
   private @Nullable Runnable shutdownCallback;
@@ -237,6 +238,10 @@ public final class NodeCore {
     return getTable().getVersion() > 0 && poller.hasMajorityContact() && !stopping;
   }
 
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
+  }
+
   /** Returns why an orchestrator must not stop the next node yet, or empty. */
   public String findWaitReason() {
     if (!isReady()) {
@@ -245,8 +250,9 @@ public final class NodeCore {
     List<Integer> logIds = rejoinTracker.listAwaitedLogIds();
     return logIds.isEmpty()
         ? ""
-        : "%d replicas do not serve again yet, such as that of logId=%d"
-            .formatted(logIds.size(), logIds.getFirst());
+        : "%d replicas do not serve again yet, such as that of logId=%d%s"
+            .formatted(
+                logIds.size(), logIds.getFirst(), warmingUp ? "; the warm-up is running" : "");
   }
 
   /** Returns whether this node holds the head's lease of a log at this instant. */
@@ -282,7 +288,8 @@ public final class NodeCore {
         createReports(),
         scheduler.getWallClockMillis(),
         catalogKeeper.getStamp(),
-        catalogRequested ? catalogKeeper.findCatalog() : null);
+        catalogRequested ? catalogKeeper.findCatalog() : null,
+        warmingUp);
   }
 
   private void recordSync() {

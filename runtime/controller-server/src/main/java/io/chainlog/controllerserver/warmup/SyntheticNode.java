@@ -61,7 +61,8 @@ public final class SyntheticNode {
         reports,
         System.currentTimeMillis(),
         TableStamp.NONE,
-        null);
+        null,
+        false);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

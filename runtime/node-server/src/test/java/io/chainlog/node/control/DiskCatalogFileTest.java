@@ -64,6 +64,8 @@ class DiskCatalogFileTest {
   }
 
   private static void waitUntilStored(Path path, byte[] expectedContent) {
-    await().ignoreExceptions().until(() -> Arrays.equals(expectedContent, Files.readAllBytes(path)));
+    await()
+        .ignoreExceptions()
+        .until(() -> Arrays.equals(expectedContent, Files.readAllBytes(path)));
   }
 }

@@ -12,8 +12,17 @@ public final class WarmUp {
 
   private WarmUp() {}
 
-  public static Thread startNodeWarmUp(boolean secure, boolean livenessConnections) {
-    return startTask(() -> NodeWarmUp.runWarmUp(secure, livenessConnections));
+  /** Calls {@code endListener} when the warm-up has finished or failed. */
+  public static Thread startNodeWarmUp(
+      boolean secure, boolean livenessConnections, Runnable endListener) {
+    return startTask(
+        () -> {
+          try {
+            return NodeWarmUp.runWarmUp(secure, livenessConnections);
+          } finally {
+            endListener.run();
+          }
+        });
   }
 
   public static Thread startControllerWarmUp() {

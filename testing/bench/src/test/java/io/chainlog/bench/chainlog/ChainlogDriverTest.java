@@ -15,7 +15,8 @@ class ChainlogDriverTest {
   @Test
   void usesRenewedCredential(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("credential"), "first\n");
-    var endpoint = new Endpoint("127.0.0.1:1", "t", Map.of(ChainlogDriver.CREDENTIAL_FILE, file.toString()));
+    var endpoint =
+        new Endpoint("127.0.0.1:1", "t", Map.of(ChainlogDriver.CREDENTIAL_FILE, file.toString()));
     ClientOptions options = ChainlogDriver.createOptions(endpoint).build();
 
     Files.writeString(file, "second\n");

@@ -119,7 +119,8 @@ final class ControlPlaneFaults {
             process.getCore().createReports(),
             wallClockMs,
             stamp,
-            null);
+            null,
+            false);
     cluster
         .getConsensus()
         .getLeader()

@@ -13,6 +13,7 @@ import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,16 +28,34 @@ final class StatusText {
     lines.add("");
     lines.addAll(formatLogs(status.logs()));
     status.warnings().forEach(warning -> lines.addAll(List.of("", "Warning: " + warning)));
+    var logsByDiagnosis = new LinkedHashMap<String, List<LogStatus>>();
     for (LogStatus log : status.logs()) {
-      if (log.state() != LogStatus.State.WHOLE) {
-        lines.add("");
-        lines.add(describeWait(log));
+      logsByDiagnosis.computeIfAbsent(formatDiagnosis(log), _ -> new ArrayList<>()).add(log);
+    }
+    logsByDiagnosis.values().forEach(logs -> lines.addAll(describeLogs(logs)));
+    lines.addAll(List.of("", summarizeHealth(status)));
+    return lines;
+  }
+
+  /** Prints the diagnosis that {@code logs} share once, and then their copies. */
+  private static List<String> describeLogs(List<LogStatus> logs) {
+    var lines = new ArrayList<String>();
+    LogStatus first = logs.getFirst();
+    if (first.state() != LogStatus.State.WHOLE) {
+      lines.addAll(List.of("", describeWait(first)));
+      if (logs.size() > 1) {
+        lines.add(
+            logs.stream()
+                .skip(1)
+                .map(log -> log.topic() + "/" + log.log())
+                .collect(joining(", ", "  The same applies to ", "")));
       }
+    }
+    for (LogStatus log : logs) {
       Stream.concat(log.members().stream(), log.otherReplicas().stream())
           .filter(replica -> replica.copy().remainingBytes() > 0)
           .forEach(replica -> lines.add(describeCopy(log, replica)));
     }
-    lines.addAll(List.of("", summarizeHealth(status)));
     return lines;
   }
 
@@ -50,10 +69,12 @@ final class StatusText {
   }
 
   static String describeWait(LogStatus log) {
-    return "%s/%d is %s: %s%s"
+    return "%s/%d is %s".formatted(log.topic(), log.log(), formatDiagnosis(log));
+  }
+
+  private static String formatDiagnosis(LogStatus log) {
+    return "%s: %s%s"
         .formatted(
-            log.topic(),
-            log.log(),
             log.state(),
             log.waitReason(),
             log.resolution().isEmpty() ? "" : "; to resolve: " + log.resolution());
