@@ -41,7 +41,7 @@ class DnsCacheTest {
       for (String hosts : List.of("", "127.0.0.2 peer", "127.0.0.3 peer", "")) {
         Files.writeString(Path.of(System.getProperty(HOSTS_PROPERTY)), hosts);
         try {
-          System.out.println(InetAddress.getByName("peer").getHostAddress());
+          System.out.println(InetAddress.getAllByName("peer")[0].getHostAddress());
         } catch (UnknownHostException _) {
           System.out.println("unknown");
         }
