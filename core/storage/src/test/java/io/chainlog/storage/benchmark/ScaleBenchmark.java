@@ -83,7 +83,8 @@ final class ScaleBenchmark {
     long startBytes = logs.getLast().getStoredBytes();
     while (logs.getLast().getEndOffset() < entryCount) {
       long roundNanos = System.nanoTime();
-      node.runUntil(() -> !node.store.isWriterBusy());
+      // The store also withholds a round while its hint tables are full.
+node.runUntil(() -> !node.store.isWriterBusy() && node.store.getUnsyncedBytes() <= 2 * MAX_ROUND_BYTES);
       node.store.flushWrites();
       long queuedLimit = node.store.getUnsyncedBytes() + MAX_ROUND_BYTES;
       while (node.store.getUnsyncedBytes() < queuedLimit) {
