@@ -53,3 +53,9 @@ because the runs are mirrored. No exact representation of sparse ids avoids that
 | Live heap with a new client id for each entry, every 5 million up to 35 million, `-Xmx512m` | not run | 29 to 45 MiB |
 | Rate of those new client ids | not run | 39,000 to 74,000/s |
 | Shuffled new ids, 300 million entries, index evicted every 50 ms | not run | 11,000 to 15,000/s |
+
+## Why the index does not shrink under retention
+
+P2 says that a trimmed id is expired and that every other id is new, so the index must encode the set of all ids. Consecutive ids merge into one range
+for each client and cost nothing. Ids with a mean gap of 64 have about 7.4 bits of entropy each, against the 2 to 4 bytes of the two mirrored runs. Merging
+old ranges would bound the size, and refuse new events as 1.0.0 did. Only the deletion of a replica frees its rows.

@@ -149,3 +149,24 @@ Three alternating runs on an otherwise idle 32-core machine.
 | HTTP `follow`, MB/s, first pass | 293, 270, 258 | 359, 318, 314 | Faster |
 | The same, second pass | 316, 284, 349 | 400, 385, 397 | Faster |
 | `read --json` of 500 MB, seconds | 3.1, 2.9, 2.8 | 2.4, 3.2, 2.8 | No clear gain |
+
+## What limits an unlimited copy
+
+At `fba94539`, with 6,000 appends/s. The rates exclude the 1.5 s for which a spare waits for the former member.
+
+| Machines | Limit, MB/s | Copy, MB/s | Append p99 before, during; ms |
+| --- | --- | --- | --- |
+| One of 8 cores, three hosts; the limit is a concurrent read and write | 770; 1,350; 1,180 | 350; 540; 510 | 16, 29; 8.0, 18; 5.0, 20 |
+| Separate, with TLS | 135 | 78 | 18, 27 |
+| The same, with the target's link capped | 50 | 37, and 6.5 of appends | 24, 91 for 15 s and then 44 |
+
+I had two explanations for the latency, and both were wrong.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| A sync pays for the copy's writes | A probe beside a paced writer, without chainlog | At 80% of the disk, its p99 rises by only 0.6 to 1 ms |
+| The target's two checkpoints a second | A trace of every write | p99 is 4.0 ms during a checkpoint and 3.5 ms outside |
+
+Of the 12 ms that the traced copy added at p99, the writes explain 3. The machine had 7 to 21 runnable threads on its 8 cores, so the rest is probably scheduling.
+On separate machines the tunnel takes the cores. Collections no longer matter: the target had ten in a whole run. A higher rate would raise a latency that already
+misses its target, so the pacer is unchanged. A lower priority for the copy's threads was not tried.

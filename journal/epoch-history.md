@@ -26,3 +26,12 @@ That is one position instead of the history, and a second round trip only after 
 The history grows with head changes, and a log of 1.0.0 has one term for each of its old epochs. For those, the history is a linked
 list with jump pointers (constant time to add, logarithmic to search), and an empty learner receives it in pages of 1,024 markers.
 A checkpoint still writes all of it, 16 bytes a marker, on its own thread.
+
+## A million head changes
+
+`measure-aged-log` found that a learner counted as ready once it had a later epoch than the source's last progress message named, which is true after the second
+of 1,000 pages. It joined, and the chain waited up to 1.5 s for the rest. It now also needs the offset.
+
+The join then takes 1.4 to 2.3 s instead of 0.2 s, and 3 to 5 s on a busy host, while the chain commits on two members. Each marker costs the learner about seven frames. Sending the old terms
+with the copy would remove that, but every comparison of histories would have to allow for a gap in one. It was not built: a standby has the history
+already, and only 1.0.0 adds a term for each epoch.

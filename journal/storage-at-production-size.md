@@ -34,7 +34,8 @@ A checkpoint now visits only the new runs, a search by time bisects, and a searc
 | Copy, MB/s | 209, 423, 512 | 291, 501, 396 |
 
 The copy rate did not change, against expectation: its batches have 250 entries, so the list shifted rarely. The retention phase has one
-stall of 13 to 40 ms at every size, which was not traced.
+stall of 13 to 40 ms at every size. In phases of 3 s that one stall was the p99. A later run with the collector's log had a stall of that size in the steady
+phase too, and whole nodes show no effect of retention: p99 was 0.94, 1.08 and 1.21 times the steady one.
 
 ## Deleting files
 
@@ -52,3 +53,14 @@ and I had not asked why no file was deleted. Streams now take adjacent stripes o
 
 A crash repeated the open copy file, up to 256 MiB. Ending that file after a sixty-fourth of the log was built first, and multiplied the files of a slow
 copy. Recovery now reads the file instead, which costs at most one more file at startup.
+
+## Deleting in smaller steps
+
+Gigabytes of merged hints were deleted on the checkpoint's queue, and now take the deletion queue. With 500 million hints and a merge, the unpaced copy had one stall of
+77 to 87 ms in three runs. It did not recur in three runs with this change, smaller steps and the node's collector options, which were not tried apart.
+A probe beside the deletion of 1.5 GB never waited 13 ms, so the freeing of blocks was probably not its cause.
+
+| Append p99 while a replica is deleted, three machines, ms | | | |
+| --- | --- | --- | --- |
+| Steps of 8 MiB | 5.3 | 6.0 | 7.2 |
+| Steps of 2 MiB | 3.9 | 3.4 | 2.5 |
