@@ -84,7 +84,8 @@ final class ScaleBenchmark {
     while (logs.getLast().getEndOffset() < entryCount) {
       long roundNanos = System.nanoTime();
       // The store also withholds a round while its hint tables are full.
-node.runUntil(() -> !node.store.isWriterBusy() && node.store.getUnsyncedBytes() <= 2 * MAX_ROUND_BYTES);
+      node.runUntil(
+          () -> !node.store.isWriterBusy() && node.store.getUnsyncedBytes() <= 2 * MAX_ROUND_BYTES);
       node.store.flushWrites();
       long queuedLimit = node.store.getUnsyncedBytes() + MAX_ROUND_BYTES;
       while (node.store.getUnsyncedBytes() < queuedLimit) {
