@@ -40,3 +40,14 @@ That is 73 and 74% of the link over the whole run. With the disk queue's window 
   left the least window. The cap now applies only to slow links, where eight streams can keep a standing queue.
 - 32 KiB was too small a least window near the cluster. The busiest client of `hot-log.json` sends about 210 kB/s. After a handover on real machines commits took
   250 ms for a second, which allows it 128 kB/s, and the worst wait was 1,032 ms. That is a calculation, not a trace.
+
+## A refused stream on a busy head
+
+Near a head's capacity, single appends waited 8 to 11 s while their log's p50 was 100 ms. I had suspected TCP's backoff. A trace of every late append
+showed streams with 70 to 190 queued appends, a flight time of 60 to 80 ms and a window of 1 to 16 appends. Each had been refused once as `OVERLOADED`.
+Its window then grew only while the latency was within 50 ms of its lowest, whereas every stream that was never refused kept 128 KiB.
+It now doubles back to that size whatever the delay.
+
+The gain on separate machines is **not established**. With 30,000 appends/s and a burst of 55,000, the worst waits were 11.1, 11.9 and 13.4 s with the
+change, and 5.2 and 26.6 s without; a third run left no result. The machines slowed during the series, and in four of the five runs members
+were removed as silent or handed over under the overload. With the change, the worst appends belonged to the three busiest clients, with windows of up to 138 KiB.
