@@ -85,3 +85,18 @@ A reading of the source against the rule that no single fault may stop a log fou
 | A head's polls arrive and the replies do not | It counted as live. | Polls say whether replies arrive. |
 | A link's round trip stays at 600 ms | After two minutes that was its baseline, so the member rejoined. No lease outlasts such a round trip, and nothing uncommitted showed a stall. | The baseline is at most 250 ms. |
 | Clients cannot reach the head, and another member is cut off intermittently | Each delay of the chain discarded the clients' reports. | A delay only stops their clock. |
+
+## What fast removal costs
+
+One log at 6,000 appends/s from 2,000 clients on six nodes. "One machine" is an 8-core virtual machine without TLS.
+
+| Test | Result |
+| --- | --- |
+| Ten minutes without faults, one machine | 5 epochs, 99.98% on a full chain, and no join had more than 0.3 MB to copy |
+| The same on separate machines, of which one was lost during the run | 4 epochs, 99.98%, 0.4 MB |
+| Every sync takes 20 ms longer; every link 5 ms; all nodes stutter (two runs) | 0 to 2 swaps in the first 3 s, and none in the next 17 |
+| 16 CPU-bound processes beside the whole cluster (two runs) | 5 and 3 epochs in the first 3 s, then 2 and 1 in 37 s. In the first run, late clients made it try two other heads. |
+| 12 CPU-bound processes beside the middle, on separate 4-core machines | It left after 0.2, 0.8 and 1.4 s |
+| The same beside the head | It left after 4.8 s in one run, and not within 8 s in two, whose p99 was 40 and 37 ms |
+
+The last row misses its target of 1 s. A working head moves only after it has been slow for 3 s, because earlier rules made the role circulate.
