@@ -48,8 +48,8 @@ public final class NodeServer implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
   // A longer pacing interval saves CPU and adds latency, and an append passes a core loop five
-  // times. See journal/node-threads.md.
-  private static final long CORE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+  // times. See journal/cpu-per-append.md.
+  private static final long CORE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
   private static final long CLIENT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private final NodeLoop coreLoop;
