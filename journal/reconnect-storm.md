@@ -42,13 +42,30 @@ The client's changes were not measured apart. An eighth of `storm.json` on two 8
 | --- | --- | --- |
 | Before | 7.4 | 5.1 |
 | The changes to client and nodes | 7.3 | |
-| Also a generator without uncommon traps | | 3.8 |
+| Also a generator without uncommon traps, on two compiler threads | | 3.8 |
 | Instead a generator without the optimizing compiler (**kept**) | 4.2 | 2.4; 3.0; 2.6 |
 | The same, with 512 arrivals in each iteration instead of 128 | | 4.8; 3.3 |
 | The same, with 8,192 | 5.6; 4.9 | 4.1; 3.8 |
 
-A tenth of `full-size.json`, on 18 nodes of 4 cores and four load machines of 6, went from 3.9, 3.1 and 3.2 s to 1.1, 1.6 and 1.4 s. There the
+A tenth of `full-size.json`, on 18 nodes of 4 cores and four load machines of 6, went from 3.9, 3.1 and 3.2 s to 1.1, 1.6 and 1.4 s with 8,192 arrivals, and to 1.4 s in one run with 128. There the
 generator's compiler made no difference: 1.3 s with it. A head then spends about 1.1 s on its 2,000 handshakes, with 0.8 cores, beside 0.6 for its own compiler.
+
+## The whole of `storm.json`
+
+Three runs of `6d3063db` on another 32-core machine, not alternated with the first three. The target of 1 s is missed by far.
+
+| | Before | After |
+| --- | --- | --- |
+| Worst wait in the 3 s from the crash, s | 22.7; 15.1; 24.4 | 5.9; 5.6; 6.3 |
+| Worst wait from the reconnect to the outage, s | 22.7; 25.2; 29.2 | 18.7; 21.9; 16.5 |
+| Worst wait from the outage of 3 s on, s | 16.3; 18.1; 17.2 | 16.6; 17.7; 16.2 |
+| Appends resent after the outage, thousands | 86; 123; 49 | 14; 26; 28 |
+| Steady p99, ms | 557; 926; 451 | 2,007; 1,393; 918 |
+
+The machine stays saturated. Without the optimizing compiler the generators' clients take 9 to 11 cores instead of 6 to 7, which made the steady phase worse and
+was not visible at an eighth of the size. They stay 5 s late while the standby connections return, at 5,000 to 10,000 a second: a late generator starts its
+handshakes late, so each seems quick and the pacing is too short. The waits above 10 s belong to a few percent of the appends, which finish only when the
+load ends. From reading the code, these are streams that a refusal had left at a window of one append. `d684eb15` corrects that, and was not measured here.
 
 ## Wrong guesses
 
@@ -61,5 +78,5 @@ generator's compiler made no difference: 1.3 s with it. A head then spends about
 
 Sixteen clients offer four times their best closed-loop rate to one log on three 4-core machines, with TLS. On four sets of machines goodput was 91, 81,
 95 and 109% of that rate, and a light client on another machine had a p99 of 259, 126, 78 and 111 ms. Its p50 was 33 to 67 ms. A likely cause, not traced: the
-sixteen least windows hold 2 MiB, which is that long at these rates, in the tunnel in front of the head. In a first attempt the light client shared the load machine and waited
+sixteen least windows hold 2 MiB, which is that long at these rates, in the tunnel in front of the head. In a first attempt goodput was 107, 112, 89 and 78%, and the light client shared the load machine and waited
 up to 6.7 s. That did not recur on a machine of its own, and was not traced either.
