@@ -3,7 +3,9 @@ package io.chainlog.platform;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -28,6 +30,25 @@ public final class DurableFiles {
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(file.resolveSibling("."));
+  }
+
+  /** Unlike {@link Files#exists}, throws at an I/O error instead of reporting an absent file. */
+  public static boolean isPresent(Path path) throws IOException {
+    try {
+      path.getFileSystem().provider().checkAccess(path);
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  /** Creates a hard link, or a synced copy where none is possible. The directory is not synced. */
+  public static void linkOrCopyFile(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException e) {
+      syncPath(Files.copy(source, target));
+    }
   }
 
   /** Creates {@code directory}, accessible to its owner only, unless it exists. */

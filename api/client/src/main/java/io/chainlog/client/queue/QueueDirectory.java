@@ -120,7 +120,7 @@ final class QueueDirectory implements Closeable {
 
   /** Returns the position in {@code file}, or 0 if it is missing or damaged. */
   private static long readPosition(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (!DurableFiles.isPresent(file)) {
       return 0;
     }
     ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(file), 2 * Long.BYTES));
@@ -134,7 +134,9 @@ final class QueueDirectory implements Closeable {
   private static void checkIdentity(Path file, String clientId) throws IOException {
     String expected = formatIdentity(FORMAT_VERSION, clientId);
     String actual =
-        Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : null;
+        DurableFiles.isPresent(file)
+            ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+            : null;
     if (actual == null || actual.equals(formatIdentity(1, clientId))) {
       DurableFiles.writeFile(file, expected.getBytes(StandardCharsets.UTF_8));
     } else if (!actual.equals(expected)) {

@@ -35,7 +35,7 @@ final class TopicBindings {
     file = queueDirectory.resolve("topics");
     if (!hasJournal) {
       Files.deleteIfExists(file);
-    } else if (Files.exists(file)) {
+    } else if (DurableFiles.isPresent(file)) {
       readBindings();
     }
   }

@@ -55,7 +55,7 @@ final class UndeliverableStore {
   synchronized void saveDamagedBytes(long position, byte[] bytes) throws IOException {
     String checksum = HexFormat.of().toHexDigits(BigEndian.computeCrc32c(bytes, 0, bytes.length));
     String fileName = position + "-" + checksum + ".damaged";
-    if (!Files.exists(directory.resolve(fileName))) {
+    if (!DurableFiles.isPresent(directory.resolve(fileName))) {
       Path file = writeFile(fileName, bytes);
       LOGGER.warn(
           "skipped byteCount={} of a torn or corrupt event; kept in {}", bytes.length, file);
@@ -64,7 +64,7 @@ final class UndeliverableStore {
 
   /** Returns the events in the order of their request ids. */
   synchronized List<UndeliverableEvent> listEvents() throws IOException {
-    if (!Files.exists(directory)) {
+    if (!DurableFiles.isPresent(directory)) {
       return List.of();
     }
     var events = new ArrayList<UndeliverableEvent>();

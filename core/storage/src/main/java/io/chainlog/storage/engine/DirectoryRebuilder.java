@@ -5,7 +5,6 @@ import io.chainlog.platform.DurableFiles;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.DiskDirectory;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -36,12 +35,15 @@ public final class DirectoryRebuilder {
       Path outputDirectory)
       throws IOException {
     List<StoreFile> dataFiles = selectDataFiles(sourceDirectory, storageId);
-    if (Files.exists(outputDirectory)) {
+    if (DurableFiles.isPresent(outputDirectory)) {
       throw new IOException("outputDirectory=" + outputDirectory + " already exists");
     }
     try (var output = DiskDirectory.openDirectory(outputDirectory)) {
       for (StoreFile file : dataFiles) {
-        linkOrCopyFile(sourceDirectory.resolve(file.name()), outputDirectory.resolve(file.name()));
+        // A link is safe, because a store neither writes an indexed file nor truncates a linked
+        // one.
+        DurableFiles.linkOrCopyFile(
+            sourceDirectory.resolve(file.name()), outputDirectory.resolve(file.name()));
       }
       var random = new SecureRandom();
       // Under the former id, it would count as the member's disk, also for the logs that it lacks.
@@ -74,7 +76,7 @@ public final class DirectoryRebuilder {
       throws IOException {
     Path file = directory.resolve(CatalogRecord.FILE_NAME);
     CatalogRecord.Stored stored =
-        Files.exists(file) ? CatalogRecord.decodeRecord(Files.readAllBytes(file)) : null;
+        DurableFiles.isPresent(file) ? CatalogRecord.decodeRecord(Files.readAllBytes(file)) : null;
     return stored != null
             && stored.catalog().topics().stream()
                 .flatMap(topic -> topic.logIds().stream())
@@ -82,15 +84,6 @@ public final class DirectoryRebuilder {
                 .containsAll(logIds)
         ? stored
         : null;
-  }
-
-  /** A link is safe, because a store neither writes an indexed file nor truncates a linked one. */
-  private static void linkOrCopyFile(Path source, Path target) throws IOException {
-    try {
-      Files.createLink(target, source);
-    } catch (FileSystemException _) {
-      Files.copy(source, target);
-    }
   }
 
   private static List<StoreFile> selectDataFiles(Path directory, @Nullable String storageId)

@@ -9,8 +9,11 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * identity        see {@link DirectoryIdentity}
  * identity-stamp  see {@link CopyDetector}
  * raft/           see {@link RaftFiles}
+ * raft-backup/    see {@link RaftBackup}
  * refilling       exists while the log may lack entries that this controller acknowledged
  * damaged-TIME/   a former raft/ or segment that failed verification; never read again or deleted
  * </pre>
@@ -35,13 +39,16 @@ public final class ControllerDirectory implements Closeable {
   private final Path root;
   private final DirectoryLock lock;
   private final RaftFiles raftFiles;
+  private final RaftBackup backup;
   private volatile DirectoryIdentity identity;
+  private RaftFiles.@Nullable State verifiedState;
 
   private ControllerDirectory(Path root, DirectoryLock lock, DirectoryIdentity identity) {
     this.root = root;
     this.lock = lock;
     this.identity = identity;
     raftFiles = new RaftFiles(root.resolve(RAFT_DIRECTORY));
+    backup = new RaftBackup(raftFiles.getRoot());
   }
 
   /**
@@ -63,10 +70,13 @@ public final class ControllerDirectory implements Closeable {
                 .formatted(root, identity.controllerId(), controllerId));
       }
       var directory = new ControllerDirectory(root, lock, identity);
+      directory.backup.restoreBackup();
       directory.recoverLog(stored.isPresent(), hasPeers);
       if (stored.isEmpty()) {
         directory.writeIdentity(identity);
       }
+      directory.verifiedState = directory.raftFiles.readState();
+      directory.backup.createBackup();
       return directory;
     } catch (IOException | RuntimeException exception) {
       lock.close();
@@ -74,12 +84,19 @@ public final class ControllerDirectory implements Closeable {
     }
   }
 
-  /** Locks the directory of a stopped controller, and changes nothing. */
+  /** Locks the directory of a stopped controller, and only undoes a failed start. */
   public static ControllerDirectory openExistingDirectory(Path root) throws IOException {
     DirectoryIdentity identity =
         DirectoryIdentity.readIdentity(root.resolve(IDENTITY_FILE))
             .orElseThrow(() -> new IOException(root + " is not an intact controller directory"));
-    return new ControllerDirectory(root, lockDirectory(root), identity);
+    var directory = new ControllerDirectory(root, lockDirectory(root), identity);
+    try {
+      directory.backup.restoreBackup();
+    } catch (IOException exception) {
+      directory.close();
+      throw exception;
+    }
+    return directory;
   }
 
   public DirectoryIdentity getIdentity() {
@@ -99,6 +116,17 @@ public final class ControllerDirectory implements Closeable {
     Files.setOwner(file, owner);
   }
 
+  /** Gives up the backup if Ratis has loaded all that was verified, and otherwise throws. */
+  void completeStart(RaftServer.Division division) throws IOException {
+    if (!Objects.requireNonNull(verifiedState).isLoadedBy(division)) {
+      throw new IOException(
+          "Ratis has not loaded %s from %s, as after a read error; the next start restores the files"
+              .formatted(verifiedState, raftFiles.getRoot()));
+    }
+    raftFiles.syncDirectories();
+    backup.deleteBackup();
+  }
+
   RaftFiles getRaftFiles() {
     return raftFiles;
   }
@@ -108,8 +136,8 @@ public final class ControllerDirectory implements Closeable {
     return raftFiles.verifyFiles();
   }
 
-  boolean isRefilling() {
-    return Files.exists(root.resolve(REFILL_MARKER));
+  boolean isRefilling() throws IOException {
+    return DurableFiles.isPresent(root.resolve(REFILL_MARKER));
   }
 
   void clearRefillMarker() throws IOException {
@@ -177,7 +205,7 @@ public final class ControllerDirectory implements Closeable {
   }
 
   private static DirectoryLock lockDirectory(Path root) throws IOException {
-    if (!Files.exists(root.resolve(IDENTITY_FILE))) {
+    if (!DurableFiles.isPresent(root.resolve(IDENTITY_FILE))) {
       checkNoForeignFiles(root);
     }
     return DirectoryLock.lockDirectory(root);
@@ -192,7 +220,7 @@ public final class ControllerDirectory implements Closeable {
               .filter(
                   name ->
                       !name.matches(
-                          "lock|raft|refilling.*|identity.*|damaged-.*|lost\\+found|\\..*"))
+                          "lock|raft|raft-backup.*|refilling.*|identity.*|damaged-.*|lost\\+found|\\..*"))
               .findFirst();
       if (foreignName.isPresent()) {
         throw new IOException(

@@ -2,10 +2,13 @@ package io.chainlog.controllerserver.raft;
 
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.Executors;
@@ -21,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * number serves only on a file system without birth times.
  *
  * <p>The file is replaced periodically, because a restore may overwrite files in place, or skip
- * those that are unchanged.
+ * those that are unchanged. The former file is emptied, because a backup may have a hard link to
+ * it.
  */
 final class CopyDetector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyDetector.class);
@@ -37,7 +41,7 @@ final class CopyDetector implements AutoCloseable {
   /** A directory without a stamp is new, or was written by release 1.0.0. */
   CopyDetector(Path dataDirectory) {
     file = dataDirectory.resolve(STAMP_FILE);
-    copied = Files.exists(file) && !isStampValid();
+    copied = !isStampAbsentOrValid();
     if (copied) {
       LOGGER.warn("dataDirectory={} is a copy, and may lack decisions", dataDirectory);
     } else {
@@ -69,16 +73,17 @@ final class CopyDetector implements AutoCloseable {
     executor.close();
   }
 
-  private boolean isStampValid() {
+  private boolean isStampAbsentOrValid() {
     try {
       String stamp = Files.readString(file, StandardCharsets.ISO_8859_1);
       return stamp.equals(formatBirthTime(file)) || stamp.equals(formatInode(file));
+    } catch (NoSuchFileException _) {
+      return true;
     } catch (IOException _) {
       return false;
     }
   }
 
-  /** The directory is not synced: after a power loss, the former stamp is as valid. */
   private void renewStamp() {
     Path temporaryFile = file.resolveSibling(STAMP_FILE + ".tmp");
     try {
@@ -90,7 +95,15 @@ final class CopyDetector implements AutoCloseable {
           temporaryFile,
           hasBirthTime ? formatBirthTime(temporaryFile) : formatInode(temporaryFile));
       DurableFiles.syncPath(temporaryFile);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel formerStamp =
+          DurableFiles.isPresent(file) ? FileChannel.open(file, StandardOpenOption.WRITE) : null) {
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        if (formerStamp != null) {
+          // Otherwise a power loss could restore the name of the emptied stamp.
+          DurableFiles.syncPath(file.resolveSibling("."));
+          formerStamp.truncate(0).force(false);
+        }
+      }
     } catch (IOException exception) {
       LOGGER.warn("Cannot write file={}: {}", file, exception.toString());
     }

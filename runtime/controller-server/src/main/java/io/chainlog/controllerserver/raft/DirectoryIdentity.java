@@ -25,7 +25,7 @@ public record DirectoryIdentity(String controllerId, long groupId, long restored
 
   /** Returns the identity, or empty if the file is absent or damaged. */
   static Optional<DirectoryIdentity> readIdentity(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (!DurableFiles.isPresent(file)) {
       return Optional.empty();
     }
     Matcher line = LINE.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));

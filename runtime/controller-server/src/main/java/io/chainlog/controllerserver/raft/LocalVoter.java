@@ -34,7 +34,7 @@ final class LocalVoter {
 
   private volatile long syncedTerm = -1;
 
-  LocalVoter(RaftServer.Division division, ControllerDirectory directory) {
+  LocalVoter(RaftServer.Division division, ControllerDirectory directory) throws IOException {
     this.division = division;
     this.directory = directory;
     filter =

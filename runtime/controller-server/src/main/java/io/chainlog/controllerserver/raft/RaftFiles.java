@@ -9,17 +9,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentStartEnd;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 
@@ -37,6 +41,33 @@ final class RaftFiles {
   /** Ratis's name for the group. It is the same in every cluster; the group id tells them apart. */
   static final RaftGroupId RATIS_GROUP =
       RaftGroupId.valueOf(UUID.fromString("63686169-6e6c-6f67-0000-000000000001"));
+
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-\\d+)");
+
+  /** What the files hold. {@code snapshotIndex} is -1 without a snapshot. */
+  record State(long term, long snapshotIndex, EntryId lastEntry) {
+    /** A sole voter may have elected itself already, so {@code division} can have more. */
+    boolean isLoadedBy(RaftServer.Division division) {
+      SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+      long loadedIndex = snapshot == null ? -1 : snapshot.getIndex();
+      return division.getInfo().getCurrentTerm() >= term
+          && loadedIndex >= snapshotIndex
+          && (loadedIndex >= lastEntry.index()
+              || division
+                  .getRaftLog()
+                  .contains(TermIndex.valueOf(lastEntry.term(), lastEntry.index())));
+    }
+  }
+
+  private record Segment(Path path, long startIndex, boolean open) {
+    /** Ratis deletes an open segment whose size it cannot get, so it parses only closed names. */
+    LogSegmentStartEnd getStartEnd() {
+      return LogSegmentPath.matchLogSegment(
+              open ? Path.of("log_%s-%s".formatted(startIndex, Long.MAX_VALUE)) : path)
+          .getStartEnd();
+    }
+  }
 
   private final Path root;
   private final Path logDirectory;
@@ -110,12 +141,21 @@ final class RaftFiles {
     }
   }
 
+  /** Verifies the files, and returns what Ratis must load. */
+  State readState() throws IOException {
+    EntryId lastEntry = verifyFiles();
+    return new State(
+        DurableFiles.isPresent(logDirectory.resolve("raft-meta")) ? readTerm() : 0,
+        findLatestSnapshot().map(file -> getSnapshotEntry(file).index()).orElse(-1L),
+        lastEntry);
+  }
+
   /** Returns the damage to the last segment that a power loss cannot have caused. */
   Optional<SegmentDamage> findDamagedSegment() throws IOException {
-    List<LogSegmentPath> segments = listSegments();
+    List<Segment> segments = listSegments();
     return segments.isEmpty()
         ? Optional.empty()
-        : SegmentDamage.findDamage(segments.getLast().getPath());
+        : SegmentDamage.findDamage(segments.getLast().path());
   }
 
   /** Ratis keeps every snapshot that it has rejected or received in part. */
@@ -131,9 +171,9 @@ final class RaftFiles {
     Files.createDirectories(logDirectory);
     Files.createDirectories(snapshotDirectory);
     deletePartialSnapshots();
-    for (LogSegmentPath segment : listSegments()) {
-      if (isOpen(segment)) {
-        SegmentDamage.truncateTornSuffix(segment.getPath());
+    for (Segment segment : listSegments()) {
+      if (segment.open()) {
+        SegmentDamage.truncateTornSuffix(segment.path());
       }
     }
     Path membersFile = logDirectory.resolve("raft-meta.conf");
@@ -151,8 +191,8 @@ final class RaftFiles {
           membersFile,
           SnapshotFile.readSnapshot(snapshotFile.get()).configurationEntry().toByteArray());
       if (endsBefore(readEntries(), getSnapshotEntry(snapshotFile.get()))) {
-        for (LogSegmentPath segment : listSegments()) {
-          Files.delete(segment.getPath());
+        for (Segment segment : listSegments()) {
+          Files.delete(segment.path());
         }
       }
     }
@@ -165,25 +205,32 @@ final class RaftFiles {
   }
 
   private void verifyTerm(EntryId lastEntry) throws IOException {
+    if (readTerm() < lastEntry.term()) {
+      throw new IOException(
+          logDirectory.resolve("raft-meta") + " lacks a term of at least " + lastEntry.term());
+    }
+  }
+
+  private long readTerm() throws IOException {
     Path file = logDirectory.resolve("raft-meta");
     var metadata = new Properties();
     try (InputStream input = Files.newInputStream(file)) {
       metadata.load(input);
     }
-    if (Long.parseLong(metadata.getProperty("term", "-1")) < lastEntry.term()
-        || !metadata.containsKey("votedFor")) {
-      throw new IOException(file + " lacks a vote, or a term of at least " + lastEntry.term());
+    if (!metadata.containsKey("votedFor")) {
+      throw new IOException(file + " lacks a vote");
     }
+    return Long.parseLong(metadata.getProperty("term", "-1"));
   }
 
   private List<EntryId> readEntries() throws IOException {
     var entries = new ArrayList<EntryId>();
-    for (LogSegmentPath segment : listSegments()) {
-      String name = segment.getPath().getFileName().toString();
-      boolean open = isOpen(segment);
+    for (Segment segment : listSegments()) {
+      String name = segment.path().getFileName().toString();
+      boolean open = segment.open();
       int firstPosition = entries.size();
       LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
+          segment.path().toFile(),
           segment.getStartEnd(),
           RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
           open ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
@@ -191,8 +238,7 @@ final class RaftFiles {
           entry -> entries.add(new EntryId(entry.getTerm(), entry.getIndex())));
       // Ratis also ends an open segment at a read error.
       if (open
-          && entries.size() - firstPosition
-              != SegmentDamage.countIntactEntries(segment.getPath())) {
+          && entries.size() - firstPosition != SegmentDamage.countIntactEntries(segment.path())) {
         throw new IOException("cannot read all intact entries of segment " + name);
       }
       if (!open
@@ -207,20 +253,20 @@ final class RaftFiles {
     return entries;
   }
 
-  private static boolean isOpen(LogSegmentPath segment) {
-    return segment.getPath().getFileName().toString().contains("inprogress");
-  }
-
-  boolean hasSnapshot() throws IOException {
-    return findLatestSnapshot().isPresent();
-  }
-
-  private List<LogSegmentPath> listSegments() throws IOException {
-    return listFiles(logDirectory).stream()
-        .map(LogSegmentPath::matchLogSegment)
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-        .toList();
+  /** Omits an empty open segment, which Ratis deletes. */
+  private List<Segment> listSegments() throws IOException {
+    var segments = new ArrayList<Segment>();
+    for (Path file : listFiles(logDirectory)) {
+      Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
+      if (name.matches()) {
+        boolean open = name.group(1) != null;
+        if (!open || Files.size(file) > 0) {
+          segments.add(new Segment(file, Long.parseLong(name.group(open ? 1 : 2)), open));
+        }
+      }
+    }
+    segments.sort(Comparator.comparingLong(Segment::startIndex).thenComparing(Segment::open));
+    return segments;
   }
 
   private Optional<Path> findLatestSnapshot() throws IOException {
@@ -239,7 +285,7 @@ final class RaftFiles {
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!DurableFiles.isPresent(directory)) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(directory)) {

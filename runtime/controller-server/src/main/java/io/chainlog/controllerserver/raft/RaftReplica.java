@@ -129,13 +129,21 @@ public final class RaftReplica implements Closeable {
 
   /** Loads the log and listens for peers. The replica takes no part until {@link #joinGroup}. */
   public static RaftReplica openReplica(Options options, ReplicatedState state) throws IOException {
+    ControllerConfig config = options.config();
+    return openReplica(
+        options,
+        state,
+        ControllerDirectory.openDirectory(
+            config.dataDirectory(), config.id(), config.peers().size() > 1));
+  }
+
+  /** Closes {@code directory} with the replica, or at a failure. */
+  static RaftReplica openReplica(
+      Options options, ReplicatedState state, ControllerDirectory directory) throws IOException {
     // Otherwise Ratis ends the JVM when it cannot bind its port.
     ExitUtils.disableSystemExit();
     GRPC_LOGGER.setLevel(Level.SEVERE);
     ControllerConfig config = options.config();
-    var directory =
-        ControllerDirectory.openDirectory(
-            config.dataDirectory(), config.id(), config.peers().size() > 1);
     var filter = new RpcFilter(options.instrumentation());
     RaftServer server = null;
     try {
@@ -153,13 +161,7 @@ public final class RaftReplica implements Closeable {
               .setParameters(RaftSettings.createParameters(filter, options.security()))
               .build();
       server.start();
-      // Ratis ignores a snapshot whose checksum file it cannot read.
-      if (directory.getRaftFiles().hasSnapshot()
-          && server.getDivision(RaftFiles.RATIS_GROUP).getStateMachine().getLatestSnapshot()
-              == null) {
-        throw new IOException("cannot read the snapshot in " + config.dataDirectory());
-      }
-      directory.getRaftFiles().syncDirectories();
+      directory.completeStart(server.getDivision(RaftFiles.RATIS_GROUP));
       return new RaftReplica(config, directory, filter, server, state);
     } catch (IOException | RuntimeException exception) {
       try (directory) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.controllerserver.ControllerRecovery;
+import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.transport.HostPort;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,9 +21,12 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamagedDirectoryTest {
   private static final List<String> FILE_PATTERNS =
@@ -177,6 +181,56 @@ class DamagedDirectoryTest {
     }
 
     assertThat(segment).hasBinaryContent(content);
+  }
+
+  /** Deleting a file after its verification stands for a call that fails only inside Ratis. */
+  @ParameterizedTest
+  @ValueSource(strings = {"log_inprogress_\\d+", "snapshot\\.\\d+_\\d+", "6368.*0001"})
+  void restoresFilesThatRatisDoesNotLoad(String pattern) throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES / 2);
+      while (group
+              .getDirectory("c0")
+              .resolve("raft/" + RaftFiles.RATIS_GROUP.getUuid() + "/sm")
+              .toFile()
+              .list()
+              .length
+          < 2) {
+        group.commitCommands(1);
+      }
+      group.commitCommands(3);
+      group.stopAll();
+      var config =
+          new ControllerConfig("c0", group.getDirectory("c0"), group.peers, "", "", group.security);
+      var directory = ControllerDirectory.openDirectory(config.dataDirectory(), "c0", false);
+      FileUtils.deleteFully(findFile(directory.getRaftFiles().getRoot(), pattern));
+
+      assertThatThrownBy(
+              () -> new TestReplica(config, TestGroup.SNAPSHOT_INTERVAL_ENTRIES, directory).close())
+          .hasMessageContaining("Ratis has not loaded");
+
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  /** A link to itself fails every call on the path, like a read error in the inode. */
+  @ParameterizedTest
+  @ValueSource(strings = {"log_inprogress_\\d+", "sm", "identity"})
+  void refusesToStartOnlyControllerWithInaccessibleFile(String pattern) throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(3);
+      group.stopAll();
+      Path file = findFile(root, pattern);
+      Files.delete(file);
+      Files.createSymbolicLink(file, file);
+
+      assertThatThrownBy(group::startAll).hasMessageContaining("Too many levels of symbolic links");
+
+      assertThat(file).isSymbolicLink();
+    }
   }
 
   @Test

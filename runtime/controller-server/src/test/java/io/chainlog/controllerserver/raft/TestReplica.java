@@ -26,10 +26,21 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
   private volatile long leaderTerm;
 
   TestReplica(ControllerConfig config, int snapshotIntervalEntries) throws IOException {
+    this(
+        config,
+        snapshotIntervalEntries,
+        ControllerDirectory.openDirectory(
+            config.dataDirectory(), config.id(), config.peers().size() > 1));
+  }
+
+  TestReplica(ControllerConfig config, int snapshotIntervalEntries, ControllerDirectory directory)
+      throws IOException {
     security = SecurityContext.loadContext(config.security());
     replica =
         RaftReplica.openReplica(
-            new RaftReplica.Options(config, security, this, snapshotIntervalEntries), this);
+            new RaftReplica.Options(config, security, this, snapshotIntervalEntries),
+            this,
+            directory);
   }
 
   boolean isLeader() {
