@@ -308,13 +308,21 @@ public final class LogSubscription extends PendingOperation implements Subscript
     }
 
     boolean isTimedOut(long nowNanos) {
-      long timeoutNanos =
-          (MOVE_BASE_NANOS + 4 * session.getRoundTrips().getMinNanos())
-              << Math.min(timeoutCount, MAX_MOVE_DOUBLINGS);
-      boolean isConnectionLive =
-          session.isReady() && session.getSilenceNanos(nowNanos) < timeoutNanos;
-      return nowNanos - silenceStartNanos
-          >= timeoutNanos * (isConnectionLive ? LIVE_CONNECTION_TIMEOUT_FACTOR : 1);
+      long timeoutNanos = computeTimeoutNanos(session.getRoundTrips());
+      if (session.isReady() && session.getSilenceNanos(nowNanos) < timeoutNanos) {
+        // Other traffic queues on the client's own link. The session's estimate can be a single
+        // connect time that includes an outage, and must not be multiplied.
+        timeoutNanos =
+            Math.max(
+                timeoutNanos,
+                LIVE_CONNECTION_TIMEOUT_FACTOR * computeTimeoutNanos(context.roundTrips));
+      }
+      return nowNanos - silenceStartNanos >= timeoutNanos;
+    }
+
+    private long computeTimeoutNanos(RoundTripEstimator roundTrips) {
+      return (MOVE_BASE_NANOS + 4 * roundTrips.getMinNanos())
+          << Math.min(timeoutCount, MAX_MOVE_DOUBLINGS);
     }
 
     void subscribeIfConnected(long nowNanos) {

@@ -322,6 +322,18 @@ class ReadTest {
   }
 
   @Test
+  void leavesAMemberThatSendsOnlyHeartbeatsAfterAnOutageDelayedItsConnection() {
+    network.awaitResult(reader.resolveLog(LOG));
+    network.startOutage(250_000_000);
+    subscribeAt(StartPosition.atOffset(0));
+    network.scheduler.advanceMillis(1000);
+    cluster.unreadableAddresses.add(listSubscribedAddresses().get(0));
+    appendEntries(5);
+
+    assertThat(network.scheduler.runUntil(() -> offsets.size() == 5)).isLessThan(3500);
+  }
+
+  @Test
   void boundsTheUndeliveredBytesOfAllPausedSubscriptions() {
     network.awaitAll(
         IntStream.range(0, 300).mapToObj(id -> appendText(writer, id, "p".repeat(1000))).toList());
