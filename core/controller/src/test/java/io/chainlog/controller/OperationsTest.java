@@ -314,6 +314,24 @@ class OperationsTest {
   }
 
   @Test
+  void removesHeadThatCannotActivateAnEpochDuringCorrelatedPollTimeouts() {
+    var cluster = ModelCluster.startCluster(8, 1, 0);
+    ModelNode head = cluster.getMember(0);
+    ModelNode middle = cluster.getMember(1);
+    ModelNode tail = cluster.getMember(2);
+    cluster.nodes.stream()
+        .filter(node -> node.replicas.isEmpty())
+        .limit(3)
+        .toList()
+        .forEach(ModelNode::killProcess);
+    head.cutOffFromController = true;
+    tail.killProcess();
+
+    cluster.waitUntil(1500, () -> cluster.getMemberIds().getFirst().equals(middle.id));
+    cluster.waitUntil(1500, () -> cluster.getLog().active());
+  }
+
+  @Test
   void repairsAndSpreadsAfterLossOfThirtyNodesAndLeader() {
     var cluster = ModelCluster.startCluster(1000, 1024, 1 << 20);
     byte[] snapshot = cluster.core.createSnapshot();

@@ -21,7 +21,7 @@ import java.util.SortedMap;
  * @param recordedCommitOffset the highest commit offset that the controllers have recorded
  * @param epochAgeMs the time for which this leader has known the present epoch
  * @param correlatedPollTimeout whether the polls of many nodes are overdue together, in which case
- *     a poll timeout alone removes no member
+ *     a poll timeout alone removes no member, unless requests wait for the epoch to become active
  * @param headAgeMs the time since this leader saw the head change, or {@link Long#MAX_VALUE}
  * @param shortMs for how long the chain has had fewer than {@code chainLength} members, or 0
  * @param replicas every holder, by node id

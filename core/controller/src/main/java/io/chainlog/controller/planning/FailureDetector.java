@@ -64,8 +64,10 @@ public final class FailureDetector {
     if (member.isDiverged()) {
       return "its replica diverged";
     }
+    // Ignoring correlated timeouts protects working chains. An inactive epoch commits nothing.
+    boolean isBlocked = !view.log().isActive() && view.isBusy();
     long timeSinceLastPollMs =
-        view.correlatedPollTimeout() ? 0 : member.node().timeSinceLastPollMs();
+        view.correlatedPollTimeout() && !isBlocked ? 0 : member.node().timeSinceLastPollMs();
     if (view.isHead(member) && timeSinceLastPollMs >= Timeouts.HEAD_POLL_TIMEOUT_MS) {
       return "the head has not polled for %d ms".formatted(timeSinceLastPollMs);
     }
