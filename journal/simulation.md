@@ -183,6 +183,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 579c0775 | 13,000,000 | 200,400 | 1 |
 | 8a47147e, with the change of 91b19fae | 14,000,000 | 200,400 | 1 |
 | cdcef6d5 | 20,000,000 | 200,000 | 2 |
+| f9f08210 | 21,000,000 | 200,000 | 4 |
 
 | Seed | Cause | Test |
 | --- | --- | --- |
@@ -199,6 +200,8 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 13024925 | Any two holders made a member slow, but only members' reports kept a learner out, so three nodes replaced each other in turn. | `keepsSlowTailWhileHoldersOutsideTheChainReportTheStandbyAsSlow` |
 | 14125945 | A member skipped entries and then trimmed them. It bounded their timestamps by its last, older batch, so a lookup by time got the start offset instead of `OFFSET_TRIMMED`. | `knowsNoTimestampBoundAfterTrimOfSkippedEntries` |
 | 20180239 | After a hint file was lost, the rebuild skipped a gap, so the member stayed `SYNCING`. | `rebuildsLostHintsOfLogWithGap` |
+| 21109654, 21154826 | A read connection's only round-trip sample was a connect time that included an outage (456 and 932 ms). A subscription on a live connection waited 40 times as long before it moved. That factor now applies to the least round trip to any node. The first guess, the pacing of reconnections, was wrong. | `leavesAMemberThatSendsOnlyHeartbeatsAfterAnOutageDelayedItsConnection` |
+| 21118847 | Three nodes had stopped within 5 s, so poll timeouts decided nothing, and an epoch stayed inactive behind a head that got no replies. That exemption no longer covers an inactive epoch of a busy log. | `removesHeadThatCannotActivateAnEpochDuringCorrelatedPollTimeouts` |
 
 For 7153630, a replica could also report a fence only after its last sync, but a stalled disk would then block recoveries. Reports carry the unsynced end instead.
 
@@ -212,6 +215,7 @@ These failures were errors of the simulator. No safety invariant changed.
 | 9011077 | The operator ignored `--trust-nodes` in a refusal. | It repeats the adoption with those nodes. |
 | 12104073 | A retention of 2 s trimmed a final append before its retry, so it was rightly `UNKNOWN`. | A further append must be acknowledged within the same deadline. |
 | 12178165 | A `DIVERGED` node counted as a spare. | It does not count. |
+| 21133145 | Status named read errors, but the operator ignored that because the node had regained the range 12 ms earlier. Its report was still in transit, so the command gave up the range. | It applies the same condition to the leader's last report, from which status and the command are computed. |
 
 Seed 20095592 changed one safety check. A node with a full disk discarded a partial copy while two members held it, and could free the file only 1.7 s
 later. By then the faults had destroyed both members. No node can close that window, because the same faults one step after a prompt deletion

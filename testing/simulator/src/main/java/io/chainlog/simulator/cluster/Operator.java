@@ -235,18 +235,22 @@ public final class Operator {
     }
   }
 
-  /** Returns whether status names read errors, and the end of those will restore a range. */
+  /**
+   * Returns whether status names read errors, and the end of those will restore a range. Status and
+   * the command both follow the leader's last reports, which can be older than a node's state.
+   */
   private boolean awaitsUnreadableFiles(LogStatus log) {
     ReferenceLog reference = cluster.getChecker().getLog(log.logId());
+    SimulatedController leader = cluster.getConsensus().getLeader();
     return log.resolution().contains("read errors")
         && cluster.getNodes().stream()
             .filter(SimulatedNode::isRunning)
-            .map(node -> node.getProcess().findReplica(log.logId()))
+            .flatMap(node -> leader.listReportedReplicas(node.getProcess().getIdentity()).stream())
             .anyMatch(
-                replica ->
-                    replica != null
-                        && replica.hasSuspectFiles()
-                        && !reference.selectIntactRanges(replica.getMissingRanges()).isEmpty());
+                report ->
+                    report.logId() == log.logId()
+                        && report.hasSuspectFiles()
+                        && !reference.selectIntactRanges(report.missingRanges()).isEmpty());
   }
 
   private boolean areAllNodesUp() {

@@ -59,6 +59,7 @@ final class PollLink implements PollConnection {
     if (responder != null && responder.canAnswer(poll)) {
       responder.answerPoll(poll, Math.floorDiv(process.runtime().getMonotonicNanos(), 1_000_000));
     }
+    controller.recordPoll(poll);
     process.core().handlePoll(this, poll);
   }
 

@@ -1,6 +1,8 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
@@ -9,7 +11,9 @@ import io.chainlog.controller.ControllerEnvironment;
 import io.chainlog.controller.session.PollConnection;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.SimulatedProcess;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,7 @@ public final class SimulatedController implements ControllerEnvironment {
   private final SimulatedCluster cluster;
   private final ConsensusModel consensus;
   private final String name;
+  private final Map<NodeIdentity, Poll> lastPolls = new HashMap<>();
   private @Nullable ControllerProcess process;
   private boolean powered = true;
   private int appliedCount;
@@ -72,6 +77,19 @@ public final class SimulatedController implements ControllerEnvironment {
   /** Delivers a poll from a process that is not part of the simulated cluster. */
   public void deliverPoll(PollConnection connection, Poll poll) {
     runOnCore(core -> core.handlePoll(connection, poll));
+  }
+
+  void recordPoll(Poll poll) {
+    lastPolls.merge(
+        poll.node().identity(),
+        poll,
+        (last, next) -> next.sequence() >= last.sequence() ? next : last);
+  }
+
+  /** Returns the replicas in the last poll of {@code identity} that has reached this controller. */
+  List<ReplicaReport> listReportedReplicas(NodeIdentity identity) {
+    Poll poll = lastPolls.get(identity);
+    return poll == null ? List.of() : poll.replicas();
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.simulator.cluster.Operator;
@@ -91,6 +93,31 @@ class LastCopyScenarioTest extends Scenario {
     restartNode(nodeA);
     runFor(10_000);
     assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void acceptsNoLossOfRangeThatNodeHasRegainedButNotYetReported() {
+    startChain(2);
+    appendPastCache();
+    failReads(nodeA);
+    nodeB.wipeDisk();
+    nodeB.startProcess();
+    waitUntil(
+        "status names read errors",
+        () -> operator.getLogs().getFirst().resolution().contains("read errors"));
+    // The operator gives up ranges only after a fault has destroyed a part of the log.
+    log.recordDestruction(List.of(new OffsetRange(0, 1)));
+    operator.setRepairsLogs(true);
+    operator.setRevertsMaintenance(true);
+    network.dropMessages(
+        (_, _, message) -> message instanceof Poll && !getReplica(nodeA).hasSuspectFiles());
+
+    nodeA.getDirectory().setReadFault(MemoryDirectory.ReadFault.NONE);
+    waitUntil("nodeA has regained its ranges", () -> !getReplica(nodeA).hasSuspectFiles());
+    runFor(300);
+
+    assertRecovery();
+    assertThat(log.getLostRanges()).isEmpty();
   }
 
   private static void failReads(SimulatedNode node) {
