@@ -30,6 +30,10 @@ groups:
       - record: chainlog:cluster_clock_skew_seconds
         expr: max by (job, node) (chainlog_cluster_clock_skew_seconds)
           or max by (job, node) (last_over_time(chainlog_cluster_clock_skew_seconds[1m]))
+      # A new head of a checkpoint log reports no lag until its first scan has ended.
+      - record: chainlog:reader_lag_entries
+        expr: sum by (job, reader, topic) (chainlog_reader_lag_entries)
+          or last_over_time((sum by (job, reader, topic) (chainlog_reader_lag_entries))[5m:15s])
       # A node refuses appends with 1 GiB left. There is no value unless its free space is falling.
       - record: chainlog:node_time_until_full_seconds
         expr: clamp_min(chainlog_node_disk_free_bytes - 2^30, 0) / (-deriv(chainlog_node_disk_free_bytes[1h]) > 0)
@@ -63,10 +67,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses appends until it has disk space."
       - alert: ChainlogReplicaDiverged
-        expr: chainlog_replica_diverged == 1
+        expr: max by (job, topic, log) (chainlog_replica_diverged or last_over_time(chainlog_log_diverged_replicas[1m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.topic }}/{{ $labels.log }} on {{ $labels.instance }} disagrees with its chain."
+          summary: "A replica of {{ $labels.topic }}/{{ $labels.log }} disagrees with its chain; `chainlog cluster status` names its node."
       - alert: ChainlogCertificateExpires
         expr: min by (job, certificate) (chainlog_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
         labels: {severity: critical}
@@ -129,8 +133,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The copy of {{ $labels.topic }}/{{ $labels.log }} makes no progress."
+      # delta() extrapolates, so the loss of one rack would exceed the limit.
       - alert: ChainlogFrequentRemovals
-        expr: delta(max(chainlog_cluster_removals_total)[10m:]) > sum(chainlog:cluster_logs)
+        expr: max_over_time(max(chainlog_cluster_removals_total)[10m:15s])
+          - min_over_time(max(chainlog_cluster_removals_total)[10m:15s]) > sum(chainlog:cluster_logs)
         labels: {severity: warning}
         annotations:
           summary: "Chains lost more than one member each in 10 minutes; check the network and the disks."
@@ -153,8 +159,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing requests as {{ $labels.code }}."
       - alert: ChainlogReaderFallsBehind
-        expr: sum by (job, reader, topic) (chainlog_reader_lag_entries) > 100000
-          and deriv(sum by (job, reader, topic) (chainlog_reader_lag_entries)[10m:]) >= 0
+        expr: chainlog:reader_lag_entries > 100000 and deriv(chainlog:reader_lag_entries[10m]) >= 0
         for: 15m
         labels: {severity: warning}
         annotations:

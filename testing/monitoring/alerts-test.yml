@@ -146,3 +146,31 @@ tests:
           - {labels: '{alertname="ChainlogReaderFallsBehind"}', value: 1}
           - {labels: '{alertname="ChainlogKafkaProducerRefused"}', value: 1}
           - {labels: '{alertname="ChainlogCheckpointsNotCompacted"}', value: 1}
+  - name: the loss of one rack removes one member of each chain, soon after the first scrape
+    interval: 15s
+    input_series:
+      - {series: 'chainlog_controller_leader{job="chainlog"}', values: 1+0x60}
+      - {series: 'chainlog_cluster_logs{job="chainlog", state="whole"}', values: 16+0x60}
+      - {series: 'chainlog_cluster_removals_total{job="chainlog"}', values: 3+0x8 19+0x19 20+0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m30s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="ChainlogFrequentRemovals"}', value: 1}
+  - name: a stopped reader's checkpoint log changes its head, and only the leader knows a diverged replica
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_controller_leader{job="chainlog"}', values: 1+0x30}
+      - {series: 'chainlog_reader_lag_entries{job="chainlog", reader="r", instance="n1"}', values: 2e5+1e3x9 stale}
+      - {series: 'chainlog_reader_lag_entries{job="chainlog", reader="r", instance="n2"}', values: _x12 3e5+1e3x18}
+      - {series: 'chainlog_replica_diverged{job="chainlog", topic="t", log="0", instance="n1"}', values: 0+0x30}
+      - {series: 'chainlog_log_diverged_replicas{job="chainlog", topic="t", log="0", instance="c1"}', values: 0+0x4 1+0x25}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples:
+          - {labels: '{alertname="ChainlogReaderFallsBehind"}', value: 1}
+          - {labels: '{alertname="ChainlogReplicaDiverged"}', value: 1}

@@ -348,5 +348,8 @@ class RecoveryTest {
     assertThat(cluster.getLog().otherReplicas())
         .extracting(LogStatus.Replica::state)
         .containsExactly(LogStatus.ReplicaState.DIVERGED);
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(
+            warning -> warning.startsWith("diverged") && warning.contains("/0 on " + spare.id));
   }
 }

@@ -45,6 +45,20 @@ class RepairSchedulingTest {
   }
 
   @Test
+  void repairsLogOnNodeWithTheAdvisedFreeBytes() {
+    var cluster = startCluster(6, 2);
+    getMember(cluster, 0, 2).killProcess();
+    cluster.runFor(120_000);
+    long advisedBytes = Long.parseLong(cluster.getLog().resolution().replaceAll("\\D", ""));
+
+    ModelNode node = cluster.addNode();
+    node.capacityBytes = DISK_BYTES;
+    node.capacityBytes += advisedBytes - node.getFreeBytes();
+
+    cluster.waitUntilWhole(60_000);
+  }
+
+  @Test
   void commitsOnNodeWithoutSpaceAndCopiesNothingThere() {
     var cluster = startCluster(6, 2);
     List.of(getMember(cluster, 0, 1), getMember(cluster, 0, 2)).forEach(ModelNode::killProcess);

@@ -105,6 +105,11 @@ final class ControllerProbe implements ProcessProbe {
         log.state() == LogStatus.State.WAITING,
         labels);
     metrics.addGauge(
+        "log_diverged_replicas",
+        "Replicas with entries that the log has given up.",
+        StatusWarnings.listDivergedNodeIds(log).size(),
+        labels);
+    metrics.addGauge(
         "log_complete_copies",
         "Live members that hold the whole log.",
         log.members().stream()

@@ -1,6 +1,7 @@
 package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.LogStatus.State;
 import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
@@ -56,7 +57,10 @@ record Diagnosis(State state, String reason, String resolution) {
         diagnosis.state,
         diagnosis.reason.isEmpty() ? shortage : diagnosis.reason + "; " + shortage,
         "free disk space, or add a node with %d free bytes"
-            .formatted(best.getStoredBytes() + SpaceLedger.estimateRequiredBytes(view, best)));
+            .formatted(
+                Poll.RESERVED_DISK_BYTES
+                    + best.getStoredBytes()
+                    + SpaceLedger.estimateRequiredBytes(view, best)));
   }
 
   static Diagnosis diagnoseChain(ChainHealth health) {

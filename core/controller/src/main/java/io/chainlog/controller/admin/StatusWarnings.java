@@ -48,7 +48,25 @@ public final class StatusWarnings {
         "chains with two members on one rack or host",
         listColocatedLogs(nodes, logs).stream().map(log -> log.topic() + "/" + log.log()).toList(),
         "they move once a node on another rack and host is up and has space");
+    addWarning(
+        warnings,
+        "diverged replicas, which hold entries that their log has given up",
+        logs.stream()
+            .flatMap(
+                log ->
+                    listDivergedNodeIds(log).stream()
+                        .map(nodeId -> "%s/%d on %s".formatted(log.topic(), log.log(), nodeId)))
+            .toList(),
+        "save the entries with chainlog node dump, then run chainlog log delete-replica");
     return warnings;
+  }
+
+  /** A node may not know that its replica has diverged, so its own metrics do not suffice. */
+  public static List<String> listDivergedNodeIds(LogStatus log) {
+    return log.otherReplicas().stream()
+        .filter(replica -> replica.state() == LogStatus.ReplicaState.DIVERGED)
+        .map(LogStatus.Replica::node)
+        .toList();
   }
 
   /** Returns the logs with two members that have the same rack or host label. */
