@@ -164,7 +164,7 @@ The last column counts acknowledged attempts, retries included.
 | Checkpoint compaction | The same, 6 times | 98,286 |
 | Copied controller directories, after the fix | All copied back twice while the later chain was down; one or all directories moved 4 times | 68,217 |
 
-None of these 21 runs lost, duplicated or reordered an entry. Two had false refusals, which are under [Open](#open). Two more runs reproduced defects.
+None of these 21 runs lost, duplicated or reordered an entry. Two had false refusals. One is under [Open](#open). In the other, a node with a skew of 100 years refused three HTTP appends as `UNAUTHENTICATED`; credentials now expire by the cluster time. Two more runs reproduced defects.
 
 | Defect | Reproduction | Fix |
 | --- | --- | --- |
@@ -183,7 +183,6 @@ the power loss of a disk with a volatile cache, file systems other than ext4, an
 - No whole pass has been clean yet.
 - A rollback of all controllers by block-level snapshots, or to a backup of 1.0.0, can assign acknowledged offsets again without `controller restore`.
 - An empty node answers `UNKNOWN_TOPIC` if it has joined empty controllers and no node with data has polled them yet.
-- A node whose wall clock is past a credential's expiry refuses it as `UNAUTHENTICATED`, which is final. This refused three HTTP appends at a skew of 100 years.
 - A controller with peers sets its Raft log aside after a temporary read error in its verification. If a majority does, the table must be rebuilt from the nodes.
 - A node exits if a read fails during a write.
 - If no node has a cluster id or a catalog, an empty node must join the empty controllers first, because only it can relay the adoption.

@@ -18,6 +18,7 @@ import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.security.CredentialClock;
 import java.io.IOException;
 import java.util.List;
 
@@ -31,11 +32,14 @@ final class NodeDriver implements NodeEnvironment {
   private final PollSender pollSender;
   private final ClientListener clientListener;
   private final ClientDelayProbe delayProbe;
+  private final CredentialClock credentialClock;
 
   NodeDriver(
       NodeRuntime runtime, NodeStore store, CatalogFile catalogFile, List<NodeLoop> clientLoops) {
     this.runtime = runtime;
     this.store = store;
+    credentialClock = runtime.sockets().getSecurity().getClock();
+    credentialClock.distrustWallClock();
     NodeConfig config = runtime.config();
     ListenAddress httpAddress = config.httpAddress();
     descriptor =
@@ -136,5 +140,6 @@ final class NodeDriver implements NodeEnvironment {
     core.handlePollReply(controllerAddress, reply);
     runtime.topicGeneration().set(core.getTable().getTopicGeneration());
     runtime.clusterId().set(store.getClusterId());
+    core.getClock().findConfirmedTimeMs().ifPresent(credentialClock::recordClusterTime);
   }
 }

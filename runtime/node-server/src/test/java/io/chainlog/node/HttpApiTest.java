@@ -282,6 +282,40 @@ class HttpApiTest {
   }
 
   @Test
+  void expiresCredentialsByTheClusterTime() throws Exception {
+    var authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+    Path member = directory.resolve("member");
+    authority.writeMemberDirectory(member, List.of("127.0.0.1"), Duration.ofDays(1));
+    startCluster(new SecurityConfig(member, false), "a");
+    http.credential =
+        authority.issueCredential(Permissions.UNRESTRICTED, Duration.ofSeconds(1)).token();
+    await().until(() -> http.sendGet("/metrics").startsWith("401"));
+
+    cluster.controller.clusterTimeOffsetMs = -Duration.ofHours(1).toMillis();
+
+    await().until(() -> http.sendGet("/metrics").startsWith("200"));
+    assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
+  }
+
+  @Test
+  void reportsItsOwnExpiredCredentialAsTemporary() throws Exception {
+    var authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+    Path member = directory.resolve("member");
+    authority.writeMemberDirectory(member, List.of("127.0.0.1"), Duration.ofDays(1));
+    startCluster(new SecurityConfig(member, false), "a");
+    http.credential =
+        authority.issueCredential(Permissions.UNRESTRICTED, Duration.ofDays(1)).token();
+    cluster.controller.clusterTimeOffsetMs = Duration.ofDays(2).toMillis();
+    await().until(() -> http.sendGet("/metrics").startsWith("401"));
+
+    http.credential =
+        authority.issueCredential(Permissions.UNRESTRICTED, Duration.ofDays(3)).token();
+
+    assertThat(List.of(http.sendPost(APPEND + 1, "x"), http.sendGet(LOG + "latest")))
+        .allSatisfy(response -> assertThat(response).startsWith("503").contains("UNAVAILABLE"));
+  }
+
+  @Test
   void checksCredentialOfEveryRequestAndOfOpenStream() throws Exception {
     var authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
     Path member = directory.resolve("member");

@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
@@ -24,6 +25,9 @@ final class TestController extends ScriptedController {
       request -> new ControlMessage.AdminResponse(request.correlationId(), request.json());
 
   volatile long topicGeneration;
+
+  /** How far the cluster time is ahead of this machine's wall clock. */
+  volatile long clusterTimeOffsetMs;
 
   TestController(SecurityContext security) throws IOException {
     super(
@@ -64,7 +68,14 @@ final class TestController extends ScriptedController {
               null);
       message =
           new ControlMessage.PollResponse(
-              new PollReply.Accepted(clusterId, incarnation, sequence, update, time));
+              new PollReply.Accepted(
+                  clusterId,
+                  incarnation,
+                  sequence,
+                  update,
+                  clusterTimeOffsetMs == 0
+                      ? time
+                      : new ClusterTime(time.timeMs() + clusterTimeOffsetMs, ClusterTime.QUORUM)));
     }
     super.sendMessage(channel, message);
   }

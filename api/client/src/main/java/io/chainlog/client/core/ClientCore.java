@@ -175,25 +175,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<List<LogRoute>> getRoutes(String topic) {
-    return routes
-        .resolveTopic(topic)
-        .thenCompose(
-            logs ->
-                Query.startQuery(
-                    pool,
-                    routes.targetAnyNode(),
-                    id -> new Request.GetTopic(id, topic),
-                    Response.Topic.class))
-        .thenApply(
-            answer -> {
-              List<CachedRoute> cachedLogs = routes.findTopic(topic);
-              if (cachedLogs != null
-                  && cachedLogs.get(0).getLogId() != answer.logs().get(0).logId()) {
-                routes.forgetTopic(topic);
-              }
-              answer.logs().forEach(routes::shareRoute);
-              return answer.logs();
-            });
+    return routes.resolveTopic(topic).thenCompose(logs -> routes.refreshTopic(pool, topic));
   }
 
   public CompletableFuture<LogRoute> connectToHead(LogName log) {

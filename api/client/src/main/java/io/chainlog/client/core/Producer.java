@@ -3,6 +3,7 @@ package io.chainlog.client.core;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
+import io.chainlog.client.LogName;
 import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +83,9 @@ final class Producer {
     long nowNanos = context.getNowNanos();
     var append = new UnroutedAppend(submission, nowNanos);
     List<CachedRoute> logs = routes.findTopic(destination.topic());
-    if (logs != null && !topicQueues.containsKey(destination.topic())) {
+    if (logs != null
+        && !topicQueues.containsKey(destination.topic())
+        && !isPastCachedLogs(destination, logs)) {
       routeAppend(append, logs, nowNanos);
     } else if (!refuseIfAfterUnseenFailure(append, routes.findLayout(destination.topic()))) {
       TopicQueue queue = topicQueues.computeIfAbsent(destination.topic(), TopicQueue::new);
@@ -111,6 +116,11 @@ final class Producer {
             disposal.run();
           }
         });
+  }
+
+  /** No node sees such an append, so none would report that its topic was created again. */
+  private static boolean isPastCachedLogs(Destination destination, List<CachedRoute> logs) {
+    return destination instanceof LogName log && log.index() >= logs.size();
   }
 
   private void routeAppend(UnroutedAppend append, List<CachedRoute> logs, long nowNanos) {
@@ -179,6 +189,10 @@ final class Producer {
     final ArrayDeque<UnroutedAppend> appends = new ArrayDeque<>();
     private final String topic;
     private boolean isResolving;
+
+    /** The number of leading {@code appends} that precede the last completed refresh. */
+    private int refreshedCount;
+
     private @Nullable ChainlogException lastFailure;
 
     TopicQueue(String topic) {
@@ -193,7 +207,10 @@ final class Producer {
         long remainingNanos = timeoutNanos - (nowNanos - appends.element().submitNanos());
         if (pool.isClosed()) {
           refuseAppends(ClientCore.createClosedFailure());
-        } else if (logs != null) {
+        } else if (logs != null
+            && (refreshedCount > 0
+                || !isPastCachedLogs(appends.element().submission().destination(), logs))) {
+          refreshedCount = Math.max(0, refreshedCount - 1);
           routeAppend(appends.remove(), logs, nowNanos);
         } else if (lastFailure != null && !lastFailure.getErrorCode().isRetryable()) {
           refuseAppends(lastFailure);
@@ -237,14 +254,18 @@ final class Producer {
         return;
       }
       isResolving = true;
-      routes
-          .resolveTopic(topic)
-          .whenComplete(
-              (logs, failure) -> {
-                isResolving = false;
-                lastFailure = failure instanceof ChainlogException cause ? cause : null;
-                context.operations.runOperationLater(this);
-              });
+      boolean isRefresh = routes.findTopic(topic) != null;
+      int precedingCount = isRefresh ? appends.size() : 0;
+      CompletableFuture<?> resolution =
+          isRefresh ? routes.refreshTopic(pool, topic) : routes.resolveTopic(topic);
+      resolution.whenComplete(
+          (logs, failure) -> {
+            isResolving = false;
+            refreshedCount = failure == null ? precedingCount : 0;
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            lastFailure = cause instanceof ChainlogException known ? known : null;
+            context.operations.runOperationLater(this);
+          });
     }
   }
 }

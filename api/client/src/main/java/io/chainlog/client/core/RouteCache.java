@@ -5,6 +5,8 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,6 +71,22 @@ final class RouteCache {
     var waiter = new CompletableFuture<List<CachedRoute>>();
     waiters.computeIfAbsent(topic, key -> new ArrayList<>()).add(waiter);
     return waiter;
+  }
+
+  /** Asks a node for the routes, and forgets the cached ones if they are of a deleted topic. */
+  CompletableFuture<List<LogRoute>> refreshTopic(SessionPool pool, String topic) {
+    return Query.startQuery(
+            pool, targetAnyNode(), id -> new Request.GetTopic(id, topic), Response.Topic.class)
+        .thenApply(
+            answer -> {
+              List<CachedRoute> cachedLogs = findTopic(topic);
+              if (cachedLogs != null
+                  && cachedLogs.get(0).getLogId() != answer.logs().get(0).logId()) {
+                forgetTopic(topic);
+              }
+              answer.logs().forEach(this::shareRoute);
+              return answer.logs();
+            });
   }
 
   CompletableFuture<CachedRoute> resolveLog(LogName name) {

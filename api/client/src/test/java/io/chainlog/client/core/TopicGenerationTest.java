@@ -120,6 +120,26 @@ class TopicGenerationTest implements SubscriptionListener {
   }
 
   @Test
+  void appendsInOrderToAnAddedLogOfARecreatedTopic() {
+    ClientCore writer = network.createClient(createOptions());
+    int logCount = network.awaitResult(writer.getLogCount(LOG.topic()));
+    network.cluster.deleteTopic(LOG.topic());
+    network.cluster.createTopic(LOG.topic(), logCount + 1);
+
+    var results = new ArrayList<CompletableFuture<AppendResult>>();
+    for (int logIndex : List.of(logCount, logCount + 1, logCount)) {
+      var result = new CompletableFuture<AppendResult>();
+      writer.append(
+          new LogName(LOG.topic(), logIndex), results.size(), new byte[1], result::complete);
+      results.add(result);
+    }
+
+    assertThat(network.awaitResult(results.get(0)).getOffsetOrThrow()).isZero();
+    assertThat(network.awaitResult(results.get(1)).errorCode()).isEqualTo(ErrorCode.UNKNOWN_LOG);
+    assertThat(network.awaitResult(results.get(2)).getOffsetOrThrow()).isEqualTo(1);
+  }
+
+  @Test
   void resolvesARecreatedTopicAfterOneRefusal() {
     ClientCore writer = network.createClient(createOptions());
     network.awaitResult(appendText(writer, 101, "old"));

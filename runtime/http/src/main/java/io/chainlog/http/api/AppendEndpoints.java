@@ -60,11 +60,11 @@ public final class AppendEndpoints {
         exchange.getParameters().getRepeatedText("header").stream()
             .map(Header::parseHeader)
             .toList();
+    NewEntry entry =
+        NewEntry.of(destination, exchange.getBody()).withRequestId(requestId).withHeaders(headers);
     exchange.respondWhenDone(
-        client.append(
-            NewEntry.of(destination, exchange.getBody())
-                .withRequestId(requestId)
-                .withHeaders(headers)),
+        TopicRetries.runAppends(() -> client.append(entry).thenApply(List::of))
+            .thenApply(List::getFirst),
         result ->
             exchange.sendJson(
                 toHttpStatus(result), json -> writeResult(json, client.getClientId(), result)));
@@ -76,11 +76,15 @@ public final class AppendEndpoints {
     List<NewEntry> entries =
         BatchParser.parseBatch(
             exchange.getBody(), parameters.getText("topic"), findDestination(parameters));
+    boolean isAtomic = isAtomic(parameters);
     exchange.respondWhenDone(
-        isAtomic(parameters)
-            ? AtomicBatch.appendEntries(client, entries)
-            : CompletableFuture.completedFuture(entries)
-                .thenComposeAsync(batch -> submitEntries(client, batch), client.getEventLoop()),
+        TopicRetries.runAppends(
+            () ->
+                isAtomic
+                    ? AtomicBatch.appendEntries(client, entries)
+                    : CompletableFuture.completedFuture(entries)
+                        .thenComposeAsync(
+                            batch -> submitEntries(client, batch), client.getEventLoop())),
         results -> sendResults(exchange, client.getClientId(), results));
   }
 
@@ -182,7 +186,7 @@ public final class AppendEndpoints {
     }
     return result.status() == AppendResult.Status.UNKNOWN
         ? HttpResponseStatus.GATEWAY_TIMEOUT
-        : HttpError.toHttpStatus(code);
+        : HttpError.toHttpStatus(HttpError.convertClientCode(code));
   }
 
   private static void writeResult(JsonGenerator json, String clientId, AppendResult result) {
@@ -196,7 +200,7 @@ public final class AppendEndpoints {
     if (code == null) {
       json.writeNumberProperty("offset", result.offset());
     } else {
-      Json.writeErrorFields(json, code, result.message());
+      Json.writeErrorFields(json, HttpError.convertClientCode(code), result.message());
     }
   }
 }

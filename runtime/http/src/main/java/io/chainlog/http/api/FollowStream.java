@@ -86,7 +86,7 @@ final class FollowStream implements SubscriptionListener {
   @Override
   public void handleError(ChainlogException error) {
     flushChunk();
-    endStream(error.getErrorCode(), error.getMessage());
+    endStream(HttpError.convertClientCode(error.getErrorCode()), error.getMessage());
   }
 
   private void subscribeToLog(ReadPosition from) {

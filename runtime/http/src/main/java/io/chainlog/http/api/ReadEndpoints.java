@@ -59,10 +59,10 @@ public final class ReadEndpoints {
             : DEFAULT_ENTRY_COUNT;
     ChainlogClient client = gateway.getClient();
     exchange.respondWhenDone(
-        findStart(client, log, parameters),
+        TopicRetries.runQuery(() -> findStart(client, log, parameters)),
         from ->
             exchange.respondWhenDone(
-                readAtPosition(client, log, from, count),
+                TopicRetries.runQuery(() -> readAtPosition(client, log, from, count)),
                 result ->
                     exchange.sendJson(
                         HttpResponseStatus.OK, json -> writePage(json, from, result, encoding))));
@@ -72,7 +72,7 @@ public final class ReadEndpoints {
     LogName log = authorizeLog(exchange);
     long offset = exchange.getParameters().getNumber("offset", 0, Long.MAX_VALUE);
     exchange.respondWhenDone(
-        gateway.getClient().read(log, offset, 1),
+        TopicRetries.runQuery(() -> gateway.getClient().read(log, offset, 1)),
         result -> {
           if (result.entries().isEmpty()) {
             throw new HttpError(
@@ -91,7 +91,7 @@ public final class ReadEndpoints {
   private void getLatestOffset(HttpExchange exchange) {
     LogName log = authorizeLog(exchange);
     exchange.respondWhenDone(
-        gateway.getClient().getOffsetRange(log),
+        TopicRetries.runQuery(() -> gateway.getClient().getOffsetRange(log)),
         range ->
             exchange.sendJson(
                 HttpResponseStatus.OK,
@@ -107,8 +107,11 @@ public final class ReadEndpoints {
     PayloadEncoding encoding = PayloadEncoding.getEncoding(exchange.getParameters());
     ChainlogClient client = gateway.getClient();
     exchange.respondWhenDone(
-        findStart(client, log, exchange.getParameters())
-            .thenCompose(from -> readAtPosition(client, log, from, 1).thenApply(_ -> from)),
+        TopicRetries.runQuery(
+            () ->
+                findStart(client, log, exchange.getParameters())
+                    .thenCompose(
+                        from -> readAtPosition(client, log, from, 1).thenApply(_ -> from))),
         from -> {
           if (exchange.isHeadRequest()) {
             exchange.sendResponse(

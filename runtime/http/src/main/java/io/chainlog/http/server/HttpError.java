@@ -27,6 +27,14 @@ public final class HttpError extends RuntimeException {
     return new HttpError(ErrorCode.INVALID_ARGUMENT, message);
   }
 
+  /**
+   * Converts a code of the node's own client. The caller is authenticated by then, so such a
+   * failure concerns the node's credential, certificate or clock, and another node can answer.
+   */
+  public static ErrorCode convertClientCode(ErrorCode code) {
+    return code == ErrorCode.UNAUTHENTICATED ? ErrorCode.UNAVAILABLE : code;
+  }
+
   /** Returns the status of a refusal. All that may succeed later share 503. */
   public static HttpResponseStatus toHttpStatus(ErrorCode code) {
     return switch (code) {

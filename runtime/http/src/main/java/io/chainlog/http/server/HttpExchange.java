@@ -96,7 +96,8 @@ public final class HttpExchange {
           sendFailure(wrapper.getCause());
       case HttpError error -> connection.sendError(error);
       case ChainlogException error ->
-          connection.sendError(new HttpError(error.getErrorCode(), error.getMessage()));
+          connection.sendError(
+              new HttpError(HttpError.convertClientCode(error.getErrorCode()), error.getMessage()));
       default -> {
         // An append may have begun, so a refusal could be false.
         LOGGER.error("Cannot answer a request for {}", match.route().pathPattern(), failure);

@@ -105,7 +105,7 @@ final class Router {
           .authenticateClient(bearer ? header.substring(BEARER_PREFIX.length()).strip() : "")
           .permissions();
     } catch (AuthenticationException exception) {
-      throw new HttpError(ErrorCode.UNAUTHENTICATED, String.valueOf(exception.getMessage()));
+      throw new HttpError(exception.getErrorCode(), String.valueOf(exception.getMessage()));
     }
   }
 }

@@ -48,11 +48,16 @@ final class SaslAuthenticator {
         .setMechanisms(List.of(MECHANISM));
   }
 
-  SaslAuthenticateResponseData handleToken(SaslAuthenticateRequestData request) {
+  /** Throws if the failure is temporary, because clients retry only after a disconnection. */
+  SaslAuthenticateResponseData handleToken(SaslAuthenticateRequestData request)
+      throws AuthenticationException {
     try {
       authenticateClient(request.authBytes());
       return new SaslAuthenticateResponseData();
     } catch (AuthenticationException e) {
+      if (e.getErrorCode().isRetryable()) {
+        throw e;
+      }
       return new SaslAuthenticateResponseData()
           .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
           .setErrorMessage(e.getMessage());

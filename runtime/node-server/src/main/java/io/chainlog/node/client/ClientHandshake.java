@@ -86,7 +86,7 @@ final class ClientHandshake extends ByteToMessageDecoder {
     } catch (MalformedDataException exception) {
       refuseConnection(context, ErrorCode.MALFORMED_FRAME, String.valueOf(exception.getMessage()));
     } catch (AuthenticationException exception) {
-      refuseConnection(context, ErrorCode.UNAUTHENTICATED, String.valueOf(exception.getMessage()));
+      refuseConnection(context, exception.getErrorCode(), String.valueOf(exception.getMessage()));
     }
   }
 

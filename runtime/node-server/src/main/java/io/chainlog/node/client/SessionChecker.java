@@ -83,7 +83,7 @@ final class SessionChecker {
       }
       security.checkCredential(session.credential());
     } catch (AuthenticationException exception) {
-      client.refuseConnection(ErrorCode.UNAUTHENTICATED, String.valueOf(exception.getMessage()));
+      client.refuseConnection(exception.getErrorCode(), String.valueOf(exception.getMessage()));
     }
   }
 }

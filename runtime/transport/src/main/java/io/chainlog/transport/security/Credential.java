@@ -66,7 +66,8 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
   }
 
   /** Checks the signature against each of {@code keys}. The caller checks expiry and revocation. */
-  static Credential verifyToken(String token, List<byte[]> keys) throws AuthenticationException {
+  static Credential verifyToken(String token, List<byte[]> keys, CredentialClock.Reading now)
+      throws AuthenticationException {
     if (token.isEmpty()) {
       throw new AuthenticationException(Reason.MISSING, "this cluster requires a credential");
     }
@@ -77,7 +78,7 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
       SignedJWT jwt = SignedJWT.parse(token);
       for (byte[] key : keys) {
         if (jwt.verify(new MACVerifier(key))) {
-          return parseClaims(jwt.getJWTClaimsSet());
+          return parseClaims(jwt.getJWTClaimsSet(), now);
         }
       }
     } catch (ParseException | JOSEException | RuntimeException _) {
@@ -96,16 +97,17 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
     }
   }
 
-  private static Credential parseClaims(JWTClaimsSet claims)
+  private static Credential parseClaims(JWTClaimsSet claims, CredentialClock.Reading now)
       throws ParseException, AuthenticationException {
     if (claims.getNotBeforeTime() != null
-        && Instant.now()
+        && now.time()
             .plus(ISSUER_CLOCK_TOLERANCE)
             .isBefore(claims.getNotBeforeTime().toInstant())) {
-      throw new AuthenticationException(
+      throw AuthenticationException.createTimeFailure(
           Reason.NOT_YET_VALID,
           "credential id=%s is not valid before %s"
-              .formatted(claims.getJWTID(), claims.getNotBeforeTime().toInstant()));
+              .formatted(claims.getJWTID(), claims.getNotBeforeTime().toInstant()),
+          now);
     }
     var actions =
         claims.getStringListClaim("actions").stream()

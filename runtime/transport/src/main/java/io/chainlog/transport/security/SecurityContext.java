@@ -34,6 +34,7 @@ public final class SecurityContext implements AutoCloseable {
   private final @Nullable MemberDirectory member;
   private final EventCounts<Reason> failures = new EventCounts<>(Reason.class);
   private final CredentialExpiryTracker expiryTracker = new CredentialExpiryTracker();
+  private final CredentialClock clock = new CredentialClock();
 
   private SecurityContext(SecurityConfig config, @Nullable String advertisedHost)
       throws IOException {
@@ -63,6 +64,10 @@ public final class SecurityContext implements AutoCloseable {
               TimeUnit.MILLISECONDS);
     }
     return context;
+  }
+
+  public CredentialClock getClock() {
+    return clock;
   }
 
   public SecurityConfig getConfig() {
@@ -113,7 +118,7 @@ public final class SecurityContext implements AutoCloseable {
     }
     Credential credential;
     try {
-      credential = Credential.verifyToken(token, member.getCredentialKeys());
+      credential = Credential.verifyToken(token, member.getCredentialKeys(), clock.readTime());
     } catch (AuthenticationException exception) {
       failures.recordEvent(exception.getReason());
       throw exception;
@@ -127,17 +132,21 @@ public final class SecurityContext implements AutoCloseable {
     if (member == null) {
       return;
     }
-    Instant now = Instant.now();
-    if (!now.isBefore(credential.expiresAt())) {
-      throw recordFailure(
+    CredentialClock.Reading now = clock.readTime();
+    if (!now.time().isBefore(credential.expiresAt())) {
+      failures.recordEvent(Reason.EXPIRED);
+      throw AuthenticationException.createTimeFailure(
           Reason.EXPIRED,
-          "credential id=" + credential.id() + " expired at " + credential.expiresAt());
+          "credential id=" + credential.id() + " expired at " + credential.expiresAt(),
+          now);
     }
     if (member.isRevoked(credential)) {
-      throw recordFailure(Reason.REVOKED, "credential id=" + credential.id() + " is revoked");
+      failures.recordEvent(Reason.REVOKED);
+      throw new AuthenticationException(
+          Reason.REVOKED, "credential id=" + credential.id() + " is revoked");
     }
     if (!MemberDirectory.isMemberCredential(credential)) {
-      expiryTracker.recordUse(credential, now);
+      expiryTracker.recordUse(credential, now.time());
     }
   }
 
@@ -158,14 +167,9 @@ public final class SecurityContext implements AutoCloseable {
                     directory.getValidity().notAfter(),
                     CertificateValidity.findFirstToExpire(directory.getTls().trustedCertificates)
                         .notAfter(),
-                    expiryTracker.findFirstToExpire(Instant.now()),
+                    expiryTracker.findFirstToExpire(clock.readTime().time()),
                     directory.hasReloadFailure(),
                     failures));
-  }
-
-  private AuthenticationException recordFailure(Reason reason, String message) {
-    failures.recordEvent(reason);
-    return new AuthenticationException(reason, message);
   }
 
   @Override

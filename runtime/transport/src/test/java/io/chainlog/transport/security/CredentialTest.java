@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,6 +171,29 @@ class CredentialTest {
   @Test
   void refusesTokenBeforeItsNotBeforeTime() throws Exception {
     assertRefused(signFutureToken(Duration.ofHours(1)), "not valid before");
+  }
+
+  @Test
+  void refusesByTheWallClockOnlyTemporarilyUntilTheClusterTimeIsKnown() throws Exception {
+    String futureToken = signFutureToken(Duration.ofHours(1));
+    var expired = new Credential("expired", TRUCK, Instant.now().minus(VALIDITY));
+    security.getClock().distrustWallClock();
+
+    assertErrorCode(() -> security.authenticateClient(futureToken), ErrorCode.UNAVAILABLE);
+    assertErrorCode(() -> security.checkCredential(expired), ErrorCode.UNAVAILABLE);
+    assertErrorCode(() -> security.authenticateClient("malformed"), ErrorCode.UNAUTHENTICATED);
+
+    security.getClock().recordClusterTime(Instant.now().plus(Duration.ofHours(1)).toEpochMilli());
+
+    assertThat(security.authenticateClient(futureToken).permissions()).isEqualTo(TRUCK);
+    assertErrorCode(() -> security.checkCredential(expired), ErrorCode.UNAUTHENTICATED);
+  }
+
+  private static void assertErrorCode(ThrowingCallable check, ErrorCode expectedCode) {
+    assertThatThrownBy(check)
+        .isInstanceOfSatisfying(
+            AuthenticationException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(expectedCode));
   }
 
   @Test
