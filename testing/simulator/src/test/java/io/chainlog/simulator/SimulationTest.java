@@ -33,6 +33,9 @@ class SimulationTest {
             RareState.NODES_TRUSTED_IN_ADOPTION);
     assertThat(EnumSet.complementOf(tooRareStates))
         .allMatch(state -> summary.countSeedsInState(state) > 0);
+    assertThat(summary.countSeedsInState(RareState.NODES_TRUSTED_IN_ADOPTION))
+        .as("adoptions that named an original as a possible copy, about 1 in 30,000 seeds")
+        .isLessThanOrEqualTo(SEED_COUNT / 1000);
   }
 
   @Test
