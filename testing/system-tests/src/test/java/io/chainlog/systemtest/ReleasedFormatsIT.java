@@ -1,6 +1,8 @@
 package io.chainlog.systemtest;
 
 import static io.chainlog.systemtest.support.Clusters.createOptions;
+import static io.chainlog.systemtest.support.Clusters.createWait;
+import static io.chainlog.systemtest.support.Clusters.readMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.launcher.LocalCluster;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,8 +34,7 @@ final class ReleasedFormatsIT {
   @ParameterizedTest
   @MethodSource("listFixtures")
   void opensDirectoriesWhole(Path fixture) throws IOException {
-    var unpack = new ProcessBuilder("tar", "-xzf", fixture.toString(), "-C", directory.toString());
-    assertThat(Cli.waitForExit(unpack.start())).isZero();
+    unpackFixture(fixture);
     assertThat(
             Cli.createCli(directory)
                 .runCommand("node dump node-0/data --entries --log-id 0")
@@ -62,6 +64,36 @@ final class ReleasedFormatsIT {
 
       assertThat(next.get("offset").asLong()).isEqualTo(1002);
     }
+  }
+
+  @Test
+  void keepsAPlainEntryOfTheCheckpointTopic() throws IOException {
+    unpackFixture(Path.of("src/test/fixtures/plain-checkpoint-entry/1.0.0.tar.gz"));
+    try (var cluster =
+        LocalCluster.startCluster(createOptions(directory, 1, 1).setControllerCount(1).build())) {
+      Cli cli = Cli.createCli(cluster);
+      String append = "append --topic checkpoints --log 0 --json --client-id ";
+      JsonNode retry = cli.runCommand(append + "truck --request-id 7", "plain\n").parseJson();
+      assertThat(retry.get("offset").asLong()).isZero();
+      cli.runCommand(append + "truck --request-id 8", "plain\n")
+          .assertFailure("takes only checkpoints");
+      assertThat(cli.runCommand("read --log 0 --checkpoint billing").getLines())
+          .containsExactly("b");
+      assertThat(cli.runCommand("checkpoint list --json").parseJson().get("offset").asLong())
+          .isEqualTo(1);
+
+      cli.runCommand(append + "busy:default:0:0", "2\n".repeat(10_100)).assertSuccess();
+      createWait("the report of the failed compaction")
+          .until(() -> readMetrics(cluster).contains("checkpoint_uncompacted_logs 1"));
+
+      assertThat(cli.runCommand("read --topic checkpoints --log 0 --from 0 --count 1").getLines())
+          .containsExactly("plain");
+    }
+  }
+
+  private void unpackFixture(Path fixture) throws IOException {
+    var unpack = new ProcessBuilder("tar", "-xzf", fixture.toString(), "-C", directory.toString());
+    assertThat(Cli.waitForExit(unpack.start())).isZero();
   }
 
   /** A later release may print more keys, so only the stored ones are compared. */

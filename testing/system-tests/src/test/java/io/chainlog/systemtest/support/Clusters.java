@@ -8,6 +8,9 @@ import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
 import io.chainlog.launcher.LocalProcess;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +64,14 @@ public final class Clusters {
         .map(leader -> cluster.getProcess(leader.id()))
         .findAny()
         .orElseThrow();
+  }
+
+  /** Returns the first node's metrics. */
+  public static String readMetrics(LocalCluster cluster) throws IOException {
+    URI uri = URI.create("http://" + cluster.getNodes().getFirst().getHttpAddress() + "/metrics");
+    try (InputStream input = uri.toURL().openStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   /** Returns the lines {@code event-0} to {@code event-(lineCount - 1)}. */
