@@ -48,6 +48,25 @@ records were stored once, in order, and consumed at their acknowledged offsets. 
 | `group.protocol=consumer` hung librdkafka silently. | Trying it | The request is advertised and refused. |
 | Members that started together rebalanced three times, in 6 s. | Test 0113 | An empty group waits 500 ms. Kafka waits 3 s. |
 
+## Leader epochs
+
+A consumer kept its position across an accepted data loss, and without a group across the re-creation of its topic. It then skipped new records silently.
+
+| Option | Assessment |
+| --- | --- |
+| `OFFSET_OUT_OF_RANGE` alone | Works only until the new log has passed the position. |
+| Topic ids in Fetch | A client takes the new id from the metadata and keeps its position. |
+| The chain's epoch as the leader epoch | Covers a data loss. A new topic starts at the same epoch, so nothing is validated. |
+| **The chain's epoch plus a base from the log id** | Chosen. An epoch below the base belongs to a deleted topic, and ends at the start of the log. |
+| An epoch that changes only with a data loss | Would spare consumers a metadata request at each reconfiguration, but needs new state in the chain table. |
+
+OffsetForLeaderEpoch is answered from the leader's epoch history, with the end of the epoch's term. A batch carries the epoch of its Fetch and not its own, which
+is equivalent and needs no split. That holds only if the local replica served it, and if the epoch is unchanged when the response is made: otherwise a later validation would move
+the consumer back without any loss. OffsetFetch returns no epoch for the same reason, because the coordinator's table may be behind.
+
+The same reading found that the HTTP API answered 404 once for a re-created topic, and for its added logs until another request refreshed the routes. The native client now asks a
+node before it refuses an append with `UNKNOWN_LOG`, and the HTTP API repeats an operation once after `UNKNOWN_TOPIC`.
+
 ## Histories under network faults
 
 `testing/kafka-history/run` has ten faults, each applied to a head and to the coordinator. Runs with faults of 8 s, and one with four faults of 50 s, found no violation.

@@ -8,6 +8,7 @@ import io.chainlog.kafka.admin.TopicApis;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.data.Fetch;
+import io.chainlog.kafka.data.LeaderEpochApi;
 import io.chainlog.kafka.data.ListOffsetsApi;
 import io.chainlog.kafka.data.ProduceApi;
 import io.chainlog.kafka.data.ProducePolicy;
@@ -42,6 +43,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -112,6 +114,12 @@ public final class KafkaGateway implements AutoCloseable {
         5,
         ListOffsetsRequestData.class,
         new ListOffsetsApi(cluster)::listOffsets);
+    apis.addApi(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        2,
+        4,
+        OffsetForLeaderEpochRequestData.class,
+        new LeaderEpochApi(cluster)::findEndOffsets);
   }
 
   private static void addTopicApis(ApiTable apis, TopicApis topics) {

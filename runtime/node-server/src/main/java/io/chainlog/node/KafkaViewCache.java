@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.cluster.EpochHistory;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.replication.ChainTable;
@@ -42,6 +43,11 @@ final class KafkaViewCache {
         runtime.clusterId().get(),
         runtime.identity().nodeId(),
         core.isReady(),
-        new ClusterView.Table(table.getTopics(), table::findChain, table::findNode));
+        new ClusterView.Table(
+            table.getTopics(), table::findChain, table::findNode, this::fetchHistory));
+  }
+
+  private CompletableFuture<EpochHistory> fetchHistory(int logId) {
+    return CompletableFuture.supplyAsync(() -> core.getEpochHistory(logId), runtime.coreLoop());
   }
 }

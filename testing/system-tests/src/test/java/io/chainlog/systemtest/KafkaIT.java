@@ -17,13 +17,11 @@ import io.chainlog.systemtest.support.KafkaLoad;
 import io.chainlog.transport.HostPort;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.Socket;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,6 +33,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -236,6 +235,68 @@ final class KafkaIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"earliest", "latest"})
+  void startsAnAssignedConsumerAtTheBeginningOfARecreatedTopic(String offsetReset)
+      throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    try (Admin admin = Admin.create(settings);
+        var consumer = createConsumer(Map.of("auto.offset.reset", offsetReset))) {
+      produceRecord(Map.of(), "old");
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 0);
+      waitForKey(consumer, "old");
+
+      admin.deleteTopics(List.of(PARTITION.topic())).all().get();
+      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      produceRecord(Map.of(), "first");
+      produceRecord(Map.of(), "second");
+
+      assertThatThrownBy(consumer::commitSync).hasMessageContaining("not within the range");
+      assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
+      consumer.commitSync();
+    }
+  }
+
+  @Test
+  void movesAConsumerBackToTheOffsetAtWhichALogResumesAfterADataLoss() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    LocalProcess node = cluster.getNodes().getFirst();
+    Path backup = directory.resolve("backup");
+    produceRecord(Map.of(), "kept");
+    node.stopProcess();
+    Clusters.copyDirectory(node.getDataDirectory(), backup);
+    node.startProcess();
+    produceRecord(Map.of(), "lost");
+    try (var consumer = createConsumer(Map.of());
+        var strictConsumer = createConsumer(Map.of("auto.offset.reset", "none"))) {
+      for (var each : List.of(consumer, strictConsumer)) {
+        each.assign(List.of(PARTITION));
+        each.seek(PARTITION, 0);
+        waitForKey(each, "lost");
+      }
+      Clusters.createWait("the record of the commit offset")
+          .until(() -> Clusters.fetchFirstLog(cluster).commitOffset() == 2);
+
+      node.stopProcess();
+      node.deleteData();
+      Clusters.copyDirectory(backup, node.getDataDirectory());
+      node.startProcess();
+      Cli cli = Cli.createCli(cluster);
+      Clusters.createWait("the acceptance of the loss")
+          .untilAsserted(
+              () ->
+                  cli.runCommand("log accept-data-loss --log 0 --resume-offset 1 --yes")
+                      .assertSuccess());
+      assertThat(produceRecord(Map.of(), "first")).isEqualTo(1);
+      produceRecord(Map.of(), "second");
+
+      assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
+      assertThatThrownBy(() -> strictConsumer.poll(TIMEOUT))
+          .isInstanceOf(LogTruncationException.class);
+    }
+  }
+
   @Test
   void servesTheAddedPartitionsOfARecreatedTopic() throws Exception {
     startCluster(createOptions(directory, 1, 1));
@@ -261,13 +322,13 @@ final class KafkaIT {
       LocalProcess controller = cluster.getControllers().getFirst();
       controller.pauseProcess();
       Clusters.createWait("the loss of contact")
-          .until(() -> readMetrics().contains("chainlog_node_ready 0"));
+          .until(() -> Clusters.readMetrics(cluster).contains("chainlog_node_ready 0"));
 
       var result = producer.send(record);
 
       // A request that starts before the gateway's view expires has its connection closed instead.
       Clusters.createWait("the refusal or the disconnection")
-          .until(() -> readMetrics().contains("=\"not_leader"));
+          .until(() -> Clusters.readMetrics(cluster).contains("=\"not_leader"));
       // An error code for this OffsetFetch would stop librdkafka's consumer permanently.
       assertThat(isAnsweredByClose("0000001100090002000000010000000167ffffffff")).isTrue();
       controller.resumeProcess();
@@ -317,12 +378,22 @@ final class KafkaIT {
   }
 
   private static void waitForKey(KafkaConsumer<String, String> consumer, String key) {
+    var _ = pollKeysUntil(consumer, key);
+  }
+
+  private static List<String> pollKeysUntil(KafkaConsumer<String, String> consumer, String key) {
+    var keys = new ArrayList<String>();
     Clusters.createWait("the record with key=" + key)
         .pollInSameThread()
         .until(
-            () ->
-                consumer.poll(Duration.ofMillis(100)).records(PARTITION).stream()
-                    .anyMatch(record -> record.key().equals(key)));
+            () -> {
+              consumer
+                  .poll(Duration.ofMillis(100))
+                  .records(PARTITION)
+                  .forEach(record -> keys.add(record.key()));
+              return keys.contains(key);
+            });
+    return keys;
   }
 
   private boolean isAnsweredByClose(String hexFrame) throws IOException {
@@ -331,13 +402,6 @@ final class KafkaIT {
       socket.setSoTimeout((int) TIMEOUT.toMillis());
       socket.getOutputStream().write(HexFormat.of().parseHex(hexFrame));
       return socket.getInputStream().read() == -1;
-    }
-  }
-
-  private String readMetrics() throws IOException {
-    URI uri = URI.create("http://" + cluster.getNodes().getFirst().getHttpAddress() + "/metrics");
-    try (InputStream input = uri.toURL().openStream()) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -265,6 +266,15 @@ public final class NodeCore {
   public boolean isActingOrIdleHead(int logId) {
     Replica replica = replicas.get(logId);
     return replica != null && (replica.isActingHead() || replica.isIdleHead());
+  }
+
+  /** Returns an empty history if this node has no replica of the log. */
+  public EpochHistory getEpochHistory(int logId) {
+    return store.getLogs().stream()
+        .filter(log -> log.getLogId() == logId)
+        .findAny()
+        .map(LogStore::getEpochHistory)
+        .orElse(EpochHistory.EMPTY);
   }
 
   public List<ReplicaReport> createReports() {

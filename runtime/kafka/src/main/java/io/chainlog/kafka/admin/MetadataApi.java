@@ -1,5 +1,6 @@
 package io.chainlog.kafka.admin;
 
+import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ClusterView;
@@ -20,6 +21,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Describes brokers and topics from the node's chain table. It never creates a topic. */
 public final class MetadataApi {
+  /** Without topic ids, a client would ignore a re-created topic whose epochs are lower. */
+  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 10;
+
   private MetadataApi() {}
 
   public static CompletableFuture<MetadataResponseData> describeCluster(
@@ -61,7 +65,17 @@ public final class MetadataApi {
                                 view, permissions, Objects.requireNonNullElse(topic.name(), ""))
                             : describeTopicById(view, permissions, topic.topicId()));
     topics.forEach(response.topics()::add);
+    if (exchange.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS) {
+      response.topics().forEach(topic -> addLeaderEpochs(view, topic));
+    }
     return CompletableFuture.completedFuture(response);
+  }
+
+  private static void addLeaderEpochs(ClusterView view, MetadataResponseTopic topic) {
+    for (MetadataResponsePartition partition : topic.partitions()) {
+      partition.setLeaderEpoch(
+          view.findLeaderEpoch(new LogName(topic.name(), partition.partitionIndex())));
+    }
   }
 
   private static Stream<TopicDescriptor> streamVisibleTopics(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.KeyHash;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -39,18 +41,24 @@ public final class ClusterView {
 
   private final Map<String, Broker> brokersByNodeId = new LinkedHashMap<>();
   private final List<Broker> brokers;
+  private final IntFunction<CompletableFuture<EpochHistory>> historyFetcher;
 
-  /** What a view reads of the chain table. It keeps no reference to it. */
+  /**
+   * What a view reads of the chain table. It keeps only {@code historyFetcher}, which supplies the
+   * local replica's epoch history by log id, on any thread.
+   */
   public record Table(
       List<TopicDescriptor> topics,
       IntFunction<@Nullable ChainConfiguration> chainFinder,
-      Function<String, @Nullable NodeDescriptor> nodeFinder) {}
+      Function<String, @Nullable NodeDescriptor> nodeFinder,
+      IntFunction<CompletableFuture<EpochHistory>> historyFetcher) {}
 
   /** {@code isCurrent} says whether the local node has contact with the controllers. */
   public ClusterView(long clusterId, String localNodeId, boolean isCurrent, Table table) {
     this.clusterId = clusterId;
     this.localNodeId = localNodeId;
     this.isCurrent = isCurrent;
+    historyFetcher = table.historyFetcher();
     NodeDescriptor localNode = table.nodeFinder().apply(localNodeId);
     localClientAddress = localNode == null ? "" : localNode.clientAddress();
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
@@ -142,6 +150,39 @@ public final class ClusterView {
                             && member.identity().nodeId().equals(localNodeId))
         ? localClientAddress
         : null;
+  }
+
+  /** Returns {@link LeaderEpochs#NO_EPOCH} unless the leader is a member, and so has a history. */
+  public int findLeaderEpoch(LogName log) {
+    TopicDescriptor topic = topics.get(log.topic());
+    ChainConfiguration chain =
+        topic == null || log.index() < 0 || log.index() >= topic.logIds().size()
+            ? null
+            : chains.get(topic.logIds().get(log.index()));
+    return chain == null
+            || (chain.mode() == ChainConfiguration.Mode.RUNNING
+                && chain.members().stream()
+                    .noneMatch(member -> brokersByNodeId.containsKey(member.identity().nodeId())))
+        ? LeaderEpochs.NO_EPOCH
+        : LeaderEpochs.toLeaderEpoch(chain.logId(), chain.epoch());
+  }
+
+  /**
+   * Throws {@link ApiException} if a client names another leader epoch than the current one. Java's
+   * client would not refresh its metadata after UNKNOWN_LEADER_EPOCH.
+   */
+  public void checkLeaderEpoch(LogName log, int clientEpoch) {
+    int leaderEpoch = findLeaderEpoch(log);
+    if (LeaderEpochs.normalizeEpoch(clientEpoch) != LeaderEpochs.NO_EPOCH
+        && clientEpoch != leaderEpoch) {
+      throw (clientEpoch < leaderEpoch ? Errors.FENCED_LEADER_EPOCH : Errors.NOT_LEADER_OR_FOLLOWER)
+          .exception();
+    }
+  }
+
+  /** Returns the history as it is now, not as it was when this view was made. */
+  public CompletableFuture<EpochHistory> fetchLocalHistory(int logId) {
+    return historyFetcher.apply(logId);
   }
 
   /** Returns the id of a topic, which changes when it is created again, or -1 if there is none. */

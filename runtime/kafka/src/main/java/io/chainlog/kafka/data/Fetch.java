@@ -5,6 +5,7 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.Subscription;
 import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Results;
@@ -135,7 +136,7 @@ public final class Fetch {
         || (recordBytes > 0 && !memory.isOpen())
         || partitions.stream()
             .anyMatch(partition -> partition.hasFailed() || partition.hasUnreadEntries())) {
-      return CompletableFuture.completedFuture(createResponse());
+      return createResponse();
     }
     if (recordBytes > 0) {
       return cluster
@@ -155,19 +156,23 @@ public final class Fetch {
               if (partitions.stream().anyMatch(PartitionFetch::hasUnreadEntries)) {
                 return readAndRespond();
               }
-              return hasTimedOut ? CompletableFuture.completedFuture(createResponse()) : runFetch();
+              return hasTimedOut ? createResponse() : runFetch();
             },
             cluster.loop());
   }
 
-  private FetchResponseData createResponse() {
+  private CompletableFuture<FetchResponseData> createResponse() {
+    return cluster.getView().thenApply(this::createResponse);
+  }
+
+  private FetchResponseData createResponse(ClusterView latestView) {
     var topics = new LinkedHashMap<String, FetchableTopicResponse>();
     for (PartitionFetch partition : partitions) {
       topics
           .computeIfAbsent(
               partition.getTopic(), name -> new FetchableTopicResponse().setTopic(name))
           .partitions()
-          .add(partition.getResponse());
+          .add(partition.getResponse(latestView));
     }
     return new FetchResponseData().setResponses(List.copyOf(topics.values()));
   }

@@ -4,7 +4,9 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
@@ -17,6 +19,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds offsets by position and time. Every answer passes the log's read barrier. */
 public final class ListOffsetsApi {
@@ -47,7 +50,7 @@ public final class ListOffsetsApi {
   private CompletableFuture<ListOffsetsPartitionResponse> listPartitionOffset(
       KafkaExchange exchange, String topic, ListOffsetsPartition partition) {
     var log = new LogName(topic, partition.partitionIndex());
-    return Results.callAsync(() -> findOffset(exchange, log, partition.timestamp()))
+    return Results.callAsync(() -> findOffset(exchange, log, partition))
         .exceptionally(
             failure ->
                 new ListOffsetsPartitionResponse()
@@ -57,19 +60,15 @@ public final class ListOffsetsApi {
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> findOffset(
-      KafkaExchange exchange, LogName log, long timestampMs) {
+      KafkaExchange exchange, LogName log, ListOffsetsPartition request) {
+    long timestampMs = request.timestamp();
     exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
-    exchange.checkLeadership(log);
+    TopicDescriptor topic = exchange.checkLeadership(log);
+    exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
     exchange.checkFirstMention(log);
     ChainlogClient client = cluster.getClient();
     if (timestampMs == LATEST || timestampMs == EARLIEST) {
-      return client
-          .getOffsetRange(log)
-          .thenApply(
-              range ->
-                  new ListOffsetsPartitionResponse()
-                      .setOffset(
-                          timestampMs == LATEST ? range.latestOffset() : range.startOffset()));
+      return findBound(log, exchange.getView().findLocalSource(topic, log.index()), request);
     }
     if (timestampMs < 0) {
       throw Errors.UNSUPPORTED_VERSION.exception();
@@ -94,5 +93,31 @@ public final class ListOffsetsApi {
                                 .setTimestamp(entry.getTimestampMs()))
                     .findFirst()
                     .orElseGet(ListOffsetsPartitionResponse::new));
+  }
+
+  /** As in a {@link PartitionFetch}, only the local replica's answer has a known leader epoch. */
+  private CompletableFuture<ListOffsetsPartitionResponse> findBound(
+      LogName log, @Nullable String localAddress, ListOffsetsPartition request) {
+    ChainlogClient client = cluster.getClient();
+    int leaderEpoch =
+        localAddress == null
+            ? LeaderEpochs.NO_EPOCH
+            : LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
+    return (localAddress == null
+            ? client.getOffsetRange(log)
+            : client.getOffsetRangeFromMember(localAddress, log))
+        .thenApply(
+            range -> request.timestamp() == LATEST ? range.latestOffset() : range.startOffset())
+        .thenCompose(
+            offset ->
+                cluster
+                    .getView()
+                    .thenApply(
+                        latestView -> {
+                          latestView.checkLeaderEpoch(log, leaderEpoch);
+                          return new ListOffsetsPartitionResponse()
+                              .setOffset(offset)
+                              .setLeaderEpoch(leaderEpoch);
+                        }));
   }
 }

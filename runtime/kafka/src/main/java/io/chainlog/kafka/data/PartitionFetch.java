@@ -9,12 +9,15 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -49,7 +52,15 @@ final class PartitionFetch {
     return log.topic();
   }
 
-  PartitionData getResponse() {
+  /** The log may have had another history by the time of the read, which {@code view} follows. */
+  PartitionData getResponse(ClusterView view) {
+    try {
+      if (!hasFailed() || response.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+        view.checkLeaderEpoch(log, request.currentLeaderEpoch());
+      }
+    } catch (ApiException refusal) {
+      response.setErrorCode(Errors.forException(refusal).code()).setRecords(MemoryRecords.EMPTY);
+    }
     return response;
   }
 
@@ -78,6 +89,7 @@ final class PartitionFetch {
               exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
               localAddress =
                   exchange.getView().findLocalSource(exchange.checkLeadership(log), log.index());
+              exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
               CompletableFuture<LogRange> range =
                   (localAddress == null
                           ? client.getOffsetRange(log)
@@ -112,8 +124,15 @@ final class PartitionFetch {
   }
 
   void addEntries(List<LogEntry> entries, int maxBytes) {
+    // The entries are in the history of the request's epoch, unless a node with a later table has
+    // served them. A consumer would then move back to the end of this epoch without a data loss.
+    int leaderEpoch =
+        localAddress == null
+            ? LeaderEpochs.NO_EPOCH
+            : LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
     MemoryRecords records =
-        RecordEncoder.encodeRecords(entries, Math.min(maxBytes, request.partitionMaxBytes()));
+        RecordEncoder.encodeRecords(
+            entries, leaderEpoch, Math.min(maxBytes, request.partitionMaxBytes()));
     response.setRecords(records);
     records.lastBatch().ifPresent(batch -> nextOffset = batch.nextOffset());
   }

@@ -21,7 +21,7 @@ final class RecordEncoder {
   private RecordEncoder() {}
 
   /** Encodes the first entry, and the following ones until {@code maxBytes} is reached. */
-  static MemoryRecords encodeRecords(List<LogEntry> entries, int maxBytes) {
+  static MemoryRecords encodeRecords(List<LogEntry> entries, int leaderEpoch, int maxBytes) {
     long expectedBytes =
         entries.stream().mapToLong(entry -> entry.getPayloadLength() + RECORD_OVERHEAD_BYTES).sum();
     var output =
@@ -32,7 +32,7 @@ final class RecordEncoder {
     while (index < entries.size()
         && (index == 0 || fitsLimit(output, entries.get(index), maxBytes))) {
       LogEntry first = entries.get(index);
-      try (MemoryRecordsBuilder batch = startBatch(output, first)) {
+      try (MemoryRecordsBuilder batch = startBatch(output, first, leaderEpoch)) {
         do {
           appendRecord(batch, entries.get(index++));
         } while (index < entries.size()
@@ -47,10 +47,8 @@ final class RecordEncoder {
     return output.position() + entry.getPayloadLength() + RECORD_OVERHEAD_BYTES <= maxBytes;
   }
 
-  /**
-   * The batch has no producer and no leader epoch, because committed entries are never truncated.
-   */
-  private static MemoryRecordsBuilder startBatch(ByteBufferOutputStream output, LogEntry first) {
+  private static MemoryRecordsBuilder startBatch(
+      ByteBufferOutputStream output, LogEntry first, int leaderEpoch) {
     return new MemoryRecordsBuilder(
         output,
         DefaultRecordBatch.MAGIC_VALUE_V2,
@@ -63,7 +61,7 @@ final class RecordEncoder {
         DefaultRecordBatch.NO_SEQUENCE,
         /* isTransactional= */ false,
         /* isControlBatch= */ false,
-        DefaultRecordBatch.NO_PARTITION_LEADER_EPOCH,
+        leaderEpoch,
         Integer.MAX_VALUE);
   }
 

@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
@@ -115,11 +116,14 @@ public final class OffsetApis {
     if (metadata.length() > MAX_METADATA_LENGTH) {
       throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
     }
-    if (partition.committedOffset() < 0) {
+    int logId = getLogId(exchange, log);
+    int leaderEpoch = LeaderEpochs.normalizeEpoch(partition.committedLeaderEpoch());
+    boolean isOfDeletedTopic =
+        leaderEpoch != LeaderEpochs.NO_EPOCH && LeaderEpochs.toChainEpoch(logId, leaderEpoch) < 1;
+    if (partition.committedOffset() < 0 || isOfDeletedTopic) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     }
-    return store.commitOffset(
-        log, getLogId(exchange, log), partition.committedOffset(), metadata, isMember);
+    return store.commitOffset(log, logId, partition.committedOffset(), metadata, isMember);
   }
 
   /** Returns the id in the view with which the group has checked its members' topics. */

@@ -59,7 +59,7 @@ class RecordConversionTest {
             .mapToObj(offset -> new LogEntry(batch, batch.findEntryIndex(offset), offset))
             .toList();
 
-    MemoryRecords fetched = RecordEncoder.encodeRecords(stored, MAX_BYTES);
+    MemoryRecords fetched = RecordEncoder.encodeRecords(stored, 1, MAX_BYTES);
 
     assertThat(fetched.records())
         .extracting(record -> new SimpleRecord(record))
@@ -67,7 +67,7 @@ class RecordConversionTest {
     assertThat(fetched.records())
         .extracting(record -> record.offset())
         .containsExactly(40L, 41L, 42L);
-    assertThat(RecordEncoder.encodeRecords(stored, 1).records()).hasSize(1);
+    assertThat(RecordEncoder.encodeRecords(stored, 1, 1).records()).hasSize(1);
   }
 
   @ParameterizedTest
