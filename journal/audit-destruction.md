@@ -178,12 +178,59 @@ had a cluster id, so none relayed the adoption. The catalog now has that id.
 In the first two rounds the script did not sync its backups before a power loss, so some were damaged as well as old. Not covered: packet loss in one direction of a connection,
 the power loss of a disk with a volatile cache, file systems other than ext4, and a read error in a controller's snapshot, whose new check has no test.
 
+## Sixth pass
+
+This pass was whole, and not clean: it found three defects, all in a controller's start. It used the fifth pass's machines, load and power losses, and added these faults
+through a preloaded library. The counts are those of the checked runs below.
+
+| Fault | Count |
+| --- | --- |
+| At an `unlink`, `rename` or `ftruncate` in a data directory: an exit before or after the call, `EIO`, or a delay of 4 s | 247 |
+| The same at one of the four syncs after a truncation, a trim, a deletion order or a topic deletion | 18, 19, 1 and 3 |
+| `EIO` from a write or a sync | 36 |
+| `EIO` from `open`, `stat`, `access` or `opendir` | 715 |
+| A flipped bit in the result of one read | 16,971 |
+
+The last column counts acknowledged attempts, retries included.
+
+| Path | Other faults | Appends |
+| --- | --- | --- |
+| Truncation, adoption | Rollbacks of the truncated head, 6 partitions, and a double adoption. One run began with directories of 1.0.0 | 178,510 |
+| Resumed copy | 4 interruptions of a target that was then the only holder | 110,514 |
+| Rebuild | Of a sole survivor, with 15% of the reads failing: it failed, and a later attempt kept every entry | 98,614 |
+| Compaction under low space; rebuild | A mistaken rebuild of every running node, 4 times. The outputs were started, and shared their data files with the nodes | 133,866 |
+| Topic deletion, retention by size | 2 re-created topics, and controllers copied back to a size limit that had been lifted | 190,782 |
+| Surplus replica, partial copy | 15 removals by deletion order | 409,497 |
+| Accepted loss, client index, trim, rebuild of a member | The fourth pass's faults | 142,249 |
+| Restored copy, retention by age | 2 copies and one wrong clock | 123,049 |
+| Checkpoint compaction | The fourth pass's faults, 3 times | 77,304 |
+| Suspect files; Raft log | Hidden and misdirected files; read errors in a starting controller. Two short runs on tmpfs, without TLS or power loss | 32,389 |
+| Copied controller directories, after the fix | The last two defects below, once each | 9,597 |
+
+None of these runs lost, duplicated or reordered an entry. In three, the chains were not all whole for 60 s while the faults continued, and in one a `log compare` timed out
+on a node that had exited. One run never created its checkpoint topic, so those calls failed.
+
+| Defect | Reproduction | Fix |
+| --- | --- | --- |
+| One failed `stat` or `opendir` during a start deleted the last Raft segment, the snapshot, or the whole log. `File.length` and `Files.exists` hide errors, in Ratis and in `RaftFiles`. | A sole controller without load, failing each of 104 calls once: 6 starts led with an older table, one with an empty one, and one deleted the snapshot | `DurableFiles.isPresent` throws, and `FileCheckTest` forbids the other checks. `RaftBackup` keeps hard links until Ratis has loaded all that was verified. With each of 165 calls failed, that start or the next led with the full table. |
+| All controllers were put back to a backup of hard links (`cp -al`), whose stamps were still valid. | Real processes under load: 1,011 violations of P1 and one of P2 | A renewal empties the former stamp. |
+| A failed `access` hid the stamps of copied directories. | Real processes under load: 141 violations of P1 and 3 of P2 | A stamp that cannot be read counts as a copy's. |
+
+Ratis's checks cannot be replaced from outside, and verifying after its start would notice the deletion without undoing it. Hence the links.
+
+Seven more runs ended unchecked. Five had errors of the script; one of those reported four violations of P7, whose predecessors were at offsets that it had not read yet.
+One was stopped for time. In the last, two of five controllers had damaged files and a third set its log aside after a flipped read, so the group waited for `controller restore`.
+
+Not covered: damaged controller snapshots under load in a checked run, file systems other than ext4 and tmpfs, volatile disk caches, and hint files above 64 MiB.
+Most runs used the build before the fixes.
+
 ## Open
 
 - No whole pass has been clean yet.
 - A rollback of all controllers by block-level snapshots, or to a backup of 1.0.0, can assign acknowledged offsets again without `controller restore`.
 - An empty node answers `UNKNOWN_TOPIC` if it has joined empty controllers and no node with data has polled them yet.
 - A controller with peers sets its Raft log aside after a temporary read error in its verification. If a majority does, the table must be rebuilt from the nodes.
+- From reading only: an empty controller that copied ones have refilled has a valid stamp. If it is elected before their first command commits, it waits for no node.
 - A node exits if a read fails during a write.
 - If no node has a cluster id or a catalog, an empty node must join the empty controllers first, because only it can relay the adoption.
 - A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
