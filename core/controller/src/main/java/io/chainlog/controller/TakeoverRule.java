@@ -47,7 +47,7 @@ final class TakeoverRule {
       return false;
     }
     pollTimesMs.values().removeIf(timeMs -> nowMs - timeMs > POLL_EXPIRY_MS);
-    if (2L * pollTimesMs.size() <= countExpectedNodes(state)) {
+    if (2L * pollTimesMs.size() <= state.countExpectedNodes()) {
       majoritySinceMs = nowMs;
     }
     pollTimesMs.put(nodeId, nowMs);
@@ -56,11 +56,5 @@ final class TakeoverRule {
     }
     pollTimesMs.clear();
     return true;
-  }
-
-  private static long countExpectedNodes(ClusterState state) {
-    return state.getNodes().stream()
-        .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED)
-        .count();
   }
 }

@@ -56,6 +56,7 @@ public final class Adoption {
 
   private final ClusterState state;
   private final StaleStateGuard guard;
+  private final NodeObservations observations;
   private final Catalog catalog;
 
   /** Each is live or lost. */
@@ -73,8 +74,9 @@ public final class Adoption {
   Adoption(ClusterState state, StaleStateGuard guard, long nowMs) {
     this.state = state;
     this.guard = guard;
-    catalog = guard.selectCatalog();
-    nodes = guard.viewNodes(nowMs);
+    observations = guard.getObservations();
+    catalog = observations.selectCatalog();
+    nodes = observations.viewNodes(nowMs);
     knownVersion = state.getTableVersion();
     knownEpoch = state.getSettings().restore().baseEpoch();
     nodes.stream()
@@ -123,8 +125,8 @@ public final class Adoption {
   /** A node that returns from any other leader may be one of a restored copy, and is rejected. */
   private List<Long> listLeadershipIds() {
     Stream<Lineage> nodeLineages =
-        guard.listObservations().stream()
-            .map(StaleStateGuard.Observation::catalog)
+        observations.listObservations().stream()
+            .map(NodeObservations.Observation::catalog)
             .filter(Objects::nonNull)
             .map(CatalogRecord.Stored::lineage);
     return Stream.concat(nodeLineages, Stream.of(state.getLineage()))
@@ -137,7 +139,7 @@ public final class Adoption {
 
   private void updateSettings(long clusterTimeMs, int nextLogId) {
     ClusterSettings settings = state.getSettings();
-    long clusterId = guard.selectClusterId();
+    long clusterId = observations.selectClusterId();
     long restoreId = guard.getRestoreId();
     if (clusterId != settings.clusterId()) {
       effects.add("The controllers become those of cluster %016x.".formatted(clusterId));
@@ -171,7 +173,7 @@ public final class Adoption {
     effects.add(
         "Every log recovers from its longest replica on the nodes %s. Acknowledged entries that none of them holds are lost."
             .formatted(nodes.stream().filter(NodeView::isLive).map(NodeView::getId).toList()));
-    SortedMap<String, NodeRecord> records = guard.mergeNodeRecords();
+    SortedMap<String, NodeRecord> records = observations.mergeNodeRecords();
     for (NodeView node : nodes) {
       NodeRecord known =
           records.put(

@@ -2,7 +2,7 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.Lineage;
-import io.chainlog.controller.admin.StaleStateGuard.Observation;
+import io.chainlog.controller.admin.NodeObservations.Observation;
 import io.chainlog.controller.state.ClusterState;
 import java.util.List;
 import java.util.Objects;
@@ -13,19 +13,19 @@ import java.util.Objects;
  */
 final class ForkDetector {
   private final ClusterState state;
-  private final StaleStateGuard guard;
+  private final NodeObservations observations;
   private final long nowMs;
 
   /** The nodes that have state of the cluster to adopt. */
   private final List<Observation> voters;
 
-  ForkDetector(ClusterState state, StaleStateGuard guard, long nowMs) {
+  ForkDetector(ClusterState state, NodeObservations observations, long nowMs) {
     this.state = state;
-    this.guard = guard;
+    this.observations = observations;
     this.nowMs = nowMs;
-    long clusterId = guard.selectClusterId();
+    long clusterId = observations.selectClusterId();
     voters =
-        guard.listObservations().stream()
+        observations.listObservations().stream()
             .filter(node -> node.mayBelongTo(clusterId))
             .filter(node -> node.poll().stamp().version() > 0 || !node.poll().replicas().isEmpty())
             .toList();
@@ -33,14 +33,14 @@ final class ForkDetector {
 
   /** {@code trustedNodeIds} are the nodes that an operator has declared to be no copies. */
   void checkSingleHistory(List<String> trustedNodeIds) {
-    List<Observation> duplicates = guard.listDuplicates(nowMs);
+    List<Observation> duplicates = observations.listDuplicates(nowMs);
     if (!duplicates.isEmpty()) {
       throw AdminException.rejectState(
           "the nodes %s use the ids of other running nodes; stop those of a restored copy"
               .formatted(formatNodes(duplicates)));
     }
     for (String nodeId : trustedNodeIds) {
-      if (guard.viewNodes(nowMs).stream().noneMatch(node -> node.getId().equals(nodeId))) {
+      if (observations.viewNodes(nowMs).stream().noneMatch(node -> node.getId().equals(nodeId))) {
         throw AdminException.rejectNode(nodeId);
       }
     }
@@ -53,7 +53,7 @@ final class ForkDetector {
     rejectNodes(
         suspects.stream().filter(node -> !hasKnownRegistration(node)).toList(),
         "last started under a controller leader that most nodes do not know");
-    guard
+    observations
         .selectNewestNode()
         .ifPresent(
             newest ->

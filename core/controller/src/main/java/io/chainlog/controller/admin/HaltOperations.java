@@ -11,19 +11,21 @@ import java.util.function.LongSupplier;
 public final class HaltOperations {
   private final ClusterState state;
   private final StaleStateGuard guard;
+  private final NodeObservations observations;
   private final long nowMs;
 
   public HaltOperations(ClusterState state, StaleStateGuard guard, long nowMs) {
     this.state = state;
     this.guard = guard;
+    observations = guard.getObservations();
     this.nowMs = nowMs;
   }
 
   public AdminOutcome planRequest(AdminRequest request, long clusterTimeMs, LongSupplier random) {
     boolean isCatalogMissing =
-        guard.listObservations().stream()
+        observations.listObservations().stream()
             .anyMatch(observation -> observation.needsCatalog() && observation.isRecent(nowMs));
-    if (!guard.hasObservedNodes(nowMs) || isCatalogMissing) {
+    if (!observations.hasObservedNodes(nowMs) || isCatalogMissing) {
       return AdminOutcome.createAnswer(
           new AdminResponse.Failure(
               AdminResponse.Code.UNAVAILABLE, "not all nodes have polled yet"));
@@ -32,9 +34,9 @@ public final class HaltOperations {
       return switch (request) {
         case AdminRequest.AdoptNodeState adopt -> {
           checkNoNodeMissing();
-          new ForkDetector(state, guard, nowMs).checkSingleHistory(adopt.trustedNodes());
-          LogIdConflicts.checkTombstones(state, guard);
-          LogIdConflicts.checkListedTopics(state, guard);
+          new ForkDetector(state, observations, nowMs).checkSingleHistory(adopt.trustedNodes());
+          LogIdConflicts.checkTombstones(state, observations);
+          LogIdConflicts.checkListedTopics(state, observations);
           yield new Adoption(state, guard, nowMs)
               .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
         }
@@ -50,7 +52,7 @@ public final class HaltOperations {
   }
 
   private void checkNoNodeMissing() {
-    List<NodeView> missingNodes = guard.findMissingNodes(nowMs);
+    List<NodeView> missingNodes = observations.findMissingNodes(nowMs);
     if (!missingNodes.isEmpty()) {
       throw AdminException.rejectState(
           "a node that does not poll may hold the only copy of acknowledged entries; "
@@ -60,7 +62,7 @@ public final class HaltOperations {
 
   private AdminOutcome planLoss(AdminRequest.DeclareNodeLost request) {
     NodeView node =
-        guard.viewNodes(nowMs).stream()
+        observations.viewNodes(nowMs).stream()
             .filter(view -> view.getId().equals(request.node()))
             .findFirst()
             .orElseThrow(() -> AdminException.rejectNode(request.node()));

@@ -19,18 +19,18 @@ final class LogIdConflicts {
 
   private LogIdConflicts() {}
 
-  static void checkTombstones(ClusterState state, StaleStateGuard guard) {
+  static void checkTombstones(ClusterState state, NodeObservations observations) {
     List<TopicDescriptor> ownTombstones = state.createCatalog().deletedTopics();
-    if (!ownTombstones.isEmpty() && guard.selectClusterId() != state.getSettings().clusterId()) {
+    if (!ownTombstones.isEmpty() && observations.selectClusterId() != state.getSettings().clusterId()) {
       throw AdminException.rejectState(
           "these controllers have deleted topic %s, whose log ids may be in use in cluster %016x%s"
-              .formatted(ownTombstones.getFirst().name(), guard.selectClusterId(), ADVICE));
+              .formatted(ownTombstones.getFirst().name(), observations.selectClusterId(), ADVICE));
     }
     var tombstonesByLogId = new HashMap<Integer, TopicDescriptor>();
-    Stream.concat(guard.selectCatalog().deletedTopics().stream(), ownTombstones.stream())
+    Stream.concat(observations.selectCatalog().deletedTopics().stream(), ownTombstones.stream())
         .forEach(topic -> topic.logIds().forEach(logId -> tombstonesByLogId.put(logId, topic)));
     checkTopics(state.getTopics(), tombstonesByLogId);
-    for (StaleStateGuard.Observation observation : guard.listObservations()) {
+    for (NodeObservations.Observation observation : observations.listObservations()) {
       CatalogRecord.Stored stored = observation.catalog();
       if (stored != null) {
         checkTopics(stored.catalog().topics(), tombstonesByLogId);
@@ -38,8 +38,8 @@ final class LogIdConflicts {
     }
   }
 
-  static void checkListedTopics(ClusterState state, StaleStateGuard guard) {
-    for (TopicDescriptor topic : guard.selectCatalog().topics()) {
+  static void checkListedTopics(ClusterState state, NodeObservations observations) {
+    for (TopicDescriptor topic : observations.selectCatalog().topics()) {
       for (int logId : topic.logIds()) {
         if (!state.hasLog(logId)) {
           continue;

@@ -6,7 +6,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
-import io.chainlog.controller.planning.NodeHealth;
+import io.chainlog.controller.admin.NodeObservations.Observation;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
@@ -49,37 +49,8 @@ public final class StaleStateGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(StaleStateGuard.class);
   private static final String ADOPT_COMMAND = "chainlog controller adopt-node-state";
 
-  /** The latest poll of a node, and the catalog that its process has sent. */
-  record Observation(
-      Poll poll,
-      long timeMs,
-      @Nullable HistoryConflict conflict,
-      CatalogRecord.@Nullable Stored catalog) {
-    String getNodeId() {
-      return poll.node().identity().nodeId();
-    }
-
-    /** A directory that has lost its stream file has no cluster id, but still has a catalog. */
-    boolean mayBelongTo(long clusterId) {
-      return poll.clusterId() == clusterId || poll.clusterId() == 0;
-    }
-
-    boolean isRecent(long nowMs) {
-      return nowMs - timeMs < Timeouts.UNREACHABLE_MS;
-    }
-
-    boolean needsCatalog() {
-      return conflict != null && catalog == null && poll.stamp().version() > 0;
-    }
-  }
-
   private final ClusterState state;
-
-  /** By node id, since the start of the halt. */
-  private final SortedMap<String, Observation> observations = new TreeMap<>();
-
-  /** The processes that poll under the node id of an observed one, by that id. */
-  private final SortedMap<String, Observation> duplicates = new TreeMap<>();
+  private final NodeObservations observations;
 
   private final Set<String> consistentNodeIds = new HashSet<>();
 
@@ -93,10 +64,10 @@ public final class StaleStateGuard {
   private String newerState = "";
 
   private boolean isOutnumbered;
-  private long observationStartMs;
 
   public StaleStateGuard(ClusterState state) {
     this.state = state;
+    observations = new NodeObservations(state);
   }
 
   public boolean isHalted() {
@@ -108,7 +79,7 @@ public final class StaleStateGuard {
   }
 
   public void startObservation(long currentRestoreId, long nowMs) {
-    observationStartMs = nowMs;
+    observations.restartObservation(nowMs);
     handleCommit(currentRestoreId, nowMs);
   }
 
@@ -125,23 +96,13 @@ public final class StaleStateGuard {
       restore = committed;
       newerState = restore.newerState();
     }
-    // The catalog of a lost node no longer counts: it may be that of a restored copy.
-    observations.values().removeIf(observation -> isLost(observation, nowMs));
+    observations.removeLostNodes(nowMs);
     followTransition(wasHalted, nowMs);
-  }
-
-  private boolean isLost(Observation observation, long nowMs) {
-    NodeRecord node = state.findNode(observation.getNodeId());
-    return node != null
-        && node.presence() == NodeRecord.Presence.LOST
-        && !observation.isRecent(nowMs);
   }
 
   private void followTransition(boolean wasHalted, long nowMs) {
     if (wasHalted != isHalted()) {
-      observationStartMs = nowMs;
-      observations.clear();
-      duplicates.clear();
+      observations.restartObservation(nowMs);
       if (isHalted()) {
         LOGGER.error("This leader stops deciding: {}; see chainlog cluster status", getReason());
       }
@@ -172,11 +133,11 @@ public final class StaleStateGuard {
         hasOnlyForeignData(nowMs)
             || (areMostPollersForeign
                 && (isOutnumbered
-                    || (hasObservedNodes(nowMs)
-                        && 2L * foreignNodes.size() > countExpectedNodes())));
+                    || (observations.hasObservedNodes(nowMs)
+                        && 2L * foreignNodes.size() > state.countExpectedNodes())));
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
-      return new PollReply.Halted(recordObservation(poll, conflict, nowMs));
+      return new PollReply.Halted(observations.recordObservation(poll, conflict, nowMs));
     }
     if (conflict == null) {
       return null;
@@ -184,7 +145,7 @@ public final class StaleStateGuard {
     // Controllers without a topic may have lost their disks, and then need this node's data.
     boolean mayBeNeeded =
         state.getLogIds().isEmpty() || (areMostPollersForeign && mayBeOriginal(poll.node()));
-    return hasObservedNodes(nowMs) && !mayBeNeeded
+    return observations.hasObservedNodes(nowMs) && !mayBeNeeded
         ? new PollReply.Rejected(identity.incarnation(), conflict.formatRejection())
         : new PollReply.Halted(false);
   }
@@ -199,7 +160,7 @@ public final class StaleStateGuard {
             .filter(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty())
             // Clients use no node without a cluster id, so another must join to relay the adoption.
             .anyMatch(
-                node -> node.poll().clusterId() != 0 || isOutnumbered || hasObservedNodes(nowMs));
+                node -> node.poll().clusterId() != 0 || isOutnumbered || observations.hasObservedNodes(nowMs));
   }
 
   /** Returns whether the process may be the node that the table means, and not a copy of it. */
@@ -212,37 +173,13 @@ public final class StaleStateGuard {
                 || node.descriptor().clientAddress().equals(process.clientAddress())));
   }
 
-  private long countExpectedNodes() {
-    return state.getNodes().stream()
-        .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED)
-        .count();
-  }
-
-  /** Returns whether the process must send its catalog. */
-  private boolean recordObservation(Poll poll, @Nullable HistoryConflict conflict, long nowMs) {
-    NodeIdentity identity = poll.node().identity();
-    Observation previous = observations.get(identity.nodeId());
-    CatalogRecord.Stored catalog = poll.catalog();
-    if (previous != null && previous.poll().node().identity().equals(identity)) {
-      catalog = catalog != null ? catalog : previous.catalog();
-    } else if (previous != null && nowMs - previous.timeMs() < Timeouts.LIVE_MS) {
-      // Of two processes with one node id, the first counts for as long as it polls.
-      duplicates.put(identity.nodeId(), new Observation(poll, nowMs, conflict, null));
-      return false;
-    }
-    var observation = new Observation(poll, nowMs, conflict, catalog);
-    observations.put(identity.nodeId(), observation);
-    duplicates.values().removeIf(duplicate -> duplicate.poll().node().identity().equals(identity));
-    return observation.needsCatalog();
-  }
-
   /** Returns the change that records the halt or ends it without an operator, if one is due. */
   public List<Change> planChanges(long nowMs) {
     var next = restore;
     if (!newerState.isEmpty()) {
       next = restore.withNewerState(newerState);
     } else if ((isRestored() || restore.awaitsNodes())
-        && hasObservedNodes(nowMs)
+        && observations.hasObservedNodes(nowMs)
         && isTableConfirmed(nowMs)) {
       next =
           restore
@@ -259,19 +196,14 @@ public final class StaleStateGuard {
    * restore it still counts, so that a cluster whose directories were all moved needs no command.
    */
   private boolean isTableConfirmed(long nowMs) {
-    return !hasConflict()
-        && viewNodes(nowMs).stream()
+    return !observations.hasConflict()
+        && observations.viewNodes(nowMs).stream()
             .allMatch(
                 node -> node.isLost() || (node.isLive() && (!isRestored() || node.hasTable(1))));
   }
 
-  private boolean hasConflict() {
-    return listObservations().stream().anyMatch(observation -> observation.conflict() != null);
-  }
-
-  /** Nodes that the table lacks get this long to poll. */
-  boolean hasObservedNodes(long nowMs) {
-    return nowMs - observationStartMs >= Timeouts.UNREACHABLE_MS;
+  NodeObservations getObservations() {
+    return observations;
   }
 
   long getRestoreId() {
@@ -292,8 +224,8 @@ public final class StaleStateGuard {
 
   /** Returns what ends the halt. */
   String formatAdvice(long nowMs) {
-    List<NodeView> missingNodes = findMissingNodes(nowMs);
-    if (newerState.isEmpty() && !isRestored() && !isOutnumbered && !hasConflict()) {
+    List<NodeView> missingNodes = observations.findMissingNodes(nowMs);
+    if (newerState.isEmpty() && !isRestored() && !isOutnumbered && !observations.hasConflict()) {
       return missingNodes.isEmpty()
           ? "wait until all nodes have polled"
           : Diagnosis.formatRestartAdvice(missingNodes);
@@ -306,99 +238,4 @@ public final class StaleStateGuard {
         + ADOPT_COMMAND;
   }
 
-  /**
-   * Returns the cluster to adopt: that of most foreign nodes if the table is empty, else the
-   * table's.
-   */
-  long selectClusterId() {
-    long ownId = state.getSettings().clusterId();
-    if (!state.getLogIds().isEmpty()) {
-      return ownId;
-    }
-    return observations.values().stream()
-        .filter(observation -> observation.conflict() != null)
-        .map(observation -> observation.poll().clusterId())
-        .filter(clusterId -> clusterId != 0)
-        .collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()))
-        .entrySet()
-        .stream()
-        .max(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .orElse(ownId);
-  }
-
-  /** Returns the observations of the cluster to adopt. */
-  List<Observation> listObservations() {
-    long clusterId = selectClusterId();
-    return observations.values().stream()
-        .filter(observation -> observation.conflict() == null || observation.mayBelongTo(clusterId))
-        .toList();
-  }
-
-  List<Observation> listDuplicates(long nowMs) {
-    return duplicates.values().stream().filter(duplicate -> duplicate.isRecent(nowMs)).toList();
-  }
-
-  /** Returns the node with the newest catalog that is not older than the table. */
-  Optional<Observation> selectNewestNode() {
-    return listObservations().stream()
-        .filter(observation -> observation.conflict() != null && observation.catalog() != null)
-        .max(Comparator.comparingLong(observation -> observation.poll().stamp().version()));
-  }
-
-  Catalog selectCatalog() {
-    return selectNewestNode()
-        .map(Observation::catalog)
-        .map(CatalogRecord.Stored::catalog)
-        .orElseGet(state::createCatalog);
-  }
-
-  /** Returns the nodes of the table and of the newest catalog, removed ones included, by id. */
-  SortedMap<String, NodeRecord> mergeNodeRecords() {
-    var records = new TreeMap<String, NodeRecord>();
-    state.getNodes().forEach(node -> records.put(node.getIdentity().nodeId(), node));
-    for (Catalog.Node entry : selectCatalog().nodes()) {
-      NodeRecord known = records.get(entry.nodeId());
-      if (known == null
-          || entry.removed()
-          || known.getIdentity().storageId() != entry.storageId()) {
-        records.put(entry.nodeId(), NodeRecord.restoreNode(entry));
-      }
-    }
-    return records;
-  }
-
-  /** Returns the nodes that the table, the newest catalog or a poll shows, in order of id. */
-  List<NodeView> viewNodes(long nowMs) {
-    SortedMap<String, NodeRecord> records = mergeNodeRecords();
-    var views = new TreeMap<String, NodeView>();
-    records.forEach(
-        (nodeId, node) -> {
-          if (node.presence() != NodeRecord.Presence.REMOVED) {
-            views.put(nodeId, createView(node, null, nowMs - observationStartMs));
-          }
-        });
-    for (Observation observation : listObservations()) {
-      Poll poll = observation.poll();
-      String nodeId = poll.node().identity().nodeId();
-      long timeSinceLastPollMs = nowMs - observation.timeMs() - poll.extraDelayMs();
-      NodeRecord node = records.get(nodeId);
-      if (node == null) {
-        node = NodeRecord.createNode(poll.node());
-      } else if (timeSinceLastPollMs < Timeouts.UNREACHABLE_MS) {
-        node = node.registerProcess(poll.node());
-      }
-      views.put(nodeId, createView(node, poll, timeSinceLastPollMs));
-    }
-    return List.copyOf(views.values());
-  }
-
-  private static NodeView createView(
-      NodeRecord node, @Nullable Poll poll, long timeSinceLastPollMs) {
-    return new NodeView(node, poll, false, timeSinceLastPollMs, 0, NodeHealth.HEALTHY);
-  }
-
-  List<NodeView> findMissingNodes(long nowMs) {
-    return viewNodes(nowMs).stream().filter(node -> !node.isLive() && !node.isLost()).toList();
-  }
 }

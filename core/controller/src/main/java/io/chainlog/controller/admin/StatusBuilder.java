@@ -67,7 +67,7 @@ public final class StatusBuilder {
         guard.isHalted()
             ? new Diagnosis(LogStatus.State.WAITING, guard.getReason(), guard.formatAdvice(nowMs))
             : null;
-    nodes = guard.isHalted() ? guard.viewNodes(nowMs) : observer.viewNodes(nowMs);
+    nodes = guard.isHalted() ? guard.getObservations().viewNodes(nowMs) : observer.viewNodes(nowMs);
     views = observer.viewChains(nowMs);
     clockSkewsMs = clock.measureSkewsMs(nowMs);
     warnings.addAll(clock.findWarnings(nowMs).values());

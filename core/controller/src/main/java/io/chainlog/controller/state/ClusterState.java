@@ -264,6 +264,12 @@ public final class ClusterState {
         settings.clusterId());
   }
 
+  public long countExpectedNodes() {
+    return getNodes().stream()
+        .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED)
+        .count();
+  }
+
   public Lineage getLineage() {
     return lineage;
   }

@@ -1,0 +1,211 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.controller.planning.NodeHealth;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.NodeRecord;
+import io.chainlog.controller.state.RestoreRecord;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the nodes have reported to a halted leader, and the cluster that those reports describe. */
+final class NodeObservations {
+  /** The latest poll of a node, and the catalog that its process has sent. */
+  record Observation(
+      Poll poll,
+      long timeMs,
+      @Nullable HistoryConflict conflict,
+      CatalogRecord.@Nullable Stored catalog) {
+    String getNodeId() {
+      return poll.node().identity().nodeId();
+    }
+
+    /** A directory that has lost its stream file has no cluster id, but still has a catalog. */
+    boolean mayBelongTo(long clusterId) {
+      return poll.clusterId() == clusterId || poll.clusterId() == 0;
+    }
+
+    boolean isRecent(long nowMs) {
+      return nowMs - timeMs < Timeouts.UNREACHABLE_MS;
+    }
+
+    boolean needsCatalog() {
+      return conflict != null && catalog == null && poll.stamp().version() > 0;
+    }
+  }
+
+  private final ClusterState state;
+
+  /** By node id, since the start of the halt. */
+  private final SortedMap<String, Observation> observations = new TreeMap<>();
+
+  /** The processes that poll under the node id of an observed one, by that id. */
+  private final SortedMap<String, Observation> duplicates = new TreeMap<>();
+
+  private long observationStartMs;
+
+  NodeObservations(ClusterState state) {
+    this.state = state;
+  }
+
+  void restartObservation(long nowMs) {
+    observationStartMs = nowMs;
+    observations.clear();
+    duplicates.clear();
+  }
+
+  /** The catalog of a lost node must not count, because it may be that of a restored copy. */
+  void removeLostNodes(long nowMs) {
+    observations.values().removeIf(observation -> isLost(observation, nowMs));
+  }
+
+  private boolean isLost(Observation observation, long nowMs) {
+    NodeRecord node = state.findNode(observation.getNodeId());
+    return node != null
+        && node.presence() == NodeRecord.Presence.LOST
+        && !observation.isRecent(nowMs);
+  }
+
+  /** Returns whether the process must send its catalog. */
+  boolean recordObservation(Poll poll, @Nullable HistoryConflict conflict, long nowMs) {
+    NodeIdentity identity = poll.node().identity();
+    Observation previous = observations.get(identity.nodeId());
+    CatalogRecord.Stored catalog = poll.catalog();
+    if (previous != null && previous.poll().node().identity().equals(identity)) {
+      catalog = catalog != null ? catalog : previous.catalog();
+    } else if (previous != null && nowMs - previous.timeMs() < Timeouts.LIVE_MS) {
+      // Of two processes with one node id, the first counts for as long as it polls.
+      duplicates.put(identity.nodeId(), new Observation(poll, nowMs, conflict, null));
+      return false;
+    }
+    var observation = new Observation(poll, nowMs, conflict, catalog);
+    observations.put(identity.nodeId(), observation);
+    duplicates.values().removeIf(duplicate -> duplicate.poll().node().identity().equals(identity));
+    return observation.needsCatalog();
+  }
+
+  boolean hasConflict() {
+    return listObservations().stream().anyMatch(observation -> observation.conflict() != null);
+  }
+
+  /** Nodes that the table lacks get this long to poll. */
+  boolean hasObservedNodes(long nowMs) {
+    return nowMs - observationStartMs >= Timeouts.UNREACHABLE_MS;
+  }
+
+  /**
+   * Returns the cluster to adopt: that of most foreign nodes if the table is empty, else the
+   * table's.
+   */
+  long selectClusterId() {
+    long ownId = state.getSettings().clusterId();
+    if (!state.getLogIds().isEmpty()) {
+      return ownId;
+    }
+    return observations.values().stream()
+        .filter(observation -> observation.conflict() != null)
+        .map(observation -> observation.poll().clusterId())
+        .filter(clusterId -> clusterId != 0)
+        .collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(ownId);
+  }
+
+  /** Returns the observations of the cluster to adopt. */
+  List<Observation> listObservations() {
+    long clusterId = selectClusterId();
+    return observations.values().stream()
+        .filter(observation -> observation.conflict() == null || observation.mayBelongTo(clusterId))
+        .toList();
+  }
+
+  List<Observation> listDuplicates(long nowMs) {
+    return duplicates.values().stream().filter(duplicate -> duplicate.isRecent(nowMs)).toList();
+  }
+
+  /** Returns the node with the newest catalog that is not older than the table. */
+  Optional<Observation> selectNewestNode() {
+    return listObservations().stream()
+        .filter(observation -> observation.conflict() != null && observation.catalog() != null)
+        .max(Comparator.comparingLong(observation -> observation.poll().stamp().version()));
+  }
+
+  Catalog selectCatalog() {
+    return selectNewestNode()
+        .map(Observation::catalog)
+        .map(CatalogRecord.Stored::catalog)
+        .orElseGet(state::createCatalog);
+  }
+
+  /** Returns the nodes of the table and of the newest catalog, removed ones included, by id. */
+  SortedMap<String, NodeRecord> mergeNodeRecords() {
+    var records = new TreeMap<String, NodeRecord>();
+    state.getNodes().forEach(node -> records.put(node.getIdentity().nodeId(), node));
+    for (Catalog.Node entry : selectCatalog().nodes()) {
+      NodeRecord known = records.get(entry.nodeId());
+      if (known == null
+          || entry.removed()
+          || known.getIdentity().storageId() != entry.storageId()) {
+        records.put(entry.nodeId(), NodeRecord.restoreNode(entry));
+      }
+    }
+    return records;
+  }
+
+  /** Returns the nodes that the table, the newest catalog or a poll shows, in order of id. */
+  List<NodeView> viewNodes(long nowMs) {
+    SortedMap<String, NodeRecord> records = mergeNodeRecords();
+    var views = new TreeMap<String, NodeView>();
+    records.forEach(
+        (nodeId, node) -> {
+          if (node.presence() != NodeRecord.Presence.REMOVED) {
+            views.put(nodeId, createView(node, null, nowMs - observationStartMs));
+          }
+        });
+    for (Observation observation : listObservations()) {
+      Poll poll = observation.poll();
+      String nodeId = poll.node().identity().nodeId();
+      long timeSinceLastPollMs = nowMs - observation.timeMs() - poll.extraDelayMs();
+      NodeRecord node = records.get(nodeId);
+      if (node == null) {
+        node = NodeRecord.createNode(poll.node());
+      } else if (timeSinceLastPollMs < Timeouts.UNREACHABLE_MS) {
+        node = node.registerProcess(poll.node());
+      }
+      views.put(nodeId, createView(node, poll, timeSinceLastPollMs));
+    }
+    return List.copyOf(views.values());
+  }
+
+  private static NodeView createView(
+      NodeRecord node, @Nullable Poll poll, long timeSinceLastPollMs) {
+    return new NodeView(node, poll, false, timeSinceLastPollMs, 0, NodeHealth.HEALTHY);
+  }
+
+  List<NodeView> findMissingNodes(long nowMs) {
+    return viewNodes(nowMs).stream().filter(node -> !node.isLive() && !node.isLost()).toList();
+  }
+}
