@@ -6,7 +6,7 @@ import io.chainlog.protocol.KeyHashType;
 /**
  * What determines the log of a destination. It is fixed when the topic is created.
  *
- * @param topicId distinguishes topics that have had the same name; 0 from a node of release 1.0.0
+ * @param topicId distinguishes topics that have had the same name
  */
 public record TopicLayout(long topicId, int logCount, KeyHashType keyHash) {
   /** Returns the log of {@code destination}, whose index may be out of range. */

@@ -22,7 +22,7 @@ public sealed interface Response {
   /**
    * The routes of a topic, by log index.
    *
-   * @param topicId distinguishes topics that have had the same name; 0 from a node of release 1.0.0
+   * @param topicId distinguishes topics that have had the same name; 0 without extended responses
    */
   record Topic(
       int correlationId, String name, List<LogRoute> logs, KeyHashType keyHash, long topicId)

@@ -65,14 +65,11 @@ final class QueuedTopic {
     TopicBindings.Binding binding = bindings.getBinding(name);
     boolean isAnotherTopic =
         layouts.isEmpty()
-            ? binding.topicId() != 0
-                && layout.topicId() != 0
-                && binding.topicId() != layout.topicId()
+            ? binding.topicId() != 0 && binding.topicId() != layout.topicId()
             : isReplaced(layout);
     long startPosition =
         isAnotherTopic ? Math.max(unresolvedPosition, openPosition) : binding.startPosition();
-    long topicId = layout.topicId() != 0 ? layout.topicId() : binding.topicId();
-    bindings.saveBinding(name, new TopicBindings.Binding(topicId, startPosition));
+    bindings.saveBinding(name, new TopicBindings.Binding(layout.topicId(), startPosition));
     layouts.put(startPosition, layout);
     resolver = null;
   }
