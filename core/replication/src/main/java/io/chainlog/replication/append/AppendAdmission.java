@@ -137,11 +137,14 @@ final class AppendAdmission {
 
   private static Response createReuseRefusal(
       ClientConnection connection, AppendView append, long originalOffset) {
+    String conflict =
+        append.getEntryCount() > 1
+            ? " has a request id of this group, which is not stored there as a whole"
+            : " has this request id with another payload";
     return new Response.Refused(
         AppendRefusals.deferRefusal(connection, append, Stage.ADMISSION),
         ErrorCode.REQUEST_ID_REUSED,
-        formatRefusal(
-            append, "offset=" + originalOffset + " has this request id with another payload"),
+        formatRefusal(append, "offset=" + originalOffset + conflict),
         null);
   }
 

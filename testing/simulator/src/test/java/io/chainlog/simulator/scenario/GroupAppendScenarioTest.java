@@ -56,6 +56,8 @@ class GroupAppendScenarioTest extends Scenario {
     assertThat(waitForErrorCode(sendGroup(nodeA, -1, 7, 4))).isEqualTo(ErrorCode.REQUEST_ID_REUSED);
     assertThat(waitForErrorCode(sendGroup(nodeA, -1, 10, 4)))
         .isEqualTo(ErrorCode.REQUEST_ID_REUSED);
+    assertThat(((Response.Refused) waitForResponse(sendGroup(nodeA, -1, 8, 3))).message())
+        .contains("has a request id of this group");
     assertThat(waitForOffset(sendGroup(nodeA, -1, 7, 3))).isEqualTo(6);
   }
 
