@@ -11,50 +11,40 @@ import org.jspecify.annotations.Nullable;
  * @param hasNullValue the empty payload stands for a null value, which Kafka clients distinguish
  * @param producerId the random identity of the process or queue that chose the request id, or 0 if
  *     the application chose it
- * @param sessionNumber the client's session in which this attempt was sent, or 0
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record EntryExtension(
     byte @Nullable [] key,
     List<Header> headers,
     boolean hasNullValue,
-    long producerId,
-    long sessionNumber) {
-  public static final EntryExtension EMPTY = new EntryExtension(null, List.of(), false, 0, 0);
+    long producerId) {
+  public static final EntryExtension EMPTY = new EntryExtension(null, List.of(), false, 0);
 
   // A compact constructor would lose the nullness annotation of the array.
   public EntryExtension(
       byte @Nullable [] key,
       List<Header> headers,
       boolean hasNullValue,
-      long producerId,
-      long sessionNumber) {
+      long producerId) {
     this.key = key;
     this.headers = List.copyOf(headers);
     this.hasNullValue = hasNullValue;
     this.producerId = producerId;
-    this.sessionNumber = sessionNumber;
   }
 
   public EntryExtension withKey(byte @Nullable [] key) {
-    return new EntryExtension(key, headers, hasNullValue, producerId, sessionNumber);
+    return new EntryExtension(key, headers, hasNullValue, producerId);
   }
 
   public EntryExtension withHeaders(List<Header> headers) {
-    return new EntryExtension(key, headers, hasNullValue, producerId, sessionNumber);
+    return new EntryExtension(key, headers, hasNullValue, producerId);
   }
 
-  public EntryExtension withNullValue(boolean hasNullValue) {
-    return new EntryExtension(key, headers, hasNullValue, producerId, sessionNumber);
-  }
 
   public EntryExtension withProducerId(long producerId) {
-    return new EntryExtension(key, headers, hasNullValue, producerId, sessionNumber);
+    return new EntryExtension(key, headers, hasNullValue, producerId);
   }
 
-  public EntryExtension withSessionNumber(long sessionNumber) {
-    return new EntryExtension(key, headers, hasNullValue, producerId, sessionNumber);
-  }
 
   @Override
   public boolean equals(@Nullable Object other) {
@@ -62,12 +52,11 @@ public record EntryExtension(
         && Arrays.equals(key, extension.key)
         && headers.equals(extension.headers)
         && hasNullValue == extension.hasNullValue
-        && producerId == extension.producerId
-        && sessionNumber == extension.sessionNumber;
+        && producerId == extension.producerId;
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(Arrays.hashCode(key), headers, hasNullValue, producerId, sessionNumber);
+    return Objects.hash(Arrays.hashCode(key), headers, hasNullValue, producerId);
   }
 }

@@ -114,10 +114,6 @@ public final class EntryFormat {
     return getLongField(buffer, index, ExtensionFormat.PRODUCER_ID);
   }
 
-  /** Returns {@link EntryExtension#sessionNumber} without an allocation. */
-  public static long getSessionNumber(byte[] buffer, int index) {
-    return getLongField(buffer, index, ExtensionFormat.SESSION_NUMBER);
-  }
 
   /** Returns a copy of {@code entry} with a request id that {@code producerId} has chosen. */
   public static byte[] copyWithAutomaticId(byte[] entry, long requestId, long producerId) {
@@ -130,10 +126,6 @@ public final class EntryFormat {
     return copy;
   }
 
-  /** Replaces the session number of an entry that was encoded with one. */
-  public static void setSessionNumber(byte[] buffer, int index, long sessionNumber) {
-    setLongField(buffer, index, ExtensionFormat.SESSION_NUMBER, sessionNumber);
-  }
 
   /** Returns whether a whole entry with fields in range lies in {@code [index, limit)}. */
   public static boolean isWellFormed(byte[] buffer, int index, int limit) {
@@ -202,11 +194,4 @@ public final class EntryFormat {
         : 0;
   }
 
-  private static void setLongField(byte[] buffer, int index, int tag, long value) {
-    if (value == 0 || getLongField(buffer, index, tag) == 0) {
-      throw new IllegalArgumentException(
-          "field with tag=%d must exist and value=%d must not be 0".formatted(tag, value));
-    }
-    ExtensionFormat.setLongField(buffer, getPayloadLimit(buffer, index), tag, value);
-  }
 }

@@ -33,7 +33,6 @@ final class ExtensionFormat {
 
   static final int NULL_VALUE = 3;
   static final int PRODUCER_ID = 4;
-  static final int SESSION_NUMBER = 5;
 
   private static final int FIELD_PREFIX_BYTES = 3;
   private static final int NAME_PREFIX_BYTES = 3;
@@ -59,7 +58,6 @@ final class ExtensionFormat {
     }
     fieldBytes += extension.hasNullValue() ? FIELD_PREFIX_BYTES : 0;
     fieldBytes += extension.producerId() != 0 ? FIELD_PREFIX_BYTES + Long.BYTES : 0;
-    fieldBytes += extension.sessionNumber() != 0 ? FIELD_PREFIX_BYTES + Long.BYTES : 0;
 
     return fieldBytes == 0 ? 0 : HEADER_BYTES + (int) fieldBytes;
   }
@@ -85,9 +83,6 @@ final class ExtensionFormat {
     if (extension.producerId() != 0) {
       beginField(output, PRODUCER_ID, Long.BYTES).putLong(extension.producerId());
     }
-    if (extension.sessionNumber() != 0) {
-      beginField(output, SESSION_NUMBER, Long.BYTES).putLong(extension.sessionNumber());
-    }
     output.putShort(index, (short) (output.position() - index - HEADER_BYTES));
     BigEndian.putInt(buffer, index + 2, computeChecksum(buffer, index));
   }
@@ -108,8 +103,7 @@ final class ExtensionFormat {
         key,
         headers,
         findField(buffer, index, NULL_VALUE) >= 0,
-        getLongField(buffer, index, PRODUCER_ID),
-        getLongField(buffer, index, SESSION_NUMBER));
+        getLongField(buffer, index, PRODUCER_ID));
   }
 
   static int getLength(byte[] buffer, int index) {
@@ -150,11 +144,6 @@ final class ExtensionFormat {
     return field < 0 ? 0 : BigEndian.getLong(buffer, field + FIELD_PREFIX_BYTES);
   }
 
-  /** Replaces the value of the field with {@code tag}, which must exist. */
-  static void setLongField(byte[] buffer, int index, int tag, long value) {
-    BigEndian.putLong(buffer, findField(buffer, index, tag) + FIELD_PREFIX_BYTES, value);
-    BigEndian.putInt(buffer, index + 2, computeChecksum(buffer, index));
-  }
 
   /** Returns whether two extensions have the same key, headers and null flag. */
   static boolean hasSameContent(byte[] left, int leftIndex, byte[] right, int rightIndex) {
@@ -188,7 +177,7 @@ final class ExtensionFormat {
     return switch (getTag(buffer, field)) {
       case HEADER -> isValidHeader(buffer, valueIndex, valueLength);
       case NULL_VALUE -> valueLength == 0;
-      case PRODUCER_ID, SESSION_NUMBER -> valueLength == Long.BYTES;
+      case PRODUCER_ID -> valueLength == Long.BYTES;
       default -> true;
     };
   }

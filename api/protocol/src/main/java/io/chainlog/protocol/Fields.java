@@ -31,10 +31,6 @@ public final class Fields {
     return bytes;
   }
 
-  /** Reads a trailing field that a frame may omit. */
-  public static long readOptionalLong(ByteBuf frame, long defaultValue) {
-    return frame.isReadable() ? frame.readLong() : defaultValue;
-  }
 
   /** Consumes one batch, and verifies its checksum. */
   public static RecordBatch readBatch(ByteBuf input) {

@@ -48,9 +48,9 @@ class EntryExtensionTest {
     assertThat(isRetry(KEYED, EMPTY)).isTrue();
     assertThat(isRetry(KEYED, oneHeader)).isFalse();
     assertThat(isRetry(KEYED, KEYED.withHeaders(oneHeader.headers()))).isFalse();
-    assertThat(isRetry(KEYED, new EntryExtension(KEYED.key(), List.of(), true, 0, 0))).isFalse();
+    assertThat(isRetry(KEYED, new EntryExtension(KEYED.key(), List.of(), true, 0))).isFalse();
     assertThat(isRetry(KEYED.withProducerId(1), KEYED)).isTrue();
-    assertThat(isRetry(twoHeaders, twoHeaders.withSessionNumber(3))).isTrue();
+    assertThat(isRetry(twoHeaders.withProducerId(3), twoHeaders)).isTrue();
     assertThat(isRetry(KEYED, EMPTY.withKey(new byte[0]))).isFalse();
     assertThat(isRetry(oneHeader, twoHeaders)).isFalse();
   }
@@ -65,17 +65,16 @@ class EntryExtensionTest {
 
   @Test
   void updatesTheChecksumWithAField() {
-    byte[] entry = encodeEntry(KEYED.withProducerId(1).withSessionNumber(1));
+    byte[] entry = encodeEntry(KEYED.withProducerId(1));
 
     entry = EntryFormat.copyWithAutomaticId(entry, 42, 2);
-    EntryFormat.setSessionNumber(entry, 0, 3);
 
-    assertThat(entry).isEqualTo(encodeEntry(KEYED.withProducerId(2).withSessionNumber(3)));
+    assertThat(entry).isEqualTo(encodeEntry(KEYED.withProducerId(2)));
   }
 
   @Test
   void ignoresUnknownTags() {
-    byte[] entry = encodeEntry(KEYED.withSessionNumber(1));
+    byte[] entry = encodeEntry(KEYED.withProducerId(1));
     entry[entry.length - 11] = 99;
 
     assertThat(EntryFormat.isWellFormed(entry, 0, entry.length)).isTrue();

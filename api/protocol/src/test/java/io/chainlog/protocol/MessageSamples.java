@@ -118,7 +118,6 @@ final class MessageSamples {
             .limit(random.nextInt(3))
             .toList(),
         random.nextBoolean(),
-        random.nextInt(2) * random.nextLong(),
         random.nextInt(2) * random.nextLong());
   }
 

@@ -10,8 +10,4 @@ package io.chainlog.cluster;
 public record NodeDelay(int syncMicros, int roundTripMicros, int clientMicros) {
   /** The node completed no sync, or had no peer. */
   public static final NodeDelay UNKNOWN = new NodeDelay(0, 0, 0);
-
-  public long computeTotalMicros() {
-    return (long) syncMicros + roundTripMicros + clientMicros;
-  }
 }

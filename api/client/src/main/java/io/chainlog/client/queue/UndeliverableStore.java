@@ -132,8 +132,7 @@ final class UndeliverableStore {
             getBytes(properties, "key"),
             headers,
             Boolean.parseBoolean(getText(properties, "null_value")),
-            Long.parseLong(getText(properties, "producer_id")),
-            0);
+            Long.parseLong(getText(properties, "producer_id")));
     String topic = getText(properties, "topic");
     Destination destination =
         properties.containsKey("log")

@@ -124,7 +124,7 @@ final class ProducedBatch {
     byte[] payload = record.hasValue() ? copyBytes(record.value()) : new byte[0];
     try {
       return EntryFormat.encodeEntry(
-          clientId, 0, payload, new EntryExtension(key, headers, !record.hasValue(), 0, 0));
+          clientId, 0, payload, new EntryExtension(key, headers, !record.hasValue(), 0));
     } catch (IllegalArgumentException e) {
       throw Errors.MESSAGE_TOO_LARGE.exception(e.getMessage());
     }
