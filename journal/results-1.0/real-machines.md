@@ -78,7 +78,7 @@ whole at the end.
   4.2 s. The cause is unknown; that machine was losing CPU time to its host. In the later phases p99 was 48 to 58 ms.
 - At full size the head of one log, at 19,400 appends/s, was overloaded for the whole steady phase, with a p99 of 1,450 ms.
   The next worst log had 159 ms. The same head was then destroyed, with appends already waiting 1 s.
-  That commit did not [replace slow members](../../docs/membership.md#slow-members); **full-size latency with that rule is not measured**.
+  That commit did not [replace slow members](../../docs/failure-detection.md#slow-members-and-overloaded-heads); **full-size latency with that rule is not measured**.
   In an incomplete run with it, the busiest log ended about 6 s behind. [That log alone](#the-busiest-log) holds its rate.
 - The full-size waits for the pause and the cut are those of the affected log. Over all logs they were 414 ms and 840 ms.
   Two nodes that stalled by themselves were removed eight times.

@@ -1,7 +1,7 @@
 # Replacement and replay
 
 A spare joins a chain at the end of the log, and then copies the older entries from the other members.
-[architecture.md](../../docs/architecture.md#replacement) has the steps. This page covers how copies and reads from disk share a node with
+[architecture.md](../../docs/architecture.md#a-copy) has the steps. This page covers how copies and reads from disk share a node with
 appends, and how fast they are. [The journal](../copy-pacing.md) has the options that were tried.
 
 `chainlog cluster status` shows each copy's progress and what blocks it. `chainlog cluster set-copy-limit SIZE` caps each

@@ -14,18 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record EntryExtension(
-    byte @Nullable [] key,
-    List<Header> headers,
-    boolean hasNullValue,
-    long producerId) {
+    byte @Nullable [] key, List<Header> headers, boolean hasNullValue, long producerId) {
   public static final EntryExtension EMPTY = new EntryExtension(null, List.of(), false, 0);
 
   // A compact constructor would lose the nullness annotation of the array.
   public EntryExtension(
-      byte @Nullable [] key,
-      List<Header> headers,
-      boolean hasNullValue,
-      long producerId) {
+      byte @Nullable [] key, List<Header> headers, boolean hasNullValue, long producerId) {
     this.key = key;
     this.headers = List.copyOf(headers);
     this.hasNullValue = hasNullValue;
@@ -40,11 +34,9 @@ public record EntryExtension(
     return new EntryExtension(key, headers, hasNullValue, producerId);
   }
 
-
   public EntryExtension withProducerId(long producerId) {
     return new EntryExtension(key, headers, hasNullValue, producerId);
   }
-
 
   @Override
   public boolean equals(@Nullable Object other) {

@@ -114,7 +114,6 @@ public final class EntryFormat {
     return getLongField(buffer, index, ExtensionFormat.PRODUCER_ID);
   }
 
-
   /** Returns a copy of {@code entry} with a request id that {@code producerId} has chosen. */
   public static byte[] copyWithAutomaticId(byte[] entry, long requestId, long producerId) {
     EntryExtension extension = decodeExtension(entry, 0).withProducerId(producerId);
@@ -125,7 +124,6 @@ public final class EntryFormat {
     ExtensionFormat.encodeExtension(extension, copy, extensionIndex);
     return copy;
   }
-
 
   /** Returns whether a whole entry with fields in range lies in {@code [index, limit)}. */
   public static boolean isWellFormed(byte[] buffer, int index, int limit) {
@@ -193,5 +191,4 @@ public final class EntryFormat {
         ? ExtensionFormat.getLongField(buffer, getPayloadLimit(buffer, index), tag)
         : 0;
   }
-
 }

@@ -144,7 +144,6 @@ final class ExtensionFormat {
     return field < 0 ? 0 : BigEndian.getLong(buffer, field + FIELD_PREFIX_BYTES);
   }
 
-
   /** Returns whether two extensions have the same key, headers and null flag. */
   static boolean hasSameContent(byte[] left, int leftIndex, byte[] right, int rightIndex) {
     return Arrays.equals(

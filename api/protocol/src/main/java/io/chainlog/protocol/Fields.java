@@ -31,7 +31,6 @@ public final class Fields {
     return bytes;
   }
 
-
   /** Consumes one batch, and verifies its checksum. */
   public static RecordBatch readBatch(ByteBuf input) {
     return RecordBatch.parseBatch(readBytes(input, input.getInt(input.readerIndex())));

@@ -2,7 +2,6 @@ package io.chainlog.controller;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.controller.state.ClusterState;
-import io.chainlog.controller.state.NodeRecord;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -21,7 +21,8 @@ final class LogIdConflicts {
 
   static void checkTombstones(ClusterState state, NodeObservations observations) {
     List<TopicDescriptor> ownTombstones = state.createCatalog().deletedTopics();
-    if (!ownTombstones.isEmpty() && observations.selectClusterId() != state.getSettings().clusterId()) {
+    if (!ownTombstones.isEmpty()
+        && observations.selectClusterId() != state.getSettings().clusterId()) {
       throw AdminException.rejectState(
           "these controllers have deleted topic %s, whose log ids may be in use in cluster %016x%s"
               .formatted(ownTombstones.getFirst().name(), observations.selectClusterId(), ADVICE));

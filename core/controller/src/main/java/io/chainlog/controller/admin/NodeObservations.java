@@ -2,31 +2,22 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
-import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
-import io.chainlog.cluster.PollReply;
 import io.chainlog.controller.planning.NodeHealth;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Timeouts;
-import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
-import io.chainlog.controller.state.RestoreRecord;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What the nodes have reported to a halted leader, and the cluster that those reports describe. */
 final class NodeObservations {

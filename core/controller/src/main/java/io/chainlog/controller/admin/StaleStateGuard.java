@@ -1,29 +1,21 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.cluster.Catalog;
-import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.controller.admin.NodeObservations.Observation;
 import io.chainlog.controller.planning.NodeView;
-import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,7 +152,10 @@ public final class StaleStateGuard {
             .filter(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty())
             // Clients use no node without a cluster id, so another must join to relay the adoption.
             .anyMatch(
-                node -> node.poll().clusterId() != 0 || isOutnumbered || observations.hasObservedNodes(nowMs));
+                node ->
+                    node.poll().clusterId() != 0
+                        || isOutnumbered
+                        || observations.hasObservedNodes(nowMs));
   }
 
   /** Returns whether the process may be the node that the table means, and not a copy of it. */
@@ -237,5 +232,4 @@ public final class StaleStateGuard {
         + "run: "
         + ADOPT_COMMAND;
   }
-
 }
