@@ -222,6 +222,20 @@ later. By then the faults had destroyed both members. No node can close that win
 lose the entry too. `LastCopyIsKept` now judges an ordered deletion when the node executes it. The released records no longer count as
 copies for other nodes, which they did before.
 
+## Review of the changed tests
+
+A model that wrote none of these changes read each one for lost strictness, and every other change to an existing test since a02b78f9.
+
+| Change | Verdict |
+| --- | --- |
+| The operator uses `--trust-nodes` | Looser, because adoptions could name any number of originals. `SimulationTest` now allows 4 in 4,000 seeds; two sweeps had 13 in 400,000. |
+| The operator waits for read errors | Accepted. P1 still fails if status omits them and an intact range is given up. |
+| The further final append, `DIVERGED` spares, the durable catalog, the skip of `PlannedEpochCheck` | Accepted. Each follows the product's documented behavior, and no deadline changed. |
+| Released records in `LastCopyIsKept` | Accepted. The invariant itself still catches `delete-without-confirmation`, `count-gap-as-copy` and `delete-file-of-lost-range`, each in 10 of 10 seeds of a scenario. |
+| P4 shares P2's rule for `REQUEST_EXPIRED` | Accepted. The rule is wider than the documentation: after any lost range, it allows every unused id below the client's current highest. |
+| `RestoreTest` lets the empty node join first | Accepted. The assertions are the same, and two new tests cover the former order. |
+| The others | As strict or stricter |
+
 ## Mutations after release 1.0.0
 
 All 46 patches were caught at 37d12814 with the changes of 17f411f5. Eight needed a scenario, because 4,000 seeds miss them: `choose-reference-by-length`, `count-gap-as-copy`,
