@@ -1,7 +1,7 @@
 # Audit of the destructive paths
 
-The question: can an acknowledged entry be lost while an intact copy exists, or be stored twice? The auditor wrote none
-of the code. All runs used real processes. The first three passes ran on loopback, without TLS, and used SIGKILL instead of power loss.
+The question: can an acknowledged entry be lost while an intact copy exists, or be stored twice?
+All runs used real processes. The first three passes ran on loopback, without TLS, and used SIGKILL instead of power loss.
 The last section lists what is [open](#open).
 
 ## First pass

@@ -165,8 +165,8 @@ fiftieth 3.8 ms.
 
 So the time was in interpreted Ratis and gRPC code, and not in the syncs, which are the same in both columns. At 7 commands
 a second a method needs half a minute to reach the default threshold, and a follower has never run the leader's half.
-From a failure report to the pushed epoch, the slowest decision after one crash took 39, 25 and 17 ms before this round and 14, 14
-and 10 ms after it (alternating runs). That includes waiting for the decision about another log, because only one is in
+From a failure report to the pushed epoch, the slowest decision after one crash took 39, 25 and 17 ms before these changes and 14, 14
+and 10 ms after them (alternating runs). That includes waiting for the decision about another log, because only one is in
 flight.
 
 ## Fourth round: CPU at 300 nodes
