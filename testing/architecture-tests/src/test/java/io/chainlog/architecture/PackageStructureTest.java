@@ -22,7 +22,7 @@ final class PackageStructureTest {
     private static final Pattern CLIENT_FACADE =
         Pattern.compile(
             "io\\.chainlog\\.client\\."
-                + "(ChainlogClient|ClientHandle|ClientRuntime|EventLoopFuture|EventLoopWatchdog|PositionQueries)"
+                + "(ChainlogClient|ClientHandle|ClientRuntime|EventLoopFuture|EventLoopWatchdog|PositionQueries|SubmissionGuard)"
                 + "(\\$.*)?");
 
     @Override
