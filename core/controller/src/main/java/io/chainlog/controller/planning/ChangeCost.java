@@ -30,6 +30,11 @@ final class ChangeCost {
     return Math.max(0, estimateHeadChangeMs(member) - SWAP_DISCOUNT_MS);
   }
 
+  /** Returns whether it costs no more than a swap to move {@code headCount} heads like this one. */
+  static boolean isHandoverCheap(ReplicaView head, int headCount) {
+    return headCount * estimateHeadChangeMs(head) <= SWAP_DISCOUNT_MS;
+  }
+
   /** A mean delay affects every append, so a fraction of the one-time cost outweighs it. */
   static long estimateTolerableMeanMs(ReplicaView member) {
     return estimateHeadChangeMs(member) / 6;

@@ -33,7 +33,7 @@ final class HandoverPlanner {
             .map(member -> member.getActivity(view.getEpoch()).headComplaint())
             .max(Comparator.naturalOrder())
             .orElse(HeadComplaint.NONE);
-    String fault = findFault(health, head, complaint);
+    String fault = findFault(health, head, complaint, placement.getLoads());
     if (fault == null) {
       return null;
     }
@@ -56,7 +56,7 @@ final class HandoverPlanner {
   }
 
   private static @Nullable String findFault(
-      ChainHealth health, ReplicaView head, HeadComplaint complaint) {
+      ChainHealth health, ReplicaView head, HeadComplaint complaint, NodeLoads loads) {
     // Another head would refuse appends for the same reason.
     boolean canAdmit =
         !isBlockedByRepair(health.getView(), head)
@@ -72,6 +72,10 @@ final class HandoverPlanner {
     if (complaint == HeadComplaint.OVERLOADED && canAdmit) {
       return "keeps many clients waiting, although the chain commits promptly";
     }
+    if (ChangeCost.isHandoverCheap(head, loads.countHeads(head.getId()))
+        && isOnlySlowMember(health)) {
+      return head.node().formatSlowness();
+    }
     // A loaded head is always slower than its followers, and so would its successor be.
     // A reconnect of all clients slows it for a second or two.
     long minimumDelayMs = ChangeCost.estimateHeadChangeMs(head) / 2;
@@ -83,6 +87,28 @@ final class HandoverPlanner {
     return isHarmful && health.isSlow(head, Suspicion.Slowness.LASTING)
         ? head.node().formatSlowness()
         : null;
+  }
+
+  /**
+   * Returns whether at least two followers exist, and all find the head slow and each other prompt.
+   * Otherwise a link or the whole cluster may be slow, which another head would not change.
+   */
+  private static boolean isOnlySlowMember(ChainHealth health) {
+    List<ReplicaView> followers = health.getWorkingMembers().stream().skip(1).toList();
+    return followers.size() >= 2
+        && followers.stream()
+            .allMatch(
+                reporter ->
+                    reporter.getActivity(health.getView().getEpoch()).headComplaint()
+                            != HeadComplaint.NONE
+                        && followers.stream().noneMatch(peer -> reportsDelays(reporter, peer)));
+  }
+
+  private static boolean reportsDelays(ReplicaView reporter, ReplicaView peer) {
+    Suspicion suspicion = reporter.node().findSuspicion(peer.getIdentity());
+    return suspicion != null
+        && (suspicion.recentSeverity() != Suspicion.Severity.NONE
+            || suspicion.slowness() != Suspicion.Slowness.NONE);
   }
 
   /** Returns whether appends wait for disk space, or retries for entries that no holder has. */

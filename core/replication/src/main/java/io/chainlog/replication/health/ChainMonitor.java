@@ -9,6 +9,7 @@ import io.chainlog.cluster.Suspicion;
 import io.chainlog.protocol.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part in failure detection, and its idle mode.
@@ -44,6 +45,7 @@ public final class ChainMonitor {
   private final Runnable pollRequester;
   private final LateClients lateClients;
   private List<NodeIdentity> peers = List.of();
+  private @Nullable NodeIdentity head;
   private State state = State.WORKING;
   private HeadComplaint complaint = HeadComplaint.NONE;
   private boolean hasNewRequest;
@@ -69,6 +71,10 @@ public final class ChainMonitor {
     markPeersIfBusy();
   }
 
+  public void setHead(@Nullable NodeIdentity head) {
+    this.head = head;
+  }
+
   /** Records in the peers' histories why the epoch {@code previous} has ended. */
   public void handleEpochEnd(
       ChainConfiguration previous, ChainConfiguration next, long stallNanos) {
@@ -78,10 +84,7 @@ public final class ChainMonitor {
       }
     }
     NodeIdentity formerHead = previous.members().getFirst().identity();
-    Suspicion suspicion = peerMonitor.findSuspicion(formerHead);
-    boolean isSlow =
-        suspicion != null && suspicion.slowness().isAtLeast(Suspicion.Slowness.PRESENT);
-    if (next.findMemberIndex(formerHead) > 0 && (isSlow || complaint != HeadComplaint.NONE)) {
+    if (next.findMemberIndex(formerHead) > 0 && (isSlow(formerHead) || complaint != HeadComplaint.NONE)) {
       peerMonitor.recordUnfitHead(formerHead);
     }
     lateClients.clearEvidence();
@@ -154,9 +157,14 @@ public final class ChainMonitor {
     lastTickNanos = nowNanos;
     updateState(nowNanos);
     markPeersIfBusy();
-    lateClients.handleTick(peerMonitor.getReconnects().isStormActive(), nowNanos);
-    if (complaint != lateClients.getComplaint()) {
-      complaint = lateClients.getComplaint();
+    boolean isReconnectStorm = peerMonitor.getReconnects().isStormActive();
+    lateClients.handleTick(isReconnectStorm, nowNanos);
+    HeadComplaint next = lateClients.getComplaint();
+    if (next == HeadComplaint.NONE && !isReconnectStorm && isBusy() && head != null && isSlow(head)) {
+      next = HeadComplaint.SLOW;
+    }
+    if (complaint != next) {
+      complaint = next;
       pollRequester.run();
     }
   }
@@ -168,6 +176,11 @@ public final class ChainMonitor {
         (int) Math.min(TimeUnit.NANOSECONDS.toMillis(stallNanos), Integer.MAX_VALUE),
         unsyncedNanos >= STALLED_DISK_NANOS,
         complaint);
+  }
+
+  private boolean isSlow(NodeIdentity peer) {
+    Suspicion suspicion = peerMonitor.findSuspicion(peer);
+    return suspicion != null && suspicion.slowness().isAtLeast(Suspicion.Slowness.PRESENT);
   }
 
   private void updateState(long nowNanos) {

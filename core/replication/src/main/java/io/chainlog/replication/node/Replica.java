@@ -159,6 +159,7 @@ final class Replica {
       changeRole(parts.createLearnerRole(next));
     }
     monitor.setPeers(role == null ? List.of() : listPeers(next));
+    monitor.setHead(role instanceof MemberRole ? next.members().getFirst().identity() : null);
     if (role != null) {
       role.updateLearners(next.learners());
     }

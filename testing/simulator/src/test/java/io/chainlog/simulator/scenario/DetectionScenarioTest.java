@@ -21,6 +21,8 @@ import org.junit.jupiter.api.RepetitionInfo;
 
 /** Which member a busy chain loses, and how soon. All times are simulated. */
 class DetectionScenarioTest extends LoadScenario {
+  private static final int SCHEDULING_PERIOD_MS = 20;
+
   @RepeatedTest(LOAD_SEED_COUNT)
   void removesPausedMemberAndReadmitsIt(RepetitionInfo repetition) {
     startBusyChain();
@@ -74,6 +76,69 @@ class DetectionScenarioTest extends LoadScenario {
 
     assertThat(getChain().epoch()).isEqualTo(epoch);
     assertThat(getMembers()).hasSize(3);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesHeadWithSchedulingDelaysWithinOneSecond() {
+    startBusyChain();
+    IntConsumer delays = createSchedulingDelays(nodeA, 0);
+
+    runLoad(1_000, delays);
+    assertThat(getMembers()).startsWith(nodeB);
+
+    runLoad(8_000, delays);
+    assertThat(getMembers()).startsWith(nodeB);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadWhenAllMembersHaveSchedulingDelays() {
+    startBusyChain();
+
+    runLoad(
+        8_000,
+        createSchedulingDelays(nodeA, 0)
+            .andThen(createSchedulingDelays(nodeB, 2))
+            .andThen(createSchedulingDelays(nodeC, 5)));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadWithSchedulingDelaysAtHighAppendRate() {
+    startBusyChain();
+    IntConsumer appends =
+        _ -> IntStream.range(0, 8).forEach(_ -> sendAppend(nodeA, createRequestId()));
+    runLoad(2_000, appends);
+
+    runLoad(2_000, appends.andThen(createSchedulingDelays(nodeA, 0)));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadThatIsSlowBecauseItsClientsAllReconnect() {
+    startBusyChain();
+    reconnectClients();
+
+    runLoad(2_000, createSchedulingDelays(nodeA, 0));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void triesEachHeadOnceWhileTheRoleSlowsEveryMember() {
+    startBusyChain();
+    var headIds = new ArrayList<String>();
+
+    for (int cycle = 0; cycle < 900; cycle++) {
+      SimulatedNode head = getMembers().getFirst();
+      if (headIds.isEmpty() || !headIds.getLast().equals(head.getName())) {
+        headIds.add(head.getName());
+      }
+      runLoad(SCHEDULING_PERIOD_MS, createSchedulingDelays(head, 0));
+    }
+
+    assertThat(headIds).hasSizeGreaterThan(1).doesNotHaveDuplicates();
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
@@ -222,12 +287,7 @@ class DetectionScenarioTest extends LoadScenario {
   @RepeatedTest(LOAD_SEED_COUNT)
   void keepsHeadWhoseClientsAreLateBecauseTheyAllReconnect() {
     startBusyChain();
-    for (int index = 0; index < 400; index++) {
-      var reconnecting = new WireClient(cluster, "reconnecting-client");
-      reconnecting.sendRequest(nodeB, id -> new Request.GetRoute(id, LOG_ID));
-      runLoad(2);
-      reconnecting.closeConnection(nodeB);
-    }
+    reconnectClients();
 
     runLoad(3_000, createLateClients(10));
 
@@ -261,6 +321,20 @@ class DetectionScenarioTest extends LoadScenario {
     assertThat(recruitmentCount).isBetween(1L, 5L);
     operator.setRevertsMaintenance(true);
     assertRecovery();
+  }
+
+  /** As beside CPU-bound processes, the node often waits, but never long enough to stall. */
+  private static IntConsumer createSchedulingDelays(SimulatedNode node, int startMs) {
+    return createStutter(node, startMs, 14, SCHEDULING_PERIOD_MS);
+  }
+
+  private void reconnectClients() {
+    for (int index = 0; index < 400; index++) {
+      var reconnecting = new WireClient(cluster, "reconnecting-client");
+      reconnecting.sendRequest(nodeB, id -> new Request.GetRoute(id, LOG_ID));
+      runLoad(2);
+      reconnecting.closeConnection(nodeB);
+    }
   }
 
   private void startBusyChain() {
