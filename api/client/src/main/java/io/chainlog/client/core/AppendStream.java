@@ -330,7 +330,7 @@ final class AppendStream extends PendingOperation {
       return;
     }
     if (!head.ensureReady(this, nowNanos)) {
-      ChainlogException fatalFailure = head.getFatalFailure();
+      ChainlogException fatalFailure = producer.getPool().confirmFatalFailure(head, log, this, nowNanos);
       if (fatalFailure != null) {
         failSuffix(oldest, fatalFailure);
       }

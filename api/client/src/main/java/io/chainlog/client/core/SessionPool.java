@@ -47,6 +47,27 @@ final class SessionPool {
     return session != null && session.isReady();
   }
 
+  /**
+   * Returns the fatal failure of {@code session}, unless that is a rejected credential which another
+   * member of {@code log} accepts or has yet to answer: one node's credential keys or clock may be
+   * wrong. {@code waiter} runs when such a member answers.
+   */
+  @Nullable ChainlogException confirmFatalFailure(
+      EndpointSession session, CachedRoute log, PendingOperation waiter, long nowNanos) {
+    ChainlogException failure = session.getFatalFailure();
+    if (failure == null || failure.getErrorCode() != ErrorCode.UNAUTHENTICATED) {
+      return failure;
+    }
+    boolean isConfirmed = true;
+    for (String address : log.getAddresses()) {
+      EndpointSession member = getSession(address);
+      if (!member.equals(session)) {
+        isConfirmed &= !member.ensureReady(waiter, nowNanos) && member.getLastFailure() != null;
+      }
+    }
+    return isConfirmed ? failure : null;
+  }
+
   HandshakePacer getHandshakePacer() {
     return handshakePacer;
   }
