@@ -158,7 +158,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
       startAttempt(members.selectMember(client.getReadPool()::isReady, nowNanos), log, nowNanos);
     }
     if (attempt != null && log.isResolved()) {
-      attempt.subscribeIfConnected(nowNanos);
+      attempt.subscribeIfConnected(log, nowNanos);
     }
     long waitedNanos = isPaused ? 0 : nowNanos - lastResponseNanos - HEARTBEAT_NANOS;
     long delayNanos =
@@ -325,7 +325,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
           << Math.min(timeoutCount, MAX_MOVE_DOUBLINGS);
     }
 
-    void subscribeIfConnected(long nowNanos) {
+    void subscribeIfConnected(CachedRoute log, long nowNanos) {
       if (correlationId != 0 || session.isConnecting()) {
         return;
       }
@@ -335,8 +335,12 @@ public final class LogSubscription extends PendingOperation implements Subscript
         grantedBytes = creditBytes;
         session.sendRequest(
             new Request.Subscribe(correlationId, logId, cursor.getNextOffset(), creditBytes));
-      } else if (session.getFatalFailure() != null) {
-        failSubscription(session.getFatalFailure());
+        return;
+      }
+      ChainlogException failure =
+          client.getReadPool().confirmFatalFailure(session, log, LogSubscription.this, nowNanos);
+      if (failure != null) {
+        failSubscription(failure);
       } else {
         scheduleRetry();
       }

@@ -8,13 +8,18 @@ import static io.chainlog.client.testing.SimulatedNetwork.TAIL;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A credential that only some members reject is a fault of theirs, such as outdated keys. */
@@ -40,6 +45,44 @@ class RejectedCredentialTest {
 
     assertThat(network.awaitAll(List.of(result))).isLessThan(20);
     assertThat(result.join().errorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void subscribesAtAMemberThatAcceptsIt() {
+    network.awaitResult(appendText(createClient(TAIL), 1, "scanned"));
+    rejectCredentialAt(Set.of(MIDDLE, TAIL));
+
+    assertThat(network.awaitResult(readFirstOffset())).isZero();
+  }
+
+  @Test
+  void endsASubscriptionIfEveryMemberRejectsIt() {
+    network.awaitResult(appendText(createClient(TAIL), 1, "scanned"));
+    rejectCredentialAt(Set.of(HEAD, MIDDLE, TAIL));
+
+    Throwable failure = network.awaitResult(readFirstOffset().handle((offset, error) -> error));
+
+    assertThat(failure).hasMessageContaining("UNAUTHENTICATED");
+  }
+
+  private CompletableFuture<Long> readFirstOffset() {
+    var offset = new CompletableFuture<Long>();
+    createClient(HEAD)
+        .subscribe(
+            LOG,
+            StartPosition.atOffset(0),
+            new SubscriptionListener() {
+              @Override
+              public void handleEntry(LogEntry entry) {
+                offset.complete(entry.getOffset());
+              }
+
+              @Override
+              public void handleError(ChainlogException failure) {
+                offset.completeExceptionally(failure);
+              }
+            });
+    return offset;
   }
 
   private ClientCore createClient(String bootstrap) {
