@@ -100,3 +100,17 @@ One log at 6,000 appends/s from 2,000 clients on six nodes. "One machine" is an 
 | The same beside the head | It left after 4.8 s in one run, and not within 8 s in two, whose p99 was 40 and 37 ms |
 
 The last row misses its target of 1 s. A working head moves only after it has been slow for 3 s, because earlier rules made the role circulate.
+
+## A head beside CPU-bound processes
+
+A starved follower is swapped at its first timeout. A starved head was kept by three rules together: it rarely stalls, it had to be slow for 3 s and
+also time out, and its mean delay, which has a time constant of 2 s, had to reach 15 ms at 6,000 appends/s. The last two were chosen for
+21,000 appends/s, where a handover costs up to a second. At 6,000 it costs under 100 ms.
+
+A head now hands over as soon as it is slow, if the node's heads together carry at most the rate at which a late follower is swapped at once. Followers say so in
+`HeadComplaint.SLOW`, because only they know of a reconnect storm. They must also find each other prompt, which excludes a cluster that is slow as a whole.
+The backoff of a former head still bounds the number of handovers.
+
+In the simulator, a head that is paused for 14 ms of every 20 hands over within 1 s, and did not before. The change was not measured on separate machines.
+It does not cover mild starvation. With 12 busy loops on the head's four cores of a loaded machine, its mean probe delay rose from 4 to only 8 ms,
+against a slow threshold of about 19, and it stayed. The kernel's run-queue delay in `/proc/self/task/*/schedstat` could show that case; it was not tried.
