@@ -330,7 +330,8 @@ final class AppendStream extends PendingOperation {
       return;
     }
     if (!head.ensureReady(this, nowNanos)) {
-      ChainlogException fatalFailure = producer.getPool().confirmFatalFailure(head, log, this, nowNanos);
+      ChainlogException fatalFailure =
+          producer.getPool().confirmFatalFailure(head, log, this, nowNanos);
       if (fatalFailure != null) {
         failSuffix(oldest, fatalFailure);
       }

@@ -48,9 +48,9 @@ final class SessionPool {
   }
 
   /**
-   * Returns the fatal failure of {@code session}, unless that is a rejected credential which another
-   * member of {@code log} accepts or has yet to answer: one node's credential keys or clock may be
-   * wrong. {@code waiter} runs when such a member answers.
+   * Returns the fatal failure of {@code session}, unless that is a rejected credential which
+   * another member of {@code log} accepts or has yet to answer: one node's credential keys or clock
+   * may be wrong. {@code waiter} runs when such a member answers.
    */
   @Nullable ChainlogException confirmFatalFailure(
       EndpointSession session, CachedRoute log, PendingOperation waiter, long nowNanos) {

@@ -94,7 +94,8 @@ class RejectedCredentialTest {
         request ->
             request instanceof Request.Hello hello
                     && hello.credential().equals("new")
-                    && addresses.contains(cluster.received.get(cluster.received.size() - 1).address())
+                    && addresses.contains(
+                        cluster.received.get(cluster.received.size() - 1).address())
                 ? refuseRequest(request, ErrorCode.UNAUTHENTICATED)
                 : null;
   }

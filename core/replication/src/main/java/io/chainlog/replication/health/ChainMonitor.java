@@ -84,7 +84,8 @@ public final class ChainMonitor {
       }
     }
     NodeIdentity formerHead = previous.members().getFirst().identity();
-    if (next.findMemberIndex(formerHead) > 0 && (isSlow(formerHead) || complaint != HeadComplaint.NONE)) {
+    if (next.findMemberIndex(formerHead) > 0
+        && (isSlow(formerHead) || complaint != HeadComplaint.NONE)) {
       peerMonitor.recordUnfitHead(formerHead);
     }
     lateClients.clearEvidence();
@@ -160,7 +161,11 @@ public final class ChainMonitor {
     boolean isReconnectStorm = peerMonitor.getReconnects().isStormActive();
     lateClients.handleTick(isReconnectStorm, nowNanos);
     HeadComplaint next = lateClients.getComplaint();
-    if (next == HeadComplaint.NONE && !isReconnectStorm && isBusy() && head != null && isSlow(head)) {
+    if (next == HeadComplaint.NONE
+        && !isReconnectStorm
+        && isBusy()
+        && head != null
+        && isSlow(head)) {
       next = HeadComplaint.SLOW;
     }
     if (complaint != next) {
