@@ -184,6 +184,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 8a47147e, with the change of 91b19fae | 14,000,000 | 200,400 | 1 |
 | cdcef6d5 | 20,000,000 | 200,000 | 2 |
 | f9f08210 | 21,000,000 | 200,000 | 4 |
+| 5e358e23, with the changes of e40845bf | 22,000,000 | Stopped after more than 140,000 | 1 |
 
 | Seed | Cause | Test |
 | --- | --- | --- |
@@ -202,6 +203,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 20180239 | After a hint file was lost, the rebuild skipped a gap, so the member stayed `SYNCING`. | `rebuildsLostHintsOfLogWithGap` |
 | 21109654, 21154826 | A read connection's only round-trip sample was a connect time that included an outage (456 and 932 ms). A subscription on a live connection waited 40 times as long before it moved. That factor now applies to the least round trip to any node. The first guess, the pacing of reconnections, was wrong. | `leavesAMemberThatSendsOnlyHeartbeatsAfterAnOutageDelayedItsConnection` |
 | 21118847 | Three nodes had stopped within 5 s, so poll timeouts decided nothing, and an epoch stayed inactive behind a head that got no replies. That exemption no longer covers an inactive epoch of a busy log. | `removesHeadThatCannotActivateAnEpochDuringCorrelatedPollTimeouts` |
+| 22141465 | All controller disks were lost, and the only running node had a corrupt catalog. The operator adopted it alone, and the other node was rejected when it started, as documented. Nothing can name that node, but the preview now says that its list may be incomplete. The operator waits only then. | `previewsThatNodesMayBeMissingOnlyIfNoNodeHasCatalog` |
 
 For 7153630, a replica could also report a fence only after its last sync, but a stalled disk would then block recoveries. Reports carry the unsynced end instead.
 

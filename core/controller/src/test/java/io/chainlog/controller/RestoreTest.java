@@ -475,6 +475,25 @@ class RestoreTest {
   }
 
   @Test
+  void previewsThatNodesMayBeMissingOnlyIfNoNodeHasCatalog() {
+    var preview = new AdminRequest.AdoptNodeState(List.of(), true);
+    loseControllerDisks();
+    cluster.runFor(5000);
+    assertThat(cluster.sendAdmin(preview).toString())
+        .contains("Every log recovers")
+        .doesNotContain("Start every node first");
+
+    for (ModelNode node : cluster.nodes) {
+      node.killProcess();
+      node.catalog = null;
+    }
+    head.startProcess();
+    loseControllerDisks();
+    cluster.runFor(5000);
+    assertThat(cluster.sendAdmin(preview).toString()).contains("Start every node first");
+  }
+
+  @Test
   void adoptsOnlyNodeWithDataAmongEmptyNodes() {
     for (ModelNode node : List.of(middle, tail, spare)) {
       node.wipeDisk();

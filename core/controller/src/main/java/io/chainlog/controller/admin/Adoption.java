@@ -173,6 +173,10 @@ public final class Adoption {
     effects.add(
         "Every log recovers from its longest replica on the nodes %s. Acknowledged entries that none of them holds are lost."
             .formatted(nodes.stream().filter(NodeView::isLive).map(NodeView::getId).toList()));
+    if (observations.hasConflict() && observations.selectNewestNode().isEmpty()) {
+      effects.add(
+          "No node has a catalog, so this list may be incomplete. Start every node first, because one that returns later is rejected.");
+    }
     SortedMap<String, NodeRecord> records = observations.mergeNodeRecords();
     for (NodeView node : nodes) {
       NodeRecord known =

@@ -174,8 +174,30 @@ public final class Operator {
     }
   }
 
-  /** No node of a copy runs during an adoption, so it trusts those that a refusal names. */
+  /** It waits for a node that status does not list only if the preview says so. */
   private void adoptNodeState(List<String> trustedNodeIds) {
+    if (areAllNodesListed()) {
+      requestAdoption(trustedNodeIds);
+      return;
+    }
+    sendRequest(
+        new AdminRequest.AdoptNodeState(trustedNodeIds, true),
+        preview -> {
+          if (!preview.toString().contains("Start every node first")) {
+            requestAdoption(trustedNodeIds);
+          }
+        });
+  }
+
+  private boolean areAllNodesListed() {
+    List<String> listedIds =
+        status == null ? List.of() : status.nodes().stream().map(NodeStatus::id).toList();
+    return cluster.getNodes().stream()
+        .allMatch(node -> node.isDestroyed() || listedIds.contains(node.getName()));
+  }
+
+  /** No node of a copy runs during an adoption, so it trusts those that a refusal names. */
+  private void requestAdoption(List<String> trustedNodeIds) {
     sendRequest(
         new AdminRequest.AdoptNodeState(trustedNodeIds, false),
         response -> {
