@@ -34,6 +34,9 @@ public final class ChainMonitor {
   /** A member that is removed after a stall of this length is not readmitted at once. */
   private static final long LONG_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** When appends begin, clients are still connecting and the reported rate is too low. */
+  private static final long LOAD_START_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private enum State {
     IDLE,
     WORKING,
@@ -53,6 +56,9 @@ public final class ChainMonitor {
   private long lastRequestNanos;
   private long lastWorkNanos;
   private long lastTickNanos;
+  private boolean hasNewEntries;
+  private long lastEntriesNanos;
+  private long loadStartNanos;
 
   public ChainMonitor(PeerHealthMonitor peerMonitor, Scheduler scheduler, Runnable pollRequester) {
     this.peerMonitor = peerMonitor;
@@ -61,6 +67,7 @@ public final class ChainMonitor {
     this.lateClients = new LateClients(scheduler.getMonotonicNanos());
     this.lastTickNanos = scheduler.getMonotonicNanos();
     this.lastRequestNanos = scheduler.getMonotonicNanos() - IDLE_DELAY_NANOS;
+    this.lastEntriesNanos = lastRequestNanos;
   }
 
   /** Sets the registered processes of the other members and learners. */
@@ -113,6 +120,7 @@ public final class ChainMonitor {
   /** A batch of entries has arrived from the head. */
   public void recordEntries() {
     recordRequest();
+    hasNewEntries = true;
     lateClients.recordAppend();
   }
 
@@ -163,7 +171,7 @@ public final class ChainMonitor {
     HeadComplaint next = lateClients.getComplaint();
     if (next == HeadComplaint.NONE
         && !isReconnectStorm
-        && isBusy()
+        && nowNanos - loadStartNanos >= LOAD_START_NANOS
         && head != null
         && isSlow(head)) {
       next = HeadComplaint.SLOW;
@@ -191,6 +199,11 @@ public final class ChainMonitor {
   private void updateState(long nowNanos) {
     lastRequestNanos = hasNewRequest ? nowNanos : lastRequestNanos;
     lastWorkNanos = hasNewWork ? nowNanos : lastWorkNanos;
+    if (nowNanos - lastEntriesNanos >= IDLE_DELAY_NANOS) {
+      loadStartNanos = nowNanos;
+    }
+    lastEntriesNanos = hasNewEntries ? nowNanos : lastEntriesNanos;
+    hasNewEntries = false;
     hasNewRequest = false;
     hasNewWork = false;
     if (nowNanos - lastRequestNanos < IDLE_DELAY_NANOS) {

@@ -80,7 +80,7 @@ class DetectionScenarioTest extends LoadScenario {
 
   @RepeatedTest(LOAD_SEED_COUNT)
   void movesHeadWithSchedulingDelaysWithinOneSecond() {
-    startBusyChain();
+    startChainWithSteadyLoad();
     IntConsumer delays = createSchedulingDelays(nodeA, 0);
 
     runLoad(1_000, delays);
@@ -92,7 +92,7 @@ class DetectionScenarioTest extends LoadScenario {
 
   @RepeatedTest(LOAD_SEED_COUNT)
   void keepsHeadWhenAllMembersHaveSchedulingDelays() {
-    startBusyChain();
+    startChainWithSteadyLoad();
 
     runLoad(
         8_000,
@@ -105,7 +105,7 @@ class DetectionScenarioTest extends LoadScenario {
 
   @RepeatedTest(LOAD_SEED_COUNT)
   void keepsHeadWithSchedulingDelaysAtHighAppendRate() {
-    startBusyChain();
+    startChainWithSteadyLoad();
     IntConsumer appends =
         _ -> IntStream.range(0, 8).forEach(_ -> sendAppend(nodeA, createRequestId()));
     runLoad(2_000, appends);
@@ -117,7 +117,7 @@ class DetectionScenarioTest extends LoadScenario {
 
   @RepeatedTest(LOAD_SEED_COUNT)
   void keepsHeadThatIsSlowBecauseItsClientsAllReconnect() {
-    startBusyChain();
+    startChainWithSteadyLoad();
     reconnectClients();
 
     runLoad(2_000, createSchedulingDelays(nodeA, 0));
@@ -126,8 +126,17 @@ class DetectionScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
-  void triesEachHeadOnceWhileTheRoleSlowsEveryMember() {
+  void keepsHeadThatIsSlowWhileTheLoadStarts() {
     startBusyChain();
+
+    runLoad(2_000, createSchedulingDelays(nodeA, 0));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void triesEachHeadOnceWhileTheRoleSlowsEveryMember() {
+    startChainWithSteadyLoad();
     var headIds = new ArrayList<String>();
 
     for (int cycle = 0; cycle < 900; cycle++) {
@@ -335,6 +344,11 @@ class DetectionScenarioTest extends LoadScenario {
       runLoad(2);
       reconnecting.closeConnection(nodeB);
     }
+  }
+
+  private void startChainWithSteadyLoad() {
+    startBusyChain();
+    runLoad(4_000);
   }
 
   private void startBusyChain() {
