@@ -112,7 +112,7 @@ A head now hands over as soon as it is slow, if the node's heads together carry 
 The backoff of a former head still bounds the number of handovers. The first version also moved a head during the first handshakes of 2,000 clients,
 which close no connection and so are no reconnect storm. The log must now have had appends for 5 s.
 
-In the simulator, a head that is paused for 14 ms of every 20 hands over within 1 s, and did not before. On real processes it took 1.2 s in one run, on a machine
-at a load average of 100. The change was not measured on separate machines.
+In the simulator, a head that is paused for 14 ms of every 20 hands over within 1 s, and did not before. On real processes it took 1.2 and 0.8 s in two runs, on a machine
+at load averages of 100 and 215. The change was not measured on separate machines.
 It does not cover mild starvation. With 12 busy loops on the head's four cores of a loaded machine, its mean probe delay rose from 4 to only 8 ms,
 against a slow threshold of about 19, and it stayed. The kernel's run-queue delay in `/proc/self/task/*/schedstat` could show that case; it was not tried.
