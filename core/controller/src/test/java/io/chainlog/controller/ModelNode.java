@@ -78,6 +78,9 @@ final class ModelNode implements PollConnection {
   int extraDelayMs;
   boolean busy = true;
 
+  /** Above 0, suspicions carry their delays, and so cause a poll in each step. */
+  long appendsPerSecond;
+
   /** What its peers report about it. */
   Suspicion.Slowness slowness = Suspicion.Slowness.NONE;
 
@@ -324,7 +327,7 @@ final class ModelNode implements PollConnection {
         peer,
         durationMs > FAILED_MS ? Severity.FAILED : severity,
         reason == null ? Suspicion.Reason.SILENT : reason,
-        0,
+        appendsPerSecond > 0 ? (int) durationMs : 0,
         severity,
         cluster.getNode(peer.nodeId()).slowness,
         false,
@@ -351,7 +354,7 @@ final class ModelNode implements PollConnection {
                     replica.storedBytes,
                     replica.retentionOffset,
                     0,
-                    0,
+                    appendsPerSecond,
                     new CopyProgress(
                         cluster.logBytes - replica.storedBytes,
                         replica.storedBytes,

@@ -1,6 +1,8 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ReplicaReport;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * The delay of a member below which its replacement harms clients more than it helps. They move and
@@ -12,7 +14,29 @@ final class ChangeCost {
   private static final long SWAP_DISCOUNT_MS = 35;
   private static final long DECISION_MS = 10;
 
+  private static final long UNCONGESTED_APPENDS_PER_SECOND = 8000;
+  private static final long APPENDS_PER_SECOND_PER_QUEUEING_MS = 10;
+  private static final long MAX_QUEUEING_MS = 1000;
+
   private ChangeCost() {}
+
+  /**
+   * Returns the delay that a busy log's own backlog can cause on a link between healthy members. A
+   * removal adds to that backlog, and so causes the next one. See {@code journal/full-load.md}.
+   */
+  static long estimateQueueingMs(List<ReplicaView> members) {
+    long appendsPerSecond =
+        members.stream()
+            .map(ReplicaView::report)
+            .filter(Objects::nonNull)
+            .mapToLong(ReplicaReport::appendsPerSecond)
+            .max()
+            .orElse(0);
+    return Math.clamp(
+        (appendsPerSecond - UNCONGESTED_APPENDS_PER_SECOND) / APPENDS_PER_SECOND_PER_QUEUEING_MS,
+        0,
+        MAX_QUEUEING_MS);
+  }
 
   static long estimateHeadChangeMs(ReplicaView member) {
     ReplicaReport report = member.report();

@@ -84,12 +84,14 @@ public final class FailureDetector {
     boolean isStalled = stallMs >= Timeouts.COMMIT_STALL_MS;
     var graph = new SuspicionGraph(view, remaining);
     if (isStalled || !isFullyPartitioned(graph)) {
+      long queueingMs = isStalled ? 0 : ChangeCost.estimateQueueingMs(remaining);
       for (ReplicaView culprit; (culprit = findCulprit(graph)) != null; ) {
         Severity required =
             isStalled
                 ? Severity.LATE
                 : getRequiredSeverity(culprit, graph.getLongestDelayMs(culprit));
-        if (graph.assessEvidence(culprit).isAtLeast(required)) {
+        if (graph.assessEvidence(culprit).isAtLeast(required)
+            && !graph.isExplainedByQueueing(culprit, queueingMs)) {
           markFailed(culprit, graph.formatEvidence(culprit));
         }
         graph.removeReplica(culprit);

@@ -106,6 +106,23 @@ final class SuspicionGraph {
         .orElse(0);
   }
 
+  /**
+   * Returns whether queues of {@code queueingMs} explain the suspicions of a member that still
+   * polls. They explain neither a closed connection nor a long stall of its disk.
+   */
+  boolean isExplainedByQueueing(ReplicaView member, long queueingMs) {
+    return queueingMs > 0
+        && !isSilentSuspect(member)
+        && listSuspicionsOf(member).stream()
+            .allMatch(
+                found ->
+                    switch (found.reason()) {
+                      case DISCONNECTED -> false;
+                      case DISK_STALLED -> found.delayMs() < queueingMs / 4;
+                      default -> found.delayMs() < queueingMs;
+                    });
+  }
+
   String formatEvidence(ReplicaView member) {
     return listEdges(member)
         .map(
