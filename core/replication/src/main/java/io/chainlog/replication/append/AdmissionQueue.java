@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The appends that wait until a head can admit them, in order within each connection. Connections
- * with sparse traffic are served first, and the others by deficit round robin, as in FQ-CoDel.
+ * with bulk traffic take turns by deficit round robin while the {@link BulkWindow} has capacity.
+ * Sparse traffic passes them only while it has none: with a strict priority, a small overload from
+ * many devices would stop the busiest ones for as long as it lasts.
  */
 final class AdmissionQueue {
   /** A bulk sender whose oldest append has waited this long gets no further one queued. */
@@ -22,6 +24,10 @@ final class AdmissionQueue {
     final ArrayDeque<HeldAppend> appends = new ArrayDeque<>(2);
     int entryBytes;
     int deficitBytes;
+
+    boolean isOlderThan(Flow other) {
+      return appends.element().arrivalNanos - other.appends.element().arrivalNanos < 0;
+    }
 
     boolean isNextAppendBulk() {
       HeldAppend held = appends.element();
@@ -75,6 +81,9 @@ final class AdmissionQueue {
   @Nullable HeldAppend pollAppend(boolean includesBulk) {
     while (!sparseFlows.isEmpty()) {
       if (!sparseFlows.element().isNextAppendBulk()) {
+        if (includesBulk && !bulkFlows.isEmpty() && bulkFlows.element().isOlderThan(sparseFlows.element())) {
+          break;
+        }
         return removeFirstAppend(sparseFlows);
       }
       Flow flow = sparseFlows.remove();
