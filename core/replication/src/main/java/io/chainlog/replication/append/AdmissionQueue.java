@@ -81,7 +81,9 @@ final class AdmissionQueue {
   @Nullable HeldAppend pollAppend(boolean includesBulk) {
     while (!sparseFlows.isEmpty()) {
       if (!sparseFlows.element().isNextAppendBulk()) {
-        if (includesBulk && !bulkFlows.isEmpty() && bulkFlows.element().isOlderThan(sparseFlows.element())) {
+        if (includesBulk
+            && !bulkFlows.isEmpty()
+            && bulkFlows.element().isOlderThan(sparseFlows.element())) {
           break;
         }
         return removeFirstAppend(sparseFlows);

@@ -25,6 +25,17 @@ final class AdmissionQueueTest {
   }
 
   @Test
+  void servesOlderBacklogBeforeSparseConnectionWhileTheBulkWindowHasCapacity() {
+    RecordingConnection device = addAppends(2, 1000, 0);
+    device.getAppendLoad().addBytes(8000);
+    RecordingConnection light = addAppends(1, 1000, 1);
+
+    assertThat(queue.pollAppend(true).connection).isSameAs(device);
+    assertThat(queue.pollAppend(true).connection).isSameAs(device);
+    assertThat(queue.pollAppend(true).connection).isSameAs(light);
+  }
+
+  @Test
   void givesBulkSendersEqualBytes() {
     RecordingConnection large = addAppends(100, 100_000);
     addAppends(1000, 10_000);
@@ -62,11 +73,15 @@ final class AdmissionQueueTest {
   }
 
   private RecordingConnection addAppends(int appendCount, int payloadBytes) {
+    return addAppends(appendCount, payloadBytes, 0);
+  }
+
+  private RecordingConnection addAppends(int appendCount, int payloadBytes, long arrivalNanos) {
     var connection = new RecordingConnection();
     for (int requestId = 0; requestId < appendCount; requestId++) {
       byte[] entry = EntryFormat.encodeEntry(new byte[] {'a'}, requestId, new byte[payloadBytes]);
       queue.addAppend(
-          new HeldAppend(connection, new AppendView().wrapEntry(1, 0, -1, entry, 0)), 0);
+          new HeldAppend(connection, new AppendView().wrapEntry(1, 0, -1, entry, 0)), arrivalNanos);
     }
     return connection;
   }
