@@ -77,6 +77,7 @@ public final class ControllerDirectory implements Closeable {
       }
       directory.verifiedState = directory.raftFiles.readState();
       directory.backup.createBackup();
+      directory.raftFiles.prepareStart();
       return directory;
     } catch (IOException | RuntimeException exception) {
       lock.close();
@@ -164,9 +165,10 @@ public final class ControllerDirectory implements Closeable {
       if (!empty && !hasIdentity && hasPeers) {
         throw new IOException("the identity file is missing or damaged");
       }
-      if (!hasPeers && raftFiles.findDamagedSegment().isPresent()) {
+      Optional<SegmentDamage> segmentDamage = hasPeers ? Optional.empty() : raftFiles.findDamagedSegment();
+      if (segmentDamage.isPresent()) {
         throw new IOException(
-            raftFiles.findDamagedSegment().get()
+            segmentDamage.get()
                 + "; `chainlog controller restore` resumes from the entries before it");
       }
       if (empty && identity.groupId() != 0 && !hasPeers) {
@@ -191,7 +193,6 @@ public final class ControllerDirectory implements Closeable {
       DurableFiles.writeFile(root.resolve(REFILL_MARKER), new byte[0]);
       cutDamagedSuffix();
     }
-    raftFiles.prepareStart();
   }
 
   private void cutDamagedSuffix() throws IOException {

@@ -9,7 +9,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import org.apache.ratis.util.FileUtils;
 
 /**
- * Hard links that keep the Raft files while Ratis loads them. Ratis deletes the last segment if one
+ * Hard links that keep the Raft files while they are prepared and Ratis loads them. Ratis deletes the last segment if one
  * stat(2) fails, and formats its directory if one opendir(3) fails. The backup is deleted before
  * the controller votes or acknowledges, so restoring it forgets nothing.
  */
@@ -28,7 +28,7 @@ final class RaftBackup {
 
   void createBackup() throws IOException {
     FileUtils.deleteFully(temporaryDirectory);
-    linkTree(raftDirectory, temporaryDirectory);
+    linkTree(Files.createDirectories(raftDirectory), temporaryDirectory);
     renameDirectory(temporaryDirectory, backupDirectory);
   }
 

@@ -30,9 +30,13 @@ record SegmentDamage(Path segment, int intactLength) {
     return findIntactPrefix(Files.readAllBytes(segment)).entryCount();
   }
 
-  /** Removes a torn write, which is all that follows the entries of a segment without damage. */
+  /**
+   * Removes a torn write, which is all that follows the entries of a segment without damage. The
+   * result is a new file, so {@link RaftBackup} keeps the entries if this or Ratis misreads them.
+   */
   static void truncateTornSuffix(Path segment) throws IOException {
-    truncateFile(segment, findIntactPrefix(Files.readAllBytes(segment)).length());
+    byte[] content = Files.readAllBytes(segment);
+    DurableFiles.writeFile(segment, Arrays.copyOf(content, findIntactPrefix(content).length()));
   }
 
   static Optional<SegmentDamage> findDamage(Path segment) throws IOException {
@@ -51,18 +55,14 @@ record SegmentDamage(Path segment, int intactLength) {
   void truncateSegment(Path backupDirectory) throws IOException {
     DurableFiles.writeFile(
         backupDirectory.resolve(segment.getFileName()), Files.readAllBytes(segment));
-    truncateFile(segment, intactLength);
+    try (var channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(intactLength).force(true);
+    }
   }
 
   @Override
   public String toString() {
     return "segment %s is damaged at position=%d".formatted(segment.getFileName(), intactLength);
-  }
-
-  private static void truncateFile(Path file, int length) throws IOException {
-    try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.truncate(length).force(true);
-    }
   }
 
   private static IntactPrefix findIntactPrefix(byte[] content) {

@@ -215,6 +215,28 @@ class DamagedDirectoryTest {
     }
   }
 
+  /** The truncation stands for a read that returns zeros after the verification. */
+  @Test
+  void restoresSegmentThatIsTruncatedDuringStart() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(5);
+      group.stopAll();
+      var config =
+          new ControllerConfig("c0", group.getDirectory("c0"), group.peers, "", "", group.security);
+      var directory = ControllerDirectory.openDirectory(config.dataDirectory(), "c0", false);
+      Path segment = findFile(directory.getRaftFiles().getRoot(), "log_inprogress_\\d+");
+      Files.writeString(segment, "RaftLog1");
+
+      assertThatThrownBy(
+              () -> new TestReplica(config, TestGroup.SNAPSHOT_INTERVAL_ENTRIES, directory).close())
+          .hasMessageContaining("Ratis has not loaded");
+
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
   /** A link to itself fails every call on the path, like a read error in the inode. */
   @ParameterizedTest
   @ValueSource(strings = {"log_inprogress_\\d+", "sm", "identity"})
