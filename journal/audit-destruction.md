@@ -230,7 +230,6 @@ Most runs used the build before the fixes.
 - A rollback of all controllers by block-level snapshots, or to a backup of 1.0.0, can assign acknowledged offsets again without `controller restore`.
 - An empty node answers `UNKNOWN_TOPIC` if it has joined empty controllers and no node with data has polled them yet.
 - A controller with peers sets its Raft log aside after a temporary read error in its verification. If a majority does, the table must be rebuilt from the nodes.
-- From reading only: an empty controller that copied ones have refilled has a valid stamp. If it is elected before their first command commits, it waits for no node.
 - A node exits if a read fails during a write.
 - If no node has a cluster id or a catalog, an empty node must join the empty controllers first, because only it can relay the adoption.
 - A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.

@@ -115,6 +115,11 @@ A file-level copy is recognizable, so only such a start has to wait for all node
 | A copy counts as empty, so a group of copies elects nobody | Safe, but a cluster whose directories were all moved, or a single controller on a new disk, would need a restore and an adoption. |
 | A leader on a copy halts until all nodes have polled | Chosen. The halt is replicated, and ends by itself if no node knows more. A lost change of a size limit is not noticed if all nodes have restarted. |
 
+The leader's own stamp is not enough. A controller that is empty, or that has been down since the backup, has a valid stamp and can be elected by the copies.
+Every reply to a vote or a status query, and every leader's request, therefore says whether its sender counts as a copy. A receiver that has applied no command of a
+running leader then empties its own stamp. A majority that has lost a decision has a member in every election, so the winner knows. Treating only empty directories
+as copies would miss the second case.
+
 ## Not solved
 
 - Rolling all controllers back by block-level snapshots, without `controller restore`, is noticed only through nodes that know more. Until one polls,

@@ -32,7 +32,7 @@ public interface ControllerEnvironment {
 
   /**
    * Returns whether this controller has started on a copy of its directory, which may be an old
-   * backup, and has applied no command of a running leader since.
+   * backup, or has relied on a peer that did, and has applied no command of a running leader since.
    */
   default boolean isDirectoryCopied() {
     return false;

@@ -165,7 +165,8 @@ public final class ControllerDirectory implements Closeable {
       if (!empty && !hasIdentity && hasPeers) {
         throw new IOException("the identity file is missing or damaged");
       }
-      Optional<SegmentDamage> segmentDamage = hasPeers ? Optional.empty() : raftFiles.findDamagedSegment();
+      Optional<SegmentDamage> segmentDamage =
+          hasPeers ? Optional.empty() : raftFiles.findDamagedSegment();
       if (segmentDamage.isPresent()) {
         throw new IOException(
             segmentDamage.get()

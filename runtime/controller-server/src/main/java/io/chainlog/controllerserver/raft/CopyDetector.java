@@ -57,20 +57,33 @@ final class CopyDetector implements AutoCloseable {
   void startRenewals(BooleanSupplier isCurrent) {
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> {
-              copied = copied && !isCurrent.getAsBoolean();
-              if (!copied) {
-                renewStamp();
-              }
-            },
+            () -> renewStampIfValid(isCurrent),
             RENEWAL_INTERVAL_SECONDS,
             RENEWAL_INTERVAL_SECONDS,
             TimeUnit.SECONDS);
   }
 
+  /** Makes the directory count as a copy, also after a restart. */
+  synchronized void markCopied() throws IOException {
+    if (!copied) {
+      // Emptied in place, because a backup may have a hard link to it.
+      DurableFiles.syncPath(Files.write(file, new byte[0]));
+      DurableFiles.syncPath(file.resolveSibling("."));
+      copied = true;
+      LOGGER.warn("A peer's directory is a copy, so the Raft log may lack decisions");
+    }
+  }
+
   @Override
   public void close() {
     executor.close();
+  }
+
+  private synchronized void renewStampIfValid(BooleanSupplier isCurrent) {
+    copied = copied && !isCurrent.getAsBoolean();
+    if (!copied) {
+      renewStamp();
+    }
   }
 
   private boolean isStampAbsentOrValid() {

@@ -28,15 +28,18 @@ import org.apache.ratis.util.ProtoUtils;
 final class LocalVoter {
   private final RaftServer.Division division;
   private final ControllerDirectory directory;
+  private final CopyDetector copyDetector;
 
   /** Its own lock guards it. */
   private final StartupFilter filter;
 
   private volatile long syncedTerm = -1;
 
-  LocalVoter(RaftServer.Division division, ControllerDirectory directory) throws IOException {
+  LocalVoter(RaftServer.Division division, ControllerDirectory directory, CopyDetector copyDetector)
+      throws IOException {
     this.division = division;
     this.directory = directory;
+    this.copyDetector = copyDetector;
     filter =
         new StartupFilter(
             directory.getIdentity().groupId(), getLastEntry(), directory.isRefilling());
@@ -95,6 +98,26 @@ final class LocalVoter {
       Thread.sleep(1);
     }
     directory.clearRefillMarker();
+  }
+
+  /** See {@link io.chainlog.controller.ControllerEnvironment#isDirectoryCopied}. */
+  boolean isDirectoryCopied() {
+    return copyDetector.isCopied() && !hasAppliedCurrentCommand();
+  }
+
+  /** A copy's vote, status or entries do not prove that this log has every decision. */
+  void recordCopiedPeer() throws IOException {
+    if (!hasAppliedCurrentCommand()) {
+      copyDetector.markCopied();
+    }
+  }
+
+  /** A leader on a copied directory records that with its first command. */
+  boolean hasAppliedCurrentCommand() {
+    // Without a leader, the current term may still be that of the copied log.
+    return division.getInfo().getLeaderId() != null
+        && ((RatisStateMachine) division.getStateMachine()).getLastCommandTerm()
+            == division.getInfo().getCurrentTerm();
   }
 
   boolean isCaughtUp() {

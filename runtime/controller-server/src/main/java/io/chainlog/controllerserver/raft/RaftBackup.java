@@ -9,9 +9,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import org.apache.ratis.util.FileUtils;
 
 /**
- * Hard links that keep the Raft files while they are prepared and Ratis loads them. Ratis deletes the last segment if one
- * stat(2) fails, and formats its directory if one opendir(3) fails. The backup is deleted before
- * the controller votes or acknowledges, so restoring it forgets nothing.
+ * Hard links that keep the Raft files while they are prepared and Ratis loads them. Ratis deletes
+ * the last segment if one stat(2) fails, and formats its directory if one opendir(3) fails. The
+ * backup is deleted before the controller votes or acknowledges, so restoring it forgets nothing.
  */
 final class RaftBackup {
   private final Path raftDirectory;

@@ -116,8 +116,8 @@ public final class RaftReplica implements Closeable {
     this.filter = filter;
     this.server = server;
     division = server.getDivision(RaftFiles.RATIS_GROUP);
-    voter = new LocalVoter(division, directory);
     copyDetector = new CopyDetector(config.dataDirectory());
+    voter = new LocalVoter(division, directory, copyDetector);
     monitor =
         new PeerMonitor(
             voter,
@@ -182,20 +182,12 @@ public final class RaftReplica implements Closeable {
   public void joinGroup() {
     filter.attachVoter(voter);
     monitor.startThread();
-    copyDetector.startRenewals(this::hasAppliedCurrentCommand);
+    copyDetector.startRenewals(voter::hasAppliedCurrentCommand);
   }
 
   /** See {@link io.chainlog.controller.ControllerEnvironment#isDirectoryCopied}. */
   public boolean isDirectoryCopied() {
-    return copyDetector.isCopied() && !hasAppliedCurrentCommand();
-  }
-
-  /** A leader on a copied directory records that with its first command. */
-  private boolean hasAppliedCurrentCommand() {
-    // Without a leader, the current term may still be that of the copied log.
-    return !getLeaderId().isEmpty()
-        && ((RatisStateMachine) division.getStateMachine()).getLastCommandTerm()
-            == division.getInfo().getCurrentTerm();
+    return voter.isDirectoryCopied();
   }
 
   /** Appends a command if this replica leads. Only its application shows that it committed. */

@@ -18,6 +18,7 @@ final class RpcExtensions {
   private static final int GROUP_ID_FIELD = 1000;
   private static final int STATUS_FIELD = 1001;
   private static final int INCARNATION_FIELD = 1002;
+  private static final int COPIED_FIELD = 1003;
   private static final JsonMapper MAPPER = new JsonMapper();
 
   /**
@@ -31,10 +32,7 @@ final class RpcExtensions {
   private RpcExtensions() {}
 
   static RaftRpcRequestProto addGroupId(RaftRpcRequestProto header, long groupId) {
-    var field = UnknownFieldSet.Field.newBuilder().addFixed64(groupId).build();
-    return header.toBuilder()
-        .setUnknownFields(UnknownFieldSet.newBuilder().addField(GROUP_ID_FIELD, field).build())
-        .build();
+    return header.toBuilder().setUnknownFields(encodeLongField(GROUP_ID_FIELD, groupId)).build();
   }
 
   static long getGroupId(RaftRpcRequestProto header) {
@@ -42,13 +40,26 @@ final class RpcExtensions {
   }
 
   static UnknownFieldSet encodeIncarnation(long incarnation) {
-    var field = UnknownFieldSet.Field.newBuilder().addFixed64(incarnation).build();
-    return UnknownFieldSet.newBuilder().addField(INCARNATION_FIELD, field).build();
+    return encodeLongField(INCARNATION_FIELD, incarnation);
   }
 
   /** Returns the incarnation in a request's header or a status reply. Release 1.0.0 sends 0. */
   static long getIncarnation(Message message) {
     return getLongField(message, INCARNATION_FIELD);
+  }
+
+  static UnknownFieldSet encodeCopied(boolean isDirectoryCopied) {
+    return encodeLongField(COPIED_FIELD, isDirectoryCopied ? 1 : 0);
+  }
+
+  /** Returns whether a request's header, or a vote or status reply, is from a copied directory. */
+  static boolean isFromCopy(Message message) {
+    return getLongField(message, COPIED_FIELD) != 0;
+  }
+
+  private static UnknownFieldSet encodeLongField(int fieldNumber, long value) {
+    var field = UnknownFieldSet.Field.newBuilder().addFixed64(value).build();
+    return UnknownFieldSet.newBuilder().addField(fieldNumber, field).build();
   }
 
   private static long getLongField(Message message, int fieldNumber) {

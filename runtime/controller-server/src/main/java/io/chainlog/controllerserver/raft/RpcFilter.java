@@ -100,6 +100,7 @@ final class RpcFilter {
       instrumentation.interceptRaftRequest();
       return RpcExtensions.addGroupId(header, getVoter().getGroupId()).toBuilder()
           .mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
+          .mergeUnknownFields(RpcExtensions.encodeCopied(getVoter().isDirectoryCopied()))
           .build();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -134,6 +135,13 @@ final class RpcFilter {
   }
 
   RequestVoteReplyProto handleVoteRequest(RequestVoteRequestProto request) throws IOException {
+    return answerVoteRequest(request).toBuilder()
+        .mergeUnknownFields(RpcExtensions.encodeCopied(getVoter().isDirectoryCopied()))
+        .build();
+  }
+
+  private RequestVoteReplyProto answerVoteRequest(RequestVoteRequestProto request)
+      throws IOException {
     instrumentation.interceptRaftRequest();
     LocalVoter voter = getVoter();
     Optional<StatusQuery> query = RpcExtensions.decodeStatus(request, StatusQuery.class);
@@ -215,6 +223,9 @@ final class RpcFilter {
           "the startup filter refuses term=%d from group=%d"
               .formatted(term, RpcExtensions.getGroupId(header)));
     }
+    if (RpcExtensions.isFromCopy(header)) {
+      voter.recordCopiedPeer();
+    }
     leaderWatch.recordLeaderContact();
     return voter;
   }
@@ -283,7 +294,12 @@ final class RpcFilter {
       Call<RequestVoteRequestProto, RequestVoteReplyProto> rpc, RequestVoteRequestProto request)
       throws IOException {
     RaftRpcRequestProto header = prepareHeader(request.getServerRequest());
-    return rpc.sendRequest(request.toBuilder().setServerRequest(header).build());
+    RequestVoteReplyProto reply =
+        rpc.sendRequest(request.toBuilder().setServerRequest(header).build());
+    if (RpcExtensions.isFromCopy(reply)) {
+      getVoter().recordCopiedPeer();
+    }
+    return reply;
   }
 
   boolean hasLeaderRole() throws IOException {

@@ -42,6 +42,39 @@ class RestoredCopyTest {
     }
   }
 
+  /** The third controller has a valid stamp: it is empty, or has been down since the backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsCopiedDirectoryOnPeerOfCopies(boolean isEmpty, @TempDir Path root)
+      throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      group.stopAll();
+      String peerId = group.peers.getFirst().id();
+      for (ControllerPeer copied : group.peers.subList(1, 3)) {
+        TestGroup.copyDirectory(
+            group.getDirectory(copied.id()), root.resolve(copied.id() + "-saved"));
+        group.rollBackDirectory(copied.id());
+      }
+      if (isEmpty) {
+        group.wipeDirectory(peerId);
+      }
+
+      group.startAll();
+      TestGroup.waitUntil(() -> group.getReplica(peerId).replica.getStatus().caughtUp());
+      assertThat(group.getReplica(peerId).replica.isDirectoryCopied()).isTrue();
+
+      group.stopAll();
+      group.startReplica(peerId);
+      assertThat(group.getReplica(peerId).replica.isDirectoryCopied()).isTrue();
+
+      group.startAll();
+      group.assertNothingLost();
+      TestGroup.waitUntil(() -> !group.getReplica(peerId).replica.isDirectoryCopied());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesCopyWithAddressesOfOriginals(boolean isOriginalRunning, @TempDir Path root)
