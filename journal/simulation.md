@@ -219,6 +219,7 @@ These failures were errors of the simulator. No safety invariant changed.
 | 12104073 | A retention of 2 s trimmed a final append before its retry, so it was rightly `UNKNOWN`. | A further append must be acknowledged within the same deadline. |
 | 12178165 | A `DIVERGED` node counted as a spare. | It does not count. |
 | 21133145 | Status named read errors, but the operator ignored that because the node had regained the range 12 ms earlier. Its report was still in transit, so the command gave up the range. | It applies the same condition to the leader's last report, from which status and the command are computed. |
+| 24095934 | A halted leader listed a renamed copy of a directory, and the operator's lookup of that machine threw an exception. | It declares the copy lost, like a destroyed node. |
 
 Seed 20095592 changed one safety check. A node with a full disk discarded a partial copy while two members held it, and could free the file only 1.7 s
 later. By then the faults had destroyed both members. No node can close that window, because the same faults one step after a prompt deletion

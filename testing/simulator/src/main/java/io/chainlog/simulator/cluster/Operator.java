@@ -143,9 +143,7 @@ public final class Operator {
     }
     if (!received.halt().isEmpty() && adoptsNodeState) {
       received.nodes().stream()
-          .filter(
-              node ->
-                  node.state() == NodeStatus.State.DOWN && cluster.getNode(node.id()).isDestroyed())
+          .filter(node -> node.state() == NodeStatus.State.DOWN && isGone(node.id()))
           .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
       adoptNodeState(List.of());
       return;
@@ -278,10 +276,13 @@ public final class Operator {
   private boolean areAllNodesUp() {
     return status != null
         && status.nodes().stream()
-            .allMatch(
-                node ->
-                    node.state() == NodeStatus.State.UP
-                        || cluster.getNode(node.id()).isDestroyed());
+            .allMatch(node -> node.state() == NodeStatus.State.UP || isGone(node.id()));
+  }
+
+  /** A halted leader also lists a renamed copy of a directory, which polled once. */
+  private boolean isGone(String nodeId) {
+    return cluster.getNodes().stream()
+        .noneMatch(node -> node.getName().equals(nodeId) && !node.isDestroyed());
   }
 
   private void createTopic(ClusterStatus received) {
