@@ -204,17 +204,23 @@ public sealed interface PeerMessage {
   record ClientPageReply(int logId, long epoch, long fetchId, boolean exact, ClientPage page)
       implements RequestIdMessage {}
 
-  /** Asks a holder to search its committed entries for a request. */
+  /**
+   * Asks a holder to search its committed entries for a request.
+   *
+   * @param entryCount how many entries the requester compares, which exceeds 1 for a group
+   */
   @SuppressWarnings("ArrayRecordComponent")
   @Tag(32)
-  record Lookup(int logId, long epoch, long lookupId, byte[] clientId, long requestId)
+  record Lookup(
+      int logId, long epoch, long lookupId, byte[] clientId, long requestId, int entryCount)
       implements RequestIdMessage {}
 
   /**
    * What a holder knows about a request.
    *
    * @param commitPosition identifies the history that the holder has searched
-   * @param entry a batch of the request's entry alone, if it was found
+   * @param entry a batch that starts with the request's entry, if it was found. It has {@link
+   *     Lookup#entryCount} entries, unless the stored batch ends earlier.
    * @param committed whether the request is known to be committed
    * @param possibleRanges the offsets at which its entry may still be
    */

@@ -139,6 +139,8 @@ final class ClientQueues {
         .findRequest(
             held.append.copyClientIdBytes(),
             requestId,
+            // Only the entries from the append's own first id on can equal it.
+            requestId == held.append.getRequestId() ? held.append.getEntryCount() : 1,
             result -> {
               resultSetter.accept(AppendLookup.convertResult(result, held.append));
               if (result instanceof LookupResult.Undetermined) {

@@ -80,18 +80,25 @@ final class RequestIdSource {
         lookup.epoch(),
         lookup.lookupId(),
         log.getPositionAt(log.getCommitOffset()),
-        result instanceof LookupResult.Found(StoredEntry entry) ? extractEntry(entry) : null,
+        result instanceof LookupResult.Found(StoredEntry entry)
+            ? extractEntries(entry, lookup.entryCount())
+            : null,
         partial.committed(),
         partial.possibleRanges());
   }
 
-  private static RecordBatch extractEntry(StoredEntry entry) {
-    RecordBatch batch = entry.batch();
-    int entryLength = EntryFormat.getEntryLength(batch.getBytes(), entry.entryIndex());
-    var bytes = new byte[RecordBatch.HEADER_BYTES + entryLength];
+  /** A group lies in one batch, so entries after the end of that batch are never needed. */
+  private static RecordBatch extractEntries(StoredEntry first, int maxEntryCount) {
+    RecordBatch batch = first.batch();
+    int entryCount = Math.clamp(maxEntryCount, 1, (int) (batch.getEndOffset() - first.offset()));
+    int byteCount = 0;
+    for (int count = 0; count < entryCount; count++) {
+      byteCount += EntryFormat.getEntryLength(batch.getBytes(), first.entryIndex() + byteCount);
+    }
+    var bytes = new byte[RecordBatch.HEADER_BYTES + byteCount];
     System.arraycopy(
-        batch.getBytes(), entry.entryIndex(), bytes, RecordBatch.HEADER_BYTES, entryLength);
+        batch.getBytes(), first.entryIndex(), bytes, RecordBatch.HEADER_BYTES, byteCount);
     return RecordBatch.sealBatch(
-        bytes, 1, batch.getEpoch(), entry.offset(), batch.getTimestampMs());
+        bytes, entryCount, batch.getEpoch(), first.offset(), batch.getTimestampMs());
   }
 }

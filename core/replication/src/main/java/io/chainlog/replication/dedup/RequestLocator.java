@@ -51,9 +51,17 @@ public final class RequestLocator {
     this.lastOwnResultNanos = scheduler.getMonotonicNanos();
   }
 
-  /** Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer. */
-  public void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback) {
-    var lookup = new Lookup(++lastLookupId, clientId, requestId, log.getCommitOffset(), callback);
+  /**
+   * Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer.
+   *
+   * @param entryCount how many entries of the stored batch, from the request's on, the caller
+   *     reads. A holder sends no others.
+   */
+  public void findRequest(
+      byte[] clientId, long requestId, int entryCount, Consumer<LookupResult> callback) {
+    var lookup =
+        new Lookup(
+            ++lastLookupId, clientId, requestId, entryCount, log.getCommitOffset(), callback);
     lookups.put(lookup.lookupId, lookup);
     lookup.searchOwnLog();
     scheduleCheck();
@@ -99,6 +107,7 @@ public final class RequestLocator {
     final long lookupId;
     private final byte[] clientId;
     private final long requestId;
+    private final int entryCount;
     private final long commitOffset;
     private final Consumer<LookupResult> callback;
     private List<OffsetRange> possibleRanges = List.of(new OffsetRange(0, Long.MAX_VALUE));
@@ -111,11 +120,13 @@ public final class RequestLocator {
         long lookupId,
         byte[] clientId,
         long requestId,
+        int entryCount,
         long commitOffset,
         Consumer<LookupResult> callback) {
       this.lookupId = lookupId;
       this.clientId = clientId;
       this.requestId = requestId;
+      this.entryCount = entryCount;
       this.commitOffset = commitOffset;
       this.callback = callback;
     }
@@ -138,7 +149,8 @@ public final class RequestLocator {
     private void askHolders() {
       attemptCount++;
       var message =
-          new PeerMessage.Lookup(log.getLogId(), holders.getEpoch(), lookupId, clientId, requestId);
+          new PeerMessage.Lookup(
+              log.getLogId(), holders.getEpoch(), lookupId, clientId, requestId, entryCount);
       for (NodeIdentity holder : holders.listHolders()) {
         holders.sendMessage(holder, message);
       }

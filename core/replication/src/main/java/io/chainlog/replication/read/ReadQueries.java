@@ -178,6 +178,7 @@ final class ReadQueries {
         .findRequest(
             query.clientId().getBytes(StandardCharsets.UTF_8),
             query.requestId(),
+            /* entryCount= */ 1,
             result -> {
               diskQueryCount--;
               switch (result) {

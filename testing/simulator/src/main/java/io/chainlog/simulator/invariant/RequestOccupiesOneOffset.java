@@ -3,9 +3,16 @@ package io.chainlog.simulator.invariant;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
 
 /** P2: a request occupies at most one offset, and deduplication refuses no other request. */
 final class RequestOccupiesOneOffset extends Invariant {
+  private record GroupKey(int logId, ByteBuffer entries) {}
+
+  private final Set<GroupKey> acknowledgedGroups = new HashSet<>();
+
   RequestOccupiesOneOffset() {
     super("P2");
   }
@@ -18,6 +25,9 @@ final class RequestOccupiesOneOffset extends Invariant {
 
   @Override
   void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+    if (sent.request() instanceof Request.AppendGroup group) {
+      checkGroupResponse(node, group, response);
+    }
     if (!(sent.request() instanceof Request.Append append
         && response instanceof Response.Refused refused)) {
       return;
@@ -40,6 +50,20 @@ final class RequestOccupiesOneOffset extends Invariant {
           key,
           log.getTrimOffset(),
           original);
+    }
+  }
+
+  private void checkGroupResponse(ObservedNode node, Request.AppendGroup group, Response response) {
+    var key = new GroupKey(group.logId(), ByteBuffer.wrap(group.entries()));
+    if (response instanceof Response.Acknowledged) {
+      acknowledgedGroups.add(key);
+    } else if (response instanceof Response.Refused refused
+        && refused.code() == ErrorCode.REQUEST_ID_REUSED) {
+      requireThat(
+          !acknowledgedGroups.contains(key),
+          "%s sent %s for a group that was acknowledged",
+          node,
+          refused);
     }
   }
 

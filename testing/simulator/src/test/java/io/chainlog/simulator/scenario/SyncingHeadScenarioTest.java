@@ -78,6 +78,29 @@ class SyncingHeadScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void comparesAWholeGroupThatOnlyAHolderHas() {
+    startChain(3);
+    Response original = sendGroup(5);
+    appendPastCache();
+    nodeB.destroyMachine();
+    nodeC.destroyMachine();
+    joinTwoMembers(_ -> false);
+    pauseCompleteHead();
+    isolateFromControllers(nodeA);
+    nodeA.resumeProcess();
+    assertThat(getReplica(getHead()).getMissingRanges()).isNotEmpty();
+
+    assertThat(List.of(original, sendGroup(5)))
+        .allSatisfy(
+            response ->
+                assertThat(response)
+                    .isInstanceOfSatisfying(
+                        Response.Acknowledged.class,
+                        acknowledged -> assertThat(acknowledged.offset()).isEqualTo(3)));
+    assertRefusal(sendGroup(6), ErrorCode.REQUEST_ID_REUSED);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void keepsIncompleteHeadWhileTheOnlyCompleteMemberMustLeave() {
     startChain(2);
     appendPastCache();
@@ -268,6 +291,13 @@ class SyncingHeadScenarioTest extends Scenario {
 
   private SimulatedNode getHead() {
     return getMembers().getFirst();
+  }
+
+  private Response sendGroup(int entryCount) {
+    byte[] entries = Payloads.encodeGroup(new RequestKey("producer", 0), entryCount);
+    return waitForResponse(
+        client.sendRequest(
+            getHead(), id -> new Request.AppendGroup(id, LOG_ID, Request.NO_REQUEST_ID, entries)));
   }
 
   private Response readEntry(long offset) {
