@@ -86,3 +86,9 @@ The time was cache misses in each replica's tick and report. Damage that the scr
 `chainlog read` of 2 GB from `cluster start` on an 8-core machine took 3.4 s, of which about 1.1 s is the start of the JVM and its compilation. Its one client thread is the limit.
 I expected the pacer's ramp from 200 MB/s to cost 0.35 s. Doubling the rate in each tick on a node without appends gave 3.3 s (2.9 to 3.7) against 3.4 (3.0 to 3.6), and was reverted.
 Socket reads of up to 1 MiB in the client gave 4.4 s against 4.6 (3.9 to 5.3 each) on a slower machine, and were not kept.
+
+## Result
+
+Of six alternating pairs of `average.json` with the history check, only one had a quiet host. It gave 77 µs, p50 6.6 ms and p99 16 ms, and 1.0.0 gave 71 µs, 5.3 ms and 13 ms.
+So the node is still slower than 1.0.0. The median pause of the collector was 0.04 ms, but 5 of 112 exceeded 2 ms, up to 7.5; their cause is not traced.
+On an overloaded host, two of three runs of `steady.json` had a p99 of 8 and 10 s while the generators were under 0.3 s late. That is not traced either.
