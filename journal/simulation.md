@@ -186,6 +186,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | f9f08210 | 21,000,000 | 200,000 | 4 |
 | 5e358e23, with the changes of e40845bf | 22,000,000 | Stopped after more than 140,000 | 1 |
 | **98845d16, with the change of b1daf178** | 23,000,000 | **200,000** | **0** |
+| e9cd3fe6 | 24,000,000 | 200,000 | 1, an error of the simulator |
 
 | Seed | Cause | Test |
 | --- | --- | --- |
