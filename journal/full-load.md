@@ -1,8 +1,37 @@
 # The worst wait at full load
 
 The target is a worst wait of 300 ms on every log at 400,000 appends/s, with readers within 500 ms. The result is in
-[the manual](../docs/performance.md): 11.5 s on the busiest log, where 1.0.0 had 24 s. The median log's worst wait was 262 to 659 ms
-before the reconnect. The controller leader used 0.8 cores, against a target of 0.5 for all controllers.
+[the manual](../docs/performance.md): 6.3 s on the busiest log, where 1.0.0 had 24 s. The controller leader used 0.8 cores, against a target of 0.5 for all controllers.
+
+## Full-size runs
+
+Each column is one checked run without a violation. The last three used the same machines in this order, and each adds one change.
+Cells are the worst append of all logs in ms; for the first column, of the busiest log.
+
+| Phase | dbf85fc0 | 413acaec | Queues explain a delay | An older bulk append goes first |
+| --- | --- | --- | --- | --- |
+| No fault | 2,441 | 9,699 | 461 | 389 |
+| Middle pauses | 8,520 | 469 | 229 | 2,277 |
+| Another middle stutters | 8,159 | 7,045 | 979 | 393 |
+| Head freezes | 9,634 | 14,156 | 8,978 | 2,245 |
+| Another tail and the controller leader crash | 11,534 | 477 | 4,915 | 6,259 |
+| All clients reconnect | 9,110 | 2,179 | 7,963 | 5,767 |
+| Epochs of the busiest log at peak | | 38 | 4 | 3 |
+
+**Removals caused the backlog that caused removals.** A probe waits behind the batches on its link. Under a backlog, both ends of a healthy
+link reported each other as silent for 100 to 600 ms. The member that replaced one of them had more to receive, and was removed in turn.
+A member that still polls now stays until its delay exceeds what the log's rate can explain. The cost is that a member of a log
+with 18,000 appends/s that is cut off from its peers only is removed after 1 s, and one with a stalled disk after 250 ms. The first run with this change
+also had the commits up to 98845d16.
+
+**A strict priority put the whole backlog on a few devices.** After the freeze, the log's p50 was 207 ms while some appends waited 9 s and then
+completed together. A device with more than 8 KiB uncommitted counted as bulk, and on a saturated chain a sparse append was always waiting.
+Now only the bulk window protects light clients. This cause is inferred from the code and the timeline, and one run does not prove the gain.
+The overload of 16 heavy clients was repeated only in the simulator.
+
+**What remains.** In both later runs the second head fell behind at about 108 s, without a fault. In the last, its machine used 2.9 of 4 cores,
+of which the JVM had 0.9, and lost 0.2 to 0.36 to its host. Its predecessor had carried the load. It handed over only at 136 s, because a busy
+head hands over at a mean delay of 50 ms. The next step is a handover on evidence that the backlog grows.
 
 ## Rehearsals
 
@@ -36,8 +65,7 @@ A shortened workload on the same three sets of machines, one run each:
 | No optimizing compiler, no replay | 1,278; 426; 905 |
 
 Wrong guesses: that recompilation, or a replay on the successor, explains the wait. No variant stands out from the spread, so none was kept.
-The head needs spare capacity. Ingress on several machines gave the minimal chain 1.3 times as much, but [did not pay here](forwarded-appends.md). Why single appends
-wait 8 to 11 s at full size while their log's p50 is near 100 ms is not traced; TCP's backoff after repeated losses is a candidate.
+The head needs spare capacity. Ingress on several machines gave the minimal chain 1.3 times as much, but [did not pay here](forwarded-appends.md).
 
 ## Minimum retransmission timeout
 
@@ -68,15 +96,7 @@ These machines default to BBR. I expected CUBIC to be as good, as it was for the
 network's queue, members reported each other as silent, and there were 4 and 14 epochs where BBR had 1 and 2. The worst waits were
 2.6 and 8.2 s against 0.9 and 2.0 s. An unprivileged process may only choose an algorithm that the machine allows, so the node does not set it.
 
-## Other targets
+## Warm successors
 
-| | Target | Measured |
-| --- | --- | --- |
-| Middle or tail pauses, is cut off or stalls | 20 ms | 31 to 35 |
-| Middle crashes | 15 ms | 38; 1.0.0 had 21 |
-| Head crashes; pauses | 35; 50 ms | 67; 70 |
-| Three copies again | 250 ms | 28 to 126, with a standby |
-| `depot-link.json` at 40 ms: crashed; silent head | 200 ms | 248 to 272; 289 to 627 |
-| `average.json`: CPU per append | 44 µs, and no more than the 72 of 1.0.0 | 86; 81 with G1. The rest is not traced |
-| Gray failures: p99 | 1.25 times steady | At most 1.1 times in the median; one run 1.26 |
-| `storm.json`: worst wait | 1 s | 19 to 32 s. The generators lag before the fault, so their share is not separated from the client's and the server's |
+In one run with eight pauses of the head at 21,000/s, the three nodes that became head for the first time cost 836, 741 and 627 ms.
+The five later changes cost 463, 971, 639, 319 and 377 ms; the worst was on a chain of two. A longer warm-up was not tried.
