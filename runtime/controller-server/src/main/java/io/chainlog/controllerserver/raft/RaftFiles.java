@@ -14,6 +14,7 @@ import java.util.Properties;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -53,6 +54,9 @@ final class RaftFiles {
       long loadedIndex = snapshot == null ? -1 : snapshot.getIndex();
       return division.getInfo().getCurrentTerm() >= term
           && loadedIndex >= snapshotIndex
+          // Ratis deletes any segment whose header it reads as zeros.
+          && LongStream.rangeClosed(loadedIndex + 1, lastEntry.index())
+              .allMatch(index -> division.getRaftLog().getTermIndex(index) != null)
           && (loadedIndex >= lastEntry.index()
               || division
                   .getRaftLog()

@@ -215,6 +215,29 @@ class DamagedDirectoryTest {
     }
   }
 
+  /** Ratis deletes a segment whose header it reads as zeros. */
+  @Test
+  void restoresFirstSegmentThatRatisDoesNotLoad() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      for (int term = 1; term <= 2; term++) {
+        group.startAll();
+        group.commitCommands(3);
+        group.stopAll();
+      }
+      var config =
+          new ControllerConfig("c0", group.getDirectory("c0"), group.peers, "", "", group.security);
+      var directory = ControllerDirectory.openDirectory(config.dataDirectory(), "c0", false);
+      Files.delete(findFile(directory.getRaftFiles().getRoot(), "log_0-\\d+"));
+
+      assertThatThrownBy(
+              () -> new TestReplica(config, TestGroup.SNAPSHOT_INTERVAL_ENTRIES, directory).close())
+          .hasMessageContaining("Ratis has not loaded");
+
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
   /** The truncation stands for a read that returns zeros after the verification. */
   @Test
   void restoresSegmentThatIsTruncatedDuringStart() throws IOException {
