@@ -224,6 +224,48 @@ One was stopped for time. In the last, two of five controllers had damaged files
 Not covered: damaged controller snapshots under load in a checked run, file systems other than ext4 and tmpfs, volatile disk caches, and hint files above 64 MiB.
 Most runs used the build before the fixes.
 
+## Seventh pass
+
+This pass was whole, and not clean: one defect lost and duplicated acknowledged entries, two destroyed Raft entries, and one gave a wrong answer. It ran on one overloaded
+machine, with three or four nodes and three controllers, each on its own tmpfs. So it had no power loss, and only one run had TLS. A preloaded library added these faults:
+
+| Fault | Count |
+| --- | --- |
+| At an `unlink`, `rename` or `ftruncate`: `EIO` after the call took effect, `ENOSPC`, or `SIGTERM` | 406 |
+| The same at one of the four syncs after a truncation, a trim, a deletion order or a topic deletion | 22, 46, 2 and 4 |
+| A short read or write | 122,788 |
+| A read that returns zeros, or the content of another offset | 24,860 |
+| A write that is silently dropped, on one node | 105 |
+| `EIO` in the middle of a directory listing | 42 |
+
+The last column counts acknowledged attempts, retries included.
+
+| Path | Other faults | Appends |
+| --- | --- | --- |
+| Truncation, adoption, topic deletion | The fourth pass's faults, in two runs | 186,076 |
+| Raft snapshots, restore, trim, client index | Snapshots damaged on two running controllers while the third was refilled, and again before their restart | 152,030 |
+| Accepted loss; rebuild of a sole survivor | The fourth pass's faults | 137,831 |
+| Rebuild | Killed, and then run with short reads | 35,728 |
+| Resumed copy | 4 interruptions of a target that was then the only holder | 65,766 |
+| Retention by age; checkpoint compaction | One wrong clock; 3 interruptions | 167,960 |
+| Restored copy, suspect files, compaction under low space | The fourth and fifth passes' faults | 99,229 |
+| Surplus replica, partial copy, rebuild of a member | 12 removals by deletion order | 134,367 |
+| Copied controller directories, after the fix | The first defect below | 38,149 |
+
+None of these runs lost, duplicated or reordered an entry. The first had misreads on all four nodes and twice the rate of exits, and its chains were twice not all whole for 60 s. Every replica
+then reported a damaged suffix, so all logs waited for `accept-data-loss`, which lost no acknowledged entry. Later runs had misreads on one node, paused the faults after 12 s of a recovery, and always recovered.
+
+| Defect | Reproduction | Fix |
+| --- | --- | --- |
+| Two controllers were copied back from a backup, and elected the third, which had been down since then. Its stamp was valid, so it waited for no node. An empty controller could do the same. | Real processes under load: 4,246 violations of P1 and 63 of P2 | [The peers of a copy count as copies.](controller-restore.md#copied-directories) |
+| The removal of a torn write read the open Raft segment again, and truncated it in place at whatever that read had corrupted. | A sole controller without load, with one bit flipped in each of 22 reads: one start led with table version 15 instead of 36 | The state is recorded and the backup is made first, and the truncated segment is a new file. |
+| Ratis deleted a closed segment whose header it read as zeros, and the check of its start looked only at the last entry. | The same with zeros: one of 22 starts destroyed the first segment, and the controller never started again | Every entry after the snapshot must be loaded. |
+| A range was given up and a read failed with `OFFSET_LOST`. All controllers were then emptied, and the only node with the gap was put back to an intact backup. All members served the original entries again. | Real processes under load, once | None; it is a known defect. The catalog had the range, but a lost decision may have assigned its offsets again. A whole fix withholds `OFFSET_LOST` until every member has synced the gap. |
+
+Two more runs ended unchecked, through errors of the script. One reported two violations of P7, whose predecessors were acknowledged at lower offsets that it had not read yet.
+
+Not covered: power loss, file systems other than tmpfs, directories of 1.0.0, an age limit that expires entries, and hint files above 64 MiB.
+
 ## Open
 
 - No whole pass has been clean yet.
@@ -231,6 +273,10 @@ Most runs used the build before the fixes.
 - An empty node answers `UNKNOWN_TOPIC` if it has joined empty controllers and no node with data has polled them yet.
 - A controller with peers sets its Raft log aside after a temporary read error in its verification. If a majority does, the table must be rebuilt from the nodes.
 - A node exits if a read fails during a write.
+- An accepted loss can be forgotten; see the [known defects](../docs/guarantees.md#known-defects).
+- A read that returns wrong bytes without an error during a node's start counts as damage, and is not repeated. On all members it makes a log wait for `accept-data-loss`.
+- From reading only: Ratis may truncate a closed segment in place, and so its link in the backup, if a read returns zeros from an entry's first byte to the end of the file.
+- `LivenessTest.resumesAfterRepeatedPowerLossOfMajority` failed in 3 of 19 executions on an overloaded machine, once without this pass's changes. A restarted follower behind a half-open connection got no entry for 30 s. The cause is unknown.
 - If no node has a cluster id or a catalog, an empty node must join the empty controllers first, because only it can relay the adoption.
 - A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
 - The [mixtures with a restored copy](identity.md#not-solved) that go unnoticed.
