@@ -184,3 +184,11 @@ batch, which is outside the fault model. None did; the printed fault list would 
 
 Two recorders, one with `--retention-age 30`, drove one TLS cluster of six nodes and three controllers for 130 s. One node lost power,
 all nodes did twice, two controllers did together, and two nodes were cut off for 5 s. Neither history had a violation.
+
+## Runs at 13ae4f68
+
+Four local runs of 300 s with TLS, on 8-core machines, ran 124 fault scenarios without a violation. Two had a retention of 20 s.
+At d076340b, the histories of stock Kafka clients had no violation in 530,990 acknowledged records.
+
+On 2 cores, one of two executions of `BenchmarkIT.keepsEveryPromiseUnderSeededFaults` failed without a violation. A chain and a wiped controller
+restarted together and needed 22 s, so the next fault found no head within its 10 s. The cause of the slow start is not traced.

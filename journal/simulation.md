@@ -187,6 +187,7 @@ seeds at 361dabb1. A seed now takes about 45 ms of one core of an 8-core virtual
 | 5e358e23, with the changes of e40845bf | 22,000,000 | Stopped after more than 140,000 | 1 |
 | **98845d16, with the change of b1daf178** | 23,000,000 | **200,000** | **0** |
 | e9cd3fe6 | 24,000,000 | 200,000 | 1, an error of the simulator |
+| d076340b | 25,000,000 | 200,000 | 0 |
 
 | Seed | Cause | Test |
 | --- | --- | --- |
@@ -243,7 +244,7 @@ A model that wrote none of these changes read each one for lost strictness, and 
 
 ## Mutations after release 1.0.0
 
-All 46 patches were caught at 37d12814 with the changes of 17f411f5. Eight needed a scenario, because 4,000 seeds miss them: `choose-reference-by-length`, `count-gap-as-copy`,
+All 47 patches were caught at 13ae4f68. The first 46 were also caught at 37d12814 with the changes of 17f411f5. Eight needed a scenario, because 4,000 seeds miss them: `choose-reference-by-length`, `count-gap-as-copy`,
 `delete-without-confirmation`, `give-gap-last-held-timestamp`, `ignore-predecessor`, `keep-age-limit-after-restore`, `serve-regained-lost-entry` and `skip-lease-wait-after-recovery`.
 Six were caught by seeds alone. Five of them fail within 500 seeds. `accept-misdirected-batch` first failed at seed 3,255, so it got a scenario.
 
