@@ -14,7 +14,7 @@ public enum ErrorCode {
   CHECKSUM_MISMATCH(8, false),
   /** The log holds this client id and request id with another payload. */
   REQUEST_ID_REUSED(9, false),
-  /** The request id is not in the log, and is at or below the client's highest trimmed id. */
+  /** The log held an entry with this request id, and has trimmed or given up that entry. */
   REQUEST_EXPIRED(10, false),
   /** The offset is past the end of the log. The message names the valid range. */
   OFFSET_OUT_OF_RANGE(11, false),
@@ -27,6 +27,12 @@ public enum ErrorCode {
   STALE_CHECKPOINT(15, INVALID_ARGUMENT),
   /** An operator gave up the entry, because it had no intact copy. The message names the range. */
   OFFSET_LOST(30, OFFSET_OUT_OF_RANGE),
+  /**
+   * The log cannot tell whether it once held this request id. The fallback is the only code for
+   * which every released disk queue keeps the event and continues: after the others it concludes
+   * that the event was stored, sends it under a new id, or retries without end.
+   */
+  REQUEST_UNDECIDABLE(31, PAYLOAD_TOO_LARGE),
   /** The node is not the head. The response carries the route that the node knows. */
   NOT_HEAD(20, true),
   /** The node cannot answer reads of this log. The response carries the route that it knows. */
@@ -51,7 +57,7 @@ public enum ErrorCode {
     this.fallback = null;
   }
 
-  /** A later code. A connection without extended responses receives {@code fallback} instead. */
+  /** A later code. A connection without its option receives {@code fallback} instead. */
   ErrorCode(int wireValue, ErrorCode fallback) {
     this.wireValue = wireValue;
     this.retryable = fallback.retryable;
@@ -60,7 +66,11 @@ public enum ErrorCode {
 
   /** Returns this code as a connection with {@code options} receives it. */
   public ErrorCode convertCode(ProtocolOptions options) {
-    return fallback == null || options.hasExtendedResponses() ? this : fallback;
+    boolean isKnown =
+        this == REQUEST_UNDECIDABLE
+            ? options.hasUndecidableRequests()
+            : options.hasExtendedResponses();
+    return fallback == null || isKnown ? this : fallback;
   }
 
   public int getWireValue() {
@@ -74,5 +84,10 @@ public enum ErrorCode {
   /** Returns whether a read failed because the log no longer stores a committed entry. */
   public boolean isEntryRemoved() {
     return this == OFFSET_TRIMMED || this == OFFSET_LOST;
+  }
+
+  /** Returns whether a request id is refused because its entry was, or may have been, removed. */
+  public boolean isRequestIdRetired() {
+    return this == REQUEST_EXPIRED || this == REQUEST_UNDECIDABLE;
   }
 }

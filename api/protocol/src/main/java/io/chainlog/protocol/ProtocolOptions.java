@@ -8,10 +8,11 @@ package io.chainlog.protocol;
 public record ProtocolOptions(int bits) {
   private static final int ENTRY_EXTENSIONS = 1;
   private static final int EXTENDED_RESPONSES = 2;
+  private static final int UNDECIDABLE_REQUESTS = 4;
 
   public static final ProtocolOptions NONE = new ProtocolOptions(0);
   public static final ProtocolOptions ALL =
-      new ProtocolOptions(ENTRY_EXTENSIONS | EXTENDED_RESPONSES);
+      new ProtocolOptions(ENTRY_EXTENSIONS | EXTENDED_RESPONSES | UNDECIDABLE_REQUESTS);
 
   /** Returns whether entries are sent with their {@link EntryExtension}. */
   public boolean hasEntryExtensions() {
@@ -21,6 +22,11 @@ public record ProtocolOptions(int bits) {
   /** Returns whether the response types, trailing fields and error codes of 1.1 may be sent. */
   public boolean hasExtendedResponses() {
     return (bits & EXTENDED_RESPONSES) != 0;
+  }
+
+  /** Returns whether {@link ErrorCode#REQUEST_UNDECIDABLE} may be sent. */
+  public boolean hasUndecidableRequests() {
+    return (bits & UNDECIDABLE_REQUESTS) != 0;
   }
 
   public boolean isSupported() {

@@ -34,7 +34,10 @@ import java.util.stream.IntStream;
 public final class CheckpointTopic {
   private static final Set<ErrorCode> CONFLICT_CODES =
       EnumSet.of(
-          ErrorCode.REQUEST_ID_REUSED, ErrorCode.REQUEST_EXPIRED, ErrorCode.PREDECESSOR_MISSING);
+          ErrorCode.REQUEST_ID_REUSED,
+          ErrorCode.REQUEST_EXPIRED,
+          ErrorCode.REQUEST_UNDECIDABLE,
+          ErrorCode.PREDECESSOR_MISSING);
 
   private final ChainlogClient client;
   private final LogName registryLog;
@@ -159,12 +162,12 @@ public final class CheckpointTopic {
 
   private static boolean isTrimmed(Throwable failure) {
     ErrorCode code = ChainlogException.findErrorCode(failure);
-    return code == ErrorCode.REQUEST_EXPIRED || code == ErrorCode.OFFSET_TRIMMED;
+    return code != null && (code.isRequestIdRetired() || code == ErrorCode.OFFSET_TRIMMED);
   }
 
   private static void checkRegistration(AppendResult result) {
-    if (result.errorCode() != ErrorCode.REQUEST_ID_REUSED
-        && result.errorCode() != ErrorCode.REQUEST_EXPIRED) {
+    ErrorCode code = result.errorCode();
+    if (code != null && code != ErrorCode.REQUEST_ID_REUSED && !code.isRequestIdRetired()) {
       result.getOffsetOrThrow();
     }
   }

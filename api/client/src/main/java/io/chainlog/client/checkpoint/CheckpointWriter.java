@@ -112,11 +112,15 @@ final class CheckpointWriter {
         .thenApply(value -> value.map(CheckpointRecord::decodeRecord))
         .exceptionallyCompose(
             failure ->
-                save.isReset()
-                        && ChainlogException.findErrorCode(failure) == ErrorCode.REQUEST_EXPIRED
+                save.isReset() && isValueLost(failure)
                     ? substituteLostRecord(clientId, save)
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(current -> writeRecord(clientId, current.orElse(null), save));
+  }
+
+  private static boolean isValueLost(Throwable failure) {
+    ErrorCode code = ChainlogException.findErrorCode(failure);
+    return code != null && code.isRequestIdRetired();
   }
 
   /** Uses a generation above every earlier one, so that running readers cannot undo the reset. */

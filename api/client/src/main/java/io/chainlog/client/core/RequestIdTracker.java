@@ -83,7 +83,7 @@ final class RequestIdTracker {
     }
     ErrorCode code = append.finalRefusal.getErrorCode();
     return code == ErrorCode.REQUEST_ID_REUSED
-        || (code == ErrorCode.REQUEST_EXPIRED && !append.hasUnresolvedAttempt);
+        || (code.isRequestIdRetired() && !append.hasUnresolvedAttempt);
   }
 
   private long chooseAutomaticId() {

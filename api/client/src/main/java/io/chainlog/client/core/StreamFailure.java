@@ -31,6 +31,7 @@ public final class StreamFailure {
           ErrorCode.CHECKSUM_MISMATCH,
           ErrorCode.REQUEST_ID_REUSED,
           ErrorCode.REQUEST_EXPIRED,
+          ErrorCode.REQUEST_UNDECIDABLE,
           ErrorCode.INVALID_ARGUMENT);
 
   private enum Delivery {

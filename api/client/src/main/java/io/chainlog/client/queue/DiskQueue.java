@@ -6,7 +6,6 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.Destination;
 import io.chainlog.client.NewEntry;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.io.Closeable;
 import java.io.IOException;
@@ -122,8 +121,8 @@ public final class DiskQueue implements Closeable {
 
   /**
    * Like {@link #resendEvent(UndeliverableEvent)}, to another destination. Repeating the call
-   * appends the event only once. An event that was refused with {@code REQUEST_EXPIRED} gets a new
-   * request id, although the log has probably held and trimmed it.
+   * appends the event only once. An event that was refused with {@code REQUEST_EXPIRED} or {@code
+   * REQUEST_UNDECIDABLE} gets a new request id, although the log may have held and trimmed it.
    */
   public long resendEvent(UndeliverableEvent event, Destination destination) throws IOException {
     NewEntry original = event.entry();
@@ -133,7 +132,7 @@ public final class DiskQueue implements Closeable {
     synchronized (undeliverable) {
       long requestId =
           storeEvent(
-              event.errorCode() == ErrorCode.REQUEST_EXPIRED
+              event.errorCode().isRequestIdRetired()
                   ? RequestIdBlock.assignAlternateId(entry)
                   : entry);
       undeliverable.deleteEvent(original.requestId());

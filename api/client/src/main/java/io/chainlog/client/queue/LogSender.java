@@ -29,7 +29,11 @@ final class LogSender {
   private static final int EVENT_OVERHEAD_BYTES = 512;
 
   private static final Set<ErrorCode> UNDELIVERABLE_CODES =
-      EnumSet.of(ErrorCode.PAYLOAD_TOO_LARGE, ErrorCode.REQUEST_EXPIRED, ErrorCode.UNKNOWN_LOG);
+      EnumSet.of(
+          ErrorCode.PAYLOAD_TOO_LARGE,
+          ErrorCode.REQUEST_EXPIRED,
+          ErrorCode.REQUEST_UNDECIDABLE,
+          ErrorCode.UNKNOWN_LOG);
 
   /** Receives each event's final result. */
   interface ResultHandler {
@@ -185,9 +189,8 @@ final class LogSender {
 
   private void handleFailure(Slot slot, AppendResult result, ResultHandler handler)
       throws IOException {
-    ErrorCode code = result.errorCode();
-    if (code == ErrorCode.REQUEST_ID_REUSED
-        || (code == ErrorCode.REQUEST_EXPIRED && !slot.mayBeStored)) {
+    ErrorCode code = Objects.requireNonNull(result.errorCode());
+    if (code == ErrorCode.REQUEST_ID_REUSED || (code.isRequestIdRetired() && !slot.mayBeStored)) {
       NewEntry entry = RequestIdBlock.assignAlternateId(slot.event.entry());
       LOGGER.warn("{}; retrying with requestId={}", result, entry.requestId());
       slot.event = new QueuedEvent(slot.event.position(), slot.event.byteCount(), entry);

@@ -15,7 +15,7 @@ public final class ControlCodec {
   /** The whole table of 1,000 nodes and 1,024 logs is about 0.4 MiB. */
   public static final int MAX_FRAME_BYTES = 32 << 20;
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final MessageCodec<ControlMessage> CODEC =
       new MessageCodec<>(ControlMessage.class);
 
@@ -43,7 +43,7 @@ public final class ControlCodec {
     int version = frame.readUnsignedByte();
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
-          ("control frame version=%d, expected %d; chainlog 1.0.0 sends version 2 and cannot share a"
+          ("control frame version=%d, expected %d; chainlog 1.0.0 sends version 2 or 3 and cannot share a"
                   + " cluster with a later release, so upgrade all nodes and controllers together")
               .formatted(version, FORMAT_VERSION));
     }

@@ -26,7 +26,7 @@ public record PeerHandshake(
   public static final int MAX_FRAME_BYTES = 4096;
 
   private static final int MAGIC = 0x43_4c_50_52; // "CLPR"
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** What a connection carries. The ordinal is the wire value. */
   public enum Purpose {
@@ -62,7 +62,7 @@ public record PeerHandshake(
           int version = frame.readInt();
           if (version != VERSION) {
             throw new MalformedDataException(
-                ("peer protocol version=%d, expected %d; chainlog 1.0.0 sends version 1 and cannot share a"
+                ("peer protocol version=%d, expected %d; chainlog 1.0.0 sends version 1 or 2 and cannot share a"
                         + " cluster with a later release")
                     .formatted(version, VERSION));
           }

@@ -50,7 +50,7 @@ class ControlCodecTest {
   @Test
   void decodesAbsentTableUpdateAsNull() {
     var response =
-        (ControlMessage.PollResponse) decodeBody(ByteBufUtil.decodeHexDump("03120412020a00"));
+        (ControlMessage.PollResponse) decodeBody(ByteBufUtil.decodeHexDump("04120412020a00"));
     assertThat(((PollReply.Accepted) response.reply()).update()).isNull();
   }
 

@@ -27,6 +27,7 @@ final class AtomicBatch {
       EnumSet.of(
           ErrorCode.REQUEST_ID_REUSED,
           ErrorCode.REQUEST_EXPIRED,
+          ErrorCode.REQUEST_UNDECIDABLE,
           ErrorCode.PAYLOAD_TOO_LARGE,
           ErrorCode.INVALID_ARGUMENT,
           ErrorCode.UNKNOWN_LOG);

@@ -43,7 +43,8 @@ public final class HttpError extends RuntimeException {
       case UNKNOWN_TOPIC, UNKNOWN_LOG -> HttpResponseStatus.NOT_FOUND;
       case PAYLOAD_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case REQUEST_ID_REUSED, HISTORY_CHANGED -> HttpResponseStatus.CONFLICT;
-      case REQUEST_EXPIRED, OFFSET_TRIMMED, OFFSET_LOST -> HttpResponseStatus.GONE;
+      case REQUEST_EXPIRED, REQUEST_UNDECIDABLE, OFFSET_TRIMMED, OFFSET_LOST ->
+          HttpResponseStatus.GONE;
       case OFFSET_OUT_OF_RANGE -> HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE;
       default ->
           code.isRetryable()

@@ -152,7 +152,8 @@ final class LineAppender {
     boolean isIdRefused =
         earliestFailure != null
             && (earliestFailure.errorCode() == ErrorCode.REQUEST_ID_REUSED
-                || earliestFailure.errorCode() == ErrorCode.REQUEST_EXPIRED);
+                || earliestFailure.errorCode() == ErrorCode.REQUEST_EXPIRED
+                || earliestFailure.errorCode() == ErrorCode.REQUEST_UNDECIDABLE);
     String advice =
         (hasUnknownOutcome || acknowledgedCount > 0) && !isIdRefused
             ? "; to retry, repeat the input with --client-id %s --request-id %d"

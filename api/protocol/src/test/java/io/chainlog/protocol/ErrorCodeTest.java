@@ -1,0 +1,20 @@
+package io.chainlog.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class ErrorCodeTest {
+  /** The options that the client of format version 2 requests. */
+  private static final ProtocolOptions EXTENDED = new ProtocolOptions(3);
+
+  @Test
+  void sendsAnUndecidableRequestOnlyToClientsThatKnowIt() {
+    ErrorCode code = ErrorCode.REQUEST_UNDECIDABLE;
+
+    assertThat(code.convertCode(ProtocolOptions.ALL)).isEqualTo(code);
+    assertThat(code.convertCode(EXTENDED)).isEqualTo(ErrorCode.PAYLOAD_TOO_LARGE);
+    assertThat(code.convertCode(ProtocolOptions.NONE)).isEqualTo(ErrorCode.PAYLOAD_TOO_LARGE);
+    assertThat(ErrorCode.OFFSET_LOST.convertCode(EXTENDED)).isEqualTo(ErrorCode.OFFSET_LOST);
+  }
+}
