@@ -1,6 +1,7 @@
 package io.chainlog.client;
 
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -36,12 +37,13 @@ final class AppendBuffer {
   final class Reservation implements Consumer<AppendResult> {
     private final LogName log;
     private final int byteCount;
-    private final long requestId;
+
     private final Consumer<AppendResult> callback;
 
     // Guarded by the buffer.
     private @Nullable Reservation previous;
     private @Nullable Reservation next;
+    private long requestId;
     private boolean isDetached;
 
     private Reservation(
@@ -57,23 +59,35 @@ final class AppendBuffer {
       if (!releaseBytes(this)) {
         return;
       }
-      if (result.isAcknowledged()) {
-        callback.accept(result);
-        return;
-      }
-      IS_REPORTING_FAILURE.set(true);
+      IS_REPORTING_FAILURE.set(!result.isAcknowledged());
       try {
         callback.accept(result);
       } finally {
         IS_REPORTING_FAILURE.set(false);
+        addOperations(-1);
       }
     }
 
-    /** Runs the callback of a reservation from {@link AppendBuffer#detachCallbacks}. */
+    /** Records the automatic id and returns true, unless the reservation is detached. */
+    boolean publishRequestId(long automaticId) {
+      synchronized (AppendBuffer.this) {
+        if (!isDetached) {
+          requestId = automaticId;
+        }
+        return !isDetached;
+      }
+    }
+
+    /**
+     * Runs the callback of a reservation from {@link AppendBuffer#detachCallbacks}. An append
+     * without a request id can no longer get one, so it is refused.
+     */
     void reportUnknownOutcome(ChainlogException cause) {
       callback.accept(
           new AppendResult(
-              AppendResult.Status.UNKNOWN,
+              requestId == Request.NO_REQUEST_ID
+                  ? AppendResult.Status.REFUSED
+                  : AppendResult.Status.UNKNOWN,
               log.index(),
               requestId,
               -1,
@@ -89,7 +103,7 @@ final class AppendBuffer {
   private int waiterCount;
   private @Nullable Reservation newest;
 
-  /** Operations that will append later, such as the save of a checkpoint. */
+  /** Running callbacks, and operations that will append later, such as the save of a checkpoint. */
   private int operationCount;
 
   AppendBuffer(ClientOptions options) {
@@ -155,7 +169,10 @@ final class AppendBuffer {
     return List.copyOf(detached);
   }
 
-  /** Returns whether the callback of {@code reservation} is still due. */
+  /**
+   * Returns whether the callback of {@code reservation} is still due, and then counts it as an
+   * operation.
+   */
   private synchronized boolean releaseBytes(Reservation reservation) {
     if (reservation.previous != null) {
       reservation.previous.next = reservation.next;
@@ -174,16 +191,27 @@ final class AppendBuffer {
     if (waiterCount > 0) {
       notifyAll();
     }
+    operationCount += reservation.isDetached ? 0 : 1;
     return !reservation.isDetached;
+  }
+
+  synchronized boolean hasAppends() {
+    return newest != null;
   }
 
   synchronized void addOperations(int count) {
     operationCount += count;
-    notifyAll();
+    if (waiterCount > 0 && accounts.isEmpty()) {
+      notifyAll();
+    }
   }
 
   /** Returns early after the append timeout or an interrupt, whose status it keeps. */
   synchronized void waitUntilEmpty() {
+    if (isReportingFailure()) {
+      // A stopped runtime runs callbacks on the caller's thread, which would wait for itself.
+      return;
+    }
     try {
       waitUntil(() -> accounts.isEmpty() && operationCount == 0);
     } catch (InterruptedException e) {

@@ -3,6 +3,7 @@ package io.chainlog.client;
 import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
+import io.chainlog.client.core.PositionQueries;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.LogRoute;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -192,17 +194,23 @@ public final class ChainlogClient implements AutoCloseable {
 
   /**
    * Returns the position of a reader whose next offset is {@code offset}. It has no fingerprint if
-   * the previous entry is no longer stored.
+   * the log no longer knows that of the previous entry.
    */
   public CompletableFuture<ReadPosition> findPosition(LogName log, long offset) {
-    return PositionQueries.findPosition(this, log, offset);
+    return findPosition(log, StartPosition.atOffset(offset));
+  }
+
+  /** Returns the position at which a subscription would begin now. */
+  public CompletableFuture<ReadPosition> findPosition(LogName log, StartPosition start) {
+    return handle.callCore(core -> PositionQueries.findPosition(core, log, start));
   }
 
   /**
-   * Fails with {@code HISTORY_CHANGED} if {@code position} belongs to another history of the log.
+   * Fails with {@code HISTORY_CHANGED} if {@code position} belongs to another history of the log,
+   * and with {@code OFFSET_TRIMMED} or {@code OFFSET_LOST} if the log can no longer tell.
    */
   public CompletableFuture<Void> checkPosition(LogName log, ReadPosition position) {
-    return PositionQueries.checkPosition(this, log, position);
+    return handle.callCore(core -> PositionQueries.checkPosition(core, log, position));
   }
 
   /** Returns the offset of a committed request, or -1. */
@@ -267,15 +275,28 @@ public final class ChainlogClient implements AutoCloseable {
     if (!handle.submitCall(() -> subscription.startDelivery(start))) {
       listener.handleError(ClientCore.createClosedFailure());
     }
+    // A call on the loop overtakes the queued calls of other threads, so each applies the last
+    // state.
+    var isPaused = new AtomicBoolean();
+    Runnable stateUpdate =
+        () -> {
+          if (isPaused.get()) {
+            subscription.pauseDelivery();
+          } else {
+            subscription.resumeDelivery();
+          }
+        };
     return new Subscription() {
       @Override
       public void pauseDelivery() {
-        handle.runOnLoop(subscription::pauseDelivery);
+        isPaused.set(true);
+        handle.runOnLoop(stateUpdate);
       }
 
       @Override
       public void resumeDelivery() {
-        handle.runOnLoop(subscription::resumeDelivery);
+        isPaused.set(false);
+        handle.runOnLoop(stateUpdate);
       }
 
       @Override
@@ -330,7 +351,7 @@ public final class ChainlogClient implements AutoCloseable {
     }
     LogName log = core.findLog(destination);
     byte[] entry;
-    Consumer<AppendResult> completion;
+    AppendBuffer.Reservation completion;
     try {
       entry = newEntry.encodeEntry(clientIdBytes);
       boolean mayBlock = !isOnLoop && !handle.runtime().isEventLoopThread();
@@ -356,7 +377,8 @@ public final class ChainlogClient implements AutoCloseable {
             completion,
             future,
             verdict.lastSeenFailure(),
-            expectedLayout);
+            expectedLayout,
+            completion::publishRequestId);
     if (!handle.submitCall(() -> core.submitAppend(submission))) {
       completion.accept(AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
     }

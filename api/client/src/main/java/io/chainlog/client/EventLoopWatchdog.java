@@ -32,6 +32,9 @@ final class EventLoopWatchdog {
           TimeUnit.MILLISECONDS,
           Executors.newCachedThreadPool(new DefaultThreadFactory("chainlog-watchdog", true)));
 
+  /** A longer interval between two checks is a pause of the whole process. */
+  private static final long MAX_CHECK_INTERVAL_NANOS = 1_000_000_000;
+
   private final EventLoop loop;
   private final NettyScheduler scheduler;
   private final ClientOptions options;
@@ -42,7 +45,8 @@ final class EventLoopWatchdog {
   private volatile boolean isProbePending;
 
   // Confined to the checks, which never overlap.
-  private long probeNanos;
+  private long lastCheckNanos;
+  private long blockedNanos;
   private boolean hasLoggedBlock;
 
   EventLoopWatchdog(EventLoop loop, ClientOptions options) {
@@ -110,31 +114,35 @@ final class EventLoopWatchdog {
   }
 
   private void checkLoop(Thread loopThread) {
-    if (!isLoopBlocked()) {
-      return;
-    }
+    long elapsedNanos = System.nanoTime() - lastCheckNanos;
+    lastCheckNanos += elapsedNanos;
+    // The thread's state proves nothing, because one that blocks in a system call is runnable.
     if (!isProbePending) {
       isProbePending = true;
-      probeNanos = System.nanoTime();
+      blockedNanos = 0;
       hasLoggedBlock = false;
       scheduler.schedule(0, () -> isProbePending = false);
       return;
     }
-    long blockedNanos = System.nanoTime() - probeNanos;
+    blockedNanos += Math.min(elapsedNanos, MAX_CHECK_INTERVAL_NANOS);
     if (blockedNanos
         >= Math.min(options.getRequestTimeoutNanos(), options.getAppendTimeoutNanos())) {
-      endOperations(loopThread, blockedNanos);
+      endOperations(loopThread);
     }
   }
 
-  private void endOperations(Thread loopThread, long blockedNanos) {
+  private void endOperations(Thread loopThread) {
     var failure =
         new ChainlogException(
             ErrorCode.UNAVAILABLE,
             "timed out: a callback or listener has blocked thread=%s for %d ms"
                 .formatted(loopThread.getName(), blockedNanos / 1_000_000));
     failure.setStackTrace(loopThread.getStackTrace());
-    if (!hasLoggedBlock) {
+    // A listener that waits for its output harms nothing while no operation is unfinished.
+    if (!hasLoggedBlock
+        && (isLoopBlocked()
+            || !queries.isEmpty()
+            || buffers.stream().anyMatch(AppendBuffer::hasAppends))) {
       hasLoggedBlock = true;
       LOGGER.error("the clients of an event loop cannot run", failure);
     }

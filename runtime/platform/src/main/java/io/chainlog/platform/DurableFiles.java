@@ -27,6 +27,10 @@ public final class DurableFiles {
     try (var output = new FileOutputStream(Files.createFile(temporaryFile, attributes).toFile())) {
       output.write(content);
       output.getFD().sync();
+    } catch (IOException e) {
+      // On a full disk the partial file would keep the last free space.
+      Files.deleteIfExists(temporaryFile);
+      throw e;
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(file.resolveSibling("."));

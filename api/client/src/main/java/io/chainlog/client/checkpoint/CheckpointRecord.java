@@ -16,7 +16,7 @@ import java.util.List;
  * One save of a checkpoint. Its payload is the offset in decimal, which is all that a client of
  * release 1.0.0 reads and writes. The other fields are headers.
  *
- * @param generation how often the checkpoint has moved backwards
+ * @param generation rises at each reset and each move backwards
  * @param metadata the application's text, or empty
  */
 public record CheckpointRecord(

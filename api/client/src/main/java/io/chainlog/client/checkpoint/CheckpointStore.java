@@ -13,8 +13,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps readers' positions as entries of a topic, so checkpoints are as durable as appends and the
@@ -25,8 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointStore {
   public static final String DEFAULT_TOPIC = TopicNames.CHECKPOINTS;
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
   private final ChainlogClient client;
   private final CheckpointTopic topic;
@@ -76,6 +72,7 @@ public final class CheckpointStore {
         .thenCompose(
             record -> {
               if (record.isEmpty()) {
+                getWriter(id).recordLoad(null);
                 return CompletableFuture.completedFuture(record);
               }
               return logs.checkPosition(id.log(), record.get().position())
@@ -87,15 +84,19 @@ public final class CheckpointStore {
             });
   }
 
-  /** Like {@link #savePosition}. It reads the previous entry, and fails past the end of the log. */
+  /**
+   * Like {@link #savePosition}. It reads the previous entry, and fails past the end of the log, or
+   * with {@code HISTORY_CHANGED} if the log has lost the position that this store last loaded or
+   * saved.
+   */
   public CompletableFuture<Void> saveOffset(String name, LogName log, long nextOffset) {
     return savePosition(name, log, ReadPosition.ofOffset(nextOffset));
   }
 
   /**
    * Records that the application has processed every entry before {@code position}. It may be
-   * called for each entry: calls made during a save are merged into one save of the last value.
-   * Closing the client waits for it, and a failure is logged.
+   * called for each entry: ascending calls made during a save are merged into one save of the last
+   * value. Closing the client waits for it, and a failure is logged.
    *
    * <p>It fails with {@code STALE_CHECKPOINT} if it would undo a change of another instance or an
    * operator that this store has not loaded.
@@ -155,22 +156,13 @@ public final class CheckpointStore {
 
   private CheckpointWriter getWriter(CheckpointId id) {
     return writers.computeIfAbsent(
-        id, unused -> new CheckpointWriter(id, topic, logs, () -> createSaveFuture(id)));
+        id, unused -> new CheckpointWriter(id, topic, logs, this::createSaveFuture));
   }
 
   /** Applications often discard this future. */
-  private CompletableFuture<Void> createSaveFuture(CheckpointId id) {
+  private CompletableFuture<Void> createSaveFuture() {
     CompletableFuture<Void> future = client.createFuture();
-    client.delayClose(
-        future.exceptionally(
-            failure -> {
-              LOGGER.warn(
-                  "cannot save checkpoint {} of log {}: {}",
-                  id.name(),
-                  id.log(),
-                  failure.getMessage());
-              return null;
-            }));
+    client.delayClose(future);
     return future;
   }
 

@@ -3,18 +3,23 @@ package io.chainlog.client.checkpoint;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.protocol.ErrorCode;
-import java.util.Objects;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One store's saves of one checkpoint, one at a time, and the rule that fences a stale instance: a
  * save is refused if it would undo a change that this writer has not seen. That is a higher offset,
- * or a move backwards. Thread-safe.
+ * a move backwards or a reset. Thread-safe.
  */
 final class CheckpointWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
+
   /**
    * A requested change.
    *
@@ -22,17 +27,47 @@ final class CheckpointWriter {
    */
   record Save(ReadPosition position, String metadata, boolean isReset) {}
 
+  /** What the application knows from one load and from its saves after that load. */
+  private static final class View {
+    final boolean isLoaded;
+    volatile @Nullable CheckpointRecord seenRecord;
+
+    View(boolean isLoaded, @Nullable CheckpointRecord seenRecord) {
+      this.isLoaded = isLoaded;
+      this.seenRecord = seenRecord;
+    }
+
+    boolean hasMissedRewind(CheckpointRecord current) {
+      CheckpointRecord seen = seenRecord;
+      if (seen == null) {
+        return isLoaded && current.generation() > 0;
+      }
+      // A client of release 1.0.0 rewinds without a generation.
+      return current.generation() > seen.generation()
+          || (current.requestId() > seen.requestId()
+              && current.position().offset() < seen.position().offset());
+    }
+  }
+
+  /** A save is judged by the view at its submission, which a later load does not change. */
+  private record Submission(Save save, View view, CompletableFuture<Void> completion) {
+    /** Returns whether the success of {@code next} implies that this save was valid too. */
+    boolean canMergeInto(Submission next) {
+      return !save.isReset()
+          && !next.save.isReset()
+          && view.equals(next.view)
+          && save.position().offset() <= next.save.position().offset();
+    }
+  }
+
   private final CheckpointId id;
   private final CheckpointTopic topic;
   private final Supplier<CompletableFuture<Void>> futureFactory;
   private final CheckpointedLogs logs;
 
-  /** The last value that the application loaded or saved. */
-  private volatile @Nullable CheckpointRecord seenRecord;
-
+  private final ArrayDeque<Submission> submissions = new ArrayDeque<>();
+  private View currentView = new View(false, null);
   private boolean isSaving;
-  private @Nullable Save queuedSave;
-  private @Nullable CompletableFuture<Void> queuedCompletion;
 
   CheckpointWriter(
       CheckpointId id,
@@ -45,18 +80,16 @@ final class CheckpointWriter {
     this.futureFactory = futureFactory;
   }
 
-  void recordLoad(CheckpointRecord record) {
-    seenRecord = record;
+  /** {@code record} is null if the load found no checkpoint. */
+  synchronized void recordLoad(@Nullable CheckpointRecord record) {
+    currentView = new View(true, record);
   }
 
-  /** Saves that arrive during another one are merged into one save of the last value. */
+  /** Ascending saves that arrive during another one are merged into one save of the last value. */
   CompletableFuture<Void> submitSave(Save save) {
-    CompletableFuture<Void> completion;
+    CompletableFuture<Void> completion = futureFactory.get();
     synchronized (this) {
-      boolean isReset = save.isReset() || (queuedSave != null && queuedSave.isReset());
-      queuedSave = new Save(save.position(), save.metadata(), isReset);
-      completion = Objects.requireNonNullElseGet(queuedCompletion, futureFactory);
-      queuedCompletion = completion;
+      submissions.add(new Submission(save, currentView, completion));
       if (isSaving) {
         return completion;
       }
@@ -66,47 +99,99 @@ final class CheckpointWriter {
     return completion;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+  @SuppressWarnings("FutureReturnValueIgnored") // finishGroup handles both outcomes.
   private void startQueuedSave() {
-    Save save;
-    CompletableFuture<Void> completion;
-    synchronized (this) {
-      save = queuedSave;
-      completion = queuedCompletion;
-      queuedSave = null;
-      queuedCompletion = null;
-      if (save == null || completion == null) {
-        isSaving = false;
+    // A loop, because the saves of a closed client fail at once.
+    for (Deque<Submission> next = pollGroup(); !next.isEmpty(); next = pollGroup()) {
+      Deque<Submission> group = next;
+      CompletableFuture<Void> write =
+          writeSubmission(group.getLast())
+              .whenComplete((unused, failure) -> finishGroup(group, failure));
+      if (!write.isDone()) {
+        write.whenComplete((unused, failure) -> startQueuedSave());
         return;
       }
     }
-    logs.findClientId(id)
-        .thenCompose(unused -> logs.completePosition(id.log(), save.position()))
+  }
+
+  private synchronized Deque<Submission> pollGroup() {
+    var group = new ArrayDeque<Submission>();
+    while (!submissions.isEmpty()
+        && (group.isEmpty() || group.getLast().canMergeInto(submissions.element()))) {
+      group.add(submissions.remove());
+    }
+    isSaving = !group.isEmpty();
+    return group;
+  }
+
+  private void finishGroup(Deque<Submission> group, @Nullable Throwable failure) {
+    if (failure == null) {
+      group.forEach(submission -> submission.completion().complete(null));
+      return;
+    }
+    LOGGER.warn(
+        "cannot save checkpoint {} of log {}: {}", id.name(), id.log(), failure.getMessage());
+    if (isCausedByValue(group.getLast().save(), failure)) {
+      Submission last = group.removeLast();
+      synchronized (this) {
+        group.descendingIterator().forEachRemaining(submissions::addFirst);
+      }
+      last.completion().completeExceptionally(failure);
+    } else {
+      group.forEach(submission -> submission.completion().completeExceptionally(failure));
+    }
+  }
+
+  /** Returns whether a save of a lower offset, or of other metadata, might have succeeded. */
+  private static boolean isCausedByValue(Save save, Throwable failure) {
+    ErrorCode code = ChainlogException.findErrorCode(failure);
+    return code == ErrorCode.OFFSET_OUT_OF_RANGE
+        || (!save.metadata().isEmpty()
+            && (code == null
+                || code == ErrorCode.PAYLOAD_TOO_LARGE
+                || code == ErrorCode.INVALID_ARGUMENT));
+  }
+
+  private CompletableFuture<Void> writeSubmission(Submission submission) {
+    Save save = submission.save();
+    return logs.findClientId(id)
+        .thenCompose(unused -> completePosition(save, submission.view()))
         .thenCompose(
-            // The read may have revealed that the name denotes another log now.
             position ->
-                logs.findClientId(id)
+                // Only a read of the log would have revealed that the name denotes another one now.
+                (position.equals(save.position())
+                        ? logs.findCurrentClientId(id)
+                        : logs.findClientId(id))
                     .thenCompose(
                         clientId ->
                             writeAfterSeenRecord(
-                                clientId, new Save(position, save.metadata(), save.isReset()))))
-        .whenComplete(
-            (unused, failure) -> {
-              startQueuedSave();
-              if (failure == null) {
-                completion.complete(null);
-              } else {
-                completion.completeExceptionally(failure);
-              }
-            });
+                                clientId,
+                                new Save(position, save.metadata(), save.isReset()),
+                                submission.view())));
   }
 
-  private CompletableFuture<Void> writeAfterSeenRecord(String clientId, Save save) {
-    CheckpointRecord seen = seenRecord;
-    return seen == null ? readAndWrite(clientId, save) : writeRecord(clientId, seen, save);
+  /**
+   * A fingerprint that is read now is the reader's only if the log still has the history that the
+   * reader last loaded or saved. That is therefore checked after the read.
+   */
+  private CompletableFuture<ReadPosition> completePosition(Save save, View view) {
+    CompletableFuture<ReadPosition> completed = logs.completePosition(id.log(), save.position());
+    CheckpointRecord seen = view.seenRecord;
+    if (seen == null || save.isReset() || save.position().hasFingerprint()) {
+      return completed;
+    }
+    return completed.thenCompose(
+        position -> logs.checkPosition(id.log(), seen.position()).thenApply(unused -> position));
   }
 
-  private CompletableFuture<Void> readAndWrite(String clientId, Save save) {
+  private CompletableFuture<Void> writeAfterSeenRecord(String clientId, Save save, View view) {
+    CheckpointRecord seen = view.seenRecord;
+    return seen == null
+        ? readAndWrite(clientId, save, view)
+        : writeRecord(clientId, seen, save, view);
+  }
+
+  private CompletableFuture<Void> readAndWrite(String clientId, Save save, View view) {
     return topic
         .readRegister(clientId)
         .thenApply(value -> value.map(CheckpointRecord::decodeRecord))
@@ -115,7 +200,7 @@ final class CheckpointWriter {
                 save.isReset() && isValueLost(failure)
                     ? substituteLostRecord(clientId, save)
                     : CompletableFuture.failedFuture(failure))
-        .thenCompose(current -> writeRecord(clientId, current.orElse(null), save));
+        .thenCompose(current -> writeRecord(clientId, current.orElse(null), save, view));
   }
 
   private static boolean isValueLost(Throwable failure) {
@@ -134,27 +219,27 @@ final class CheckpointWriter {
   }
 
   private CompletableFuture<Void> writeRecord(
-      String clientId, @Nullable CheckpointRecord current, Save save) {
+      String clientId, @Nullable CheckpointRecord current, Save save, View view) {
     CheckpointRecord next =
         current == null
-            ? new CheckpointRecord(0, save.position(), 0, save.metadata())
-            : createSuccessor(current, save);
+            ? new CheckpointRecord(0, save.position(), save.isReset() ? 1 : 0, save.metadata())
+            : createSuccessor(current, save, view);
     return topic
         .writeRegister(clientId, next.requestId(), next.encodePayload(), next.encodeHeaders())
         .thenCompose(
             isWritten -> {
               if (!isWritten) {
-                return readAndWrite(clientId, save);
+                return readAndWrite(clientId, save, view);
               }
-              seenRecord = next;
+              view.seenRecord = next;
               return CompletableFuture.completedFuture(null);
             });
   }
 
-  private CheckpointRecord createSuccessor(CheckpointRecord current, Save save) {
-    CheckpointRecord seen = seenRecord;
+  private CheckpointRecord createSuccessor(CheckpointRecord current, Save save, View view) {
+    CheckpointRecord seen = view.seenRecord;
     boolean movesBackwards = save.position().offset() < current.position().offset();
-    boolean undoesRewind = seen != null && current.generation() > seen.generation();
+    boolean undoesRewind = view.hasMissedRewind(current);
     boolean undoesProgress =
         movesBackwards && (seen == null || !seen.position().equals(current.position()));
     if (!save.isReset() && (undoesRewind || undoesProgress)) {
@@ -164,10 +249,12 @@ final class CheckpointWriter {
               .formatted(
                   id.name(), id.log(), current.position().offset(), save.position().offset()));
     }
+    long requestId = current.requestId() + 1;
+    // A save of release 1.0.0 erases the generation, so a counter could repeat a value.
     return new CheckpointRecord(
-        current.requestId() + 1,
+        requestId,
         save.position(),
-        current.generation() + (movesBackwards ? 1 : 0),
+        save.isReset() || movesBackwards ? requestId + 1 : current.generation(),
         save.metadata());
   }
 }

@@ -67,12 +67,23 @@ final class CheckpointedLogs {
             log, position, queryLog(reader -> reader.findPosition(log, position.offset())));
   }
 
-  /** Returns {@code position}, or fails if it belongs to another history. */
+  /**
+   * Returns {@code position}, or fails if it belongs to another history. A position among removed
+   * entries passes, because the read that follows reports the removal.
+   */
   CompletableFuture<ReadPosition> checkPosition(LogName log, ReadPosition position) {
     return tolerateDenial(
         log,
         position,
-        queryLog(reader -> reader.checkPosition(log, position)).thenApply(unused -> position));
+        queryLog(reader -> reader.checkPosition(log, position))
+            .thenApply(unused -> position)
+            .exceptionallyCompose(
+                failure -> {
+                  ErrorCode code = ChainlogException.findErrorCode(failure);
+                  return code != null && code.isEntryRemoved()
+                      ? CompletableFuture.completedFuture(position)
+                      : CompletableFuture.failedFuture(failure);
+                }));
   }
 
   CompletableFuture<Boolean> hasHistoryChanged(LogName log, ReadPosition position) {

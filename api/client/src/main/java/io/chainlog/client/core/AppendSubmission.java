@@ -5,6 +5,7 @@ import io.chainlog.client.Destination;
 import io.chainlog.client.TopicLayout;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param future the future that {@code callback} completes, if the application uses that form
  * @param lastSeenFailure the value of {@link ClientCore#getLastSeenFailure} when the call began
  * @param expectedLayout if not null, a topic with another layout refuses the append
+ * @param requestIdPublisher receives each change of an automatic request id, and returns false if
+ *     the application already has a result, in which case the id must not be sent
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record AppendSubmission(
@@ -24,4 +27,5 @@ public record AppendSubmission(
     Consumer<AppendResult> callback,
     @Nullable Future<?> future,
     StreamFailure lastSeenFailure,
-    @Nullable TopicLayout expectedLayout) {}
+    @Nullable TopicLayout expectedLayout,
+    LongPredicate requestIdPublisher) {}

@@ -70,7 +70,14 @@ public final class ClientCore {
         EntryFormat.encodeEntry(clientId.getBytes(StandardCharsets.UTF_8), requestId, payload);
     submitAppend(
         new AppendSubmission(
-            clientId, destination, entry, callback, null, getLastSeenFailure(true), null));
+            clientId,
+            destination,
+            entry,
+            callback,
+            null,
+            getLastSeenFailure(true),
+            null,
+            id -> true));
   }
 
   /** Returns the last failure that the calling thread could have seen. Safe on any thread. */

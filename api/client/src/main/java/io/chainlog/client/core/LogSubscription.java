@@ -59,6 +59,19 @@ public final class LogSubscription extends PendingOperation implements Subscript
   /** The last delivered entry, until {@code position} reflects it. */
   private @Nullable LogEntry deliveredEntry;
 
+  /** A start whose offset this class chose, until a member has served that offset. */
+  private @Nullable StartPosition relativeStart;
+
+  private long startNanos;
+
+  /** A start time, until an entry has reached it. It may be later than the end of the log. */
+  private long minTimestampMs = Long.MIN_VALUE;
+
+  private @Nullable CompletableFuture<Void> fingerprintQuery;
+
+  /** A final refusal of the offset that follows the cursor's undelivered entries. */
+  private @Nullable ChainlogException pendingRefusal;
+
   private @Nullable Attempt attempt;
   private boolean isPaused;
   private boolean isSuspended;
@@ -79,9 +92,22 @@ public final class LogSubscription extends PendingOperation implements Subscript
     this.listener = listener;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
   public void startDelivery(StartPosition start) {
-    findStartPosition(start)
+    startNanos = context.getNowNanos();
+    if (start instanceof StartPosition.Time time) {
+      minTimestampMs = time.timestampMs();
+    }
+    // A plain offset must not depend on the previous entry, which may be unreadable.
+    resolveStart(
+        start instanceof StartPosition.Offset plain
+            ? StartPosition.atPosition(ReadPosition.ofOffset(plain.offset()))
+            : start);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  private void resolveStart(StartPosition start) {
+    relativeStart = start instanceof StartPosition.Position ? null : start;
+    PositionQueries.findPosition(client, logName, start)
         .thenCompose(
             startPosition ->
                 client
@@ -131,7 +157,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
     if (isClosed || log == null || members == null) {
       return IDLE;
     }
-    if (isSuspended && isPaused) {
+    if (pendingRefusal != null || (isSuspended && isPaused)) {
       return Long.MAX_VALUE;
     }
     isSuspended = false;
@@ -166,31 +192,25 @@ public final class LogSubscription extends PendingOperation implements Subscript
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
 
-  private CompletableFuture<ReadPosition> findStartPosition(StartPosition start) {
-    return start instanceof StartPosition.Position stored
-        ? CompletableFuture.completedFuture(stored.position())
-        : findStartOffset(start).thenApply(ReadPosition::ofOffset);
-  }
-
-  private CompletableFuture<Long> findStartOffset(StartPosition start) {
-    if (start instanceof StartPosition.Time time) {
-      return client.findOffsetByTime(logName, time.timestampMs());
+  /** Lets an idle subscription that started at a plain offset notice reused offsets. */
+  private void queryFingerprint() {
+    if (position.hasFingerprint()
+        || (fingerprintQuery != null && !fingerprintQuery.isCompletedExceptionally())) {
+      return;
     }
-    if (start instanceof StartPosition.BeforeEnd beforeEnd) {
-      return client
-          .getOffsetRange(logName)
-          .thenApply(
-              range ->
-                  Math.max(range.startOffset(), range.latestOffset() - beforeEnd.entryCount()));
-    }
-    return CompletableFuture.completedFuture(((StartPosition.Offset) start).offset());
+    ReadPosition plain = position;
+    fingerprintQuery =
+        PositionQueries.findPosition(client, logName, StartPosition.atOffset(plain.offset()))
+            .thenAccept(found -> position = position.equals(plain) ? found : position);
   }
 
   private void startAtPosition(CachedRoute resolvedLog, ReadPosition startPosition) {
     if (isClosed) {
       return;
     }
-    context.subscriptionBudget.addSubscriptions(1);
+    if (log == null) {
+      context.subscriptionBudget.addSubscriptions(1);
+    }
     log = resolvedLog;
     position = startPosition;
     resetCursor();
@@ -207,7 +227,10 @@ public final class LogSubscription extends PendingOperation implements Subscript
       while (!isPaused && !isClosed && (entry = cursor.readEntry()) != null) {
         if (entry.getOffset() >= position.offset()) {
           deliveredEntry = entry;
-          listener.handleEntry(entry);
+          if (entry.getTimestampMs() >= minTimestampMs) {
+            minTimestampMs = Long.MIN_VALUE;
+            listener.handleEntry(entry);
+          }
         } else if (!entry.getNextPosition().equals(position)) {
           throw position.createHistoryFailure(logName);
         }
@@ -218,7 +241,9 @@ public final class LogSubscription extends PendingOperation implements Subscript
       failSubscription(e);
     }
     updateBufferedBytes();
-    if (isPaused && bufferedBytes > 0 && context.subscriptionBudget.isExceeded()) {
+    if (pendingRefusal != null && cursor.getNextOffset() >= cursor.getReceivedOffset()) {
+      failSubscription(pendingRefusal);
+    } else if (isPaused && bufferedBytes > 0 && context.subscriptionBudget.isExceeded()) {
       isSuspended = true;
       endAttempt();
     } else if (attempt != null) {
@@ -243,6 +268,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
       attempt.unsubscribe();
       attempt = null;
     }
+    pendingRefusal = null;
     resetCursor();
     updateBufferedBytes();
   }
@@ -341,6 +367,12 @@ public final class LogSubscription extends PendingOperation implements Subscript
           client.getReadPool().confirmFatalFailure(session, log, LogSubscription.this, nowNanos);
       if (failure != null) {
         failSubscription(failure);
+      } else if (client.getReadPool().isReplacedByOtherCluster(log)) {
+        failSubscription(
+            new ChainlogException(
+                ErrorCode.HISTORY_CHANGED,
+                "HISTORY_CHANGED: the addresses %s of %s now belong to another cluster, expected clusterId=%d"
+                    .formatted(log.getAddresses(), log, context.clusterId.get())));
       } else {
         scheduleRetry();
       }
@@ -374,6 +406,13 @@ public final class LogSubscription extends PendingOperation implements Subscript
           silenceStartNanos = lastResponseNanos;
           timeoutCount = 0;
         }
+        boolean isIdle = entries.batches().isEmpty() && entries.latestOffset() == position.offset();
+        if (isIdle || !entries.batches().isEmpty()) {
+          relativeStart = null;
+        }
+        if (isIdle || isPaused) {
+          queryFingerprint();
+        }
         cursor.addBatches(entries.batches());
         deliverEntries();
         if (entries.latestOffset() >= 0
@@ -393,13 +432,41 @@ public final class LogSubscription extends PendingOperation implements Subscript
 
         scheduleRetry();
       } else if (isVerifyingPosition() && failure.getErrorCode().isEntryRemoved()) {
-        position = ReadPosition.ofOffset(position.offset());
-        scheduleRetry();
+        skipRemovedEntry(failure);
       } else if (isVerifyingPosition() && failure.getErrorCode() == ErrorCode.OFFSET_OUT_OF_RANGE) {
         failSubscription(position.createHistoryFailure(logName));
       } else {
-        failSubscription(failure);
+        handleFinalRefusal(failure);
       }
+    }
+
+    /** Subscribes again on this connection, so that the comparison applies to what follows. */
+    private void skipRemovedEntry(ChainlogException refusal) {
+      try {
+        position = PositionQueries.compareWithRefusal(logName, position, refusal);
+      } catch (ChainlogException e) {
+        handleFinalRefusal(e);
+        return;
+      }
+      unsubscribe();
+      cursor = new EntryCursor(position.offset());
+      context.operations.runOperationLater(LogSubscription.this);
+    }
+
+    private void handleFinalRefusal(ChainlogException refusal) {
+      StartPosition start = relativeStart;
+      if (start != null
+          && refusal.getErrorCode() == ErrorCode.OFFSET_TRIMMED
+          && context.getNowNanos() - startNanos < context.options.getRequestTimeoutNanos()) {
+        endAttempt();
+        members = null;
+        context.scheduler.schedule(RETRY_BASE_NANOS, () -> resolveStart(start));
+        return;
+      }
+      unsubscribe();
+      attempt = null;
+      pendingRefusal = refusal;
+      deliverEntries();
     }
 
     @Override

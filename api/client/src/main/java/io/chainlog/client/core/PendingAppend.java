@@ -7,6 +7,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An unfinished append: a node of its {@link AppendStream}'s list, in submission order. */
@@ -15,6 +16,7 @@ final class PendingAppend implements ResponseHandler {
   byte[] entry;
   final Consumer<AppendResult> callback;
   final @Nullable Future<?> future;
+  final LongPredicate requestIdPublisher;
   final long submitNanos;
 
   @Nullable PendingAppend previous;
@@ -40,6 +42,7 @@ final class PendingAppend implements ResponseHandler {
     this.entry = submission.entry();
     this.callback = submission.callback();
     this.future = submission.future();
+    this.requestIdPublisher = submission.requestIdPublisher();
     this.submitNanos = submitNanos;
     this.isAutomatic = getRequestId() == Request.NO_REQUEST_ID;
   }

@@ -151,16 +151,26 @@ final class Producer {
       return;
     }
     CachedRoute log = logs.get(logIndex);
-    if (refuseIfAfterUnseenFailure(append, layout)) {
-      return;
-    }
     AppendStream stream = streamsByLogId.get(log.getLogId());
     // After an adoption, a log id may belong to another topic.
     if (stream == null || !stream.getLog().equals(log)) {
+      failInvalidatedStreams(nowNanos);
       stream = new AppendStream(this, log);
       streamsByLogId.put(log.getLogId(), stream);
     }
-    stream.submitAppend(submission, append.submitNanos(), nowNanos);
+    if (!refuseIfAfterUnseenFailure(append, layout)) {
+      stream.submitAppend(submission, append.submitNanos(), nowNanos);
+    }
+  }
+
+  /** The appends to a former log of a name must fail before any append reaches the new one. */
+  private void failInvalidatedStreams(long nowNanos) {
+    for (AppendStream stream : List.copyOf(streamsByLogId.values())) {
+      if (stream.getLog().getFatalFailure() != null) {
+        streamsByLogId.remove(stream.getLog().getLogId());
+        context.operations.runOperation(stream, nowNanos);
+      }
+    }
   }
 
   /** Such an append must wait nowhere, because its timeout would end later, valid appends. */

@@ -44,9 +44,13 @@ final class RequestIdTracker {
     }
     try {
       long requestId = chooseAutomaticId();
+      if (!append.requestIdPublisher.test(requestId)) {
+        throw new ChainlogException(
+            ErrorCode.UNAVAILABLE, "an earlier append timed out while its event loop was blocked");
+      }
       append.entry = EntryFormat.copyWithAutomaticId(append.entry, requestId, producerId);
     } catch (ChainlogException e) {
-      failAutomaticAppendsLater(e);
+      stream.failLater(append::equals, e);
       return false;
     }
     hasAssignedId = true;
@@ -70,6 +74,8 @@ final class RequestIdTracker {
         append.hasUnresolvedAttempt = false;
       }
       if (followsCollision && append.isAutomatic && !append.hasUnresolvedAttempt) {
+        // If the application already has a result, ensureRequestId ends the append.
+        boolean unused = append.requestIdPublisher.test(Request.NO_REQUEST_ID);
         append.entry =
             EntryFormat.copyWithAutomaticId(append.entry, Request.NO_REQUEST_ID, producerId);
       }

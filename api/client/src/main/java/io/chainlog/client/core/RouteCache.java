@@ -14,11 +14,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's copy of the routes that the runtime's {@link RouteResolver} knows. */
 final class RouteCache {
   private static final int MAX_TOPIC_LENGTH = 255;
+
+  /** Lets the resolver's own timeout, which names the cause, arrive first. */
+  private static final long TIMEOUT_GRACE_NANOS = 2_000_000_000;
 
   private final CoreContext context;
   private final RouteResolver resolver;
@@ -65,10 +69,11 @@ final class RouteCache {
     if (context.isClosed) {
       return CompletableFuture.failedFuture(ClientCore.createClosedFailure());
     }
+    var waiter = new CompletableFuture<List<CachedRoute>>();
     if (!waiters.containsKey(topic)) {
       requestTopic(topic);
+      scheduleTimeout(waiter, failure -> failTopic(topic, failure));
     }
-    var waiter = new CompletableFuture<List<CachedRoute>>();
     waiters.computeIfAbsent(topic, key -> new ArrayList<>()).add(waiter);
     return waiter;
   }
@@ -110,9 +115,32 @@ final class RouteCache {
     if (context.isClosed) {
       return CompletableFuture.failedFuture(ClientCore.createClosedFailure());
     }
-    return CompletableFuture.completedFuture(resolver)
-        .thenComposeAsync(RouteResolver::checkBootstrap, resolver::runOnThread)
-        .whenCompleteAsync((checked, failure) -> {}, this::runOnThread);
+    CompletableFuture<Boolean> check =
+        CompletableFuture.completedFuture(resolver)
+            .thenComposeAsync(RouteResolver::checkBootstrap, resolver::runOnThread)
+            .whenCompleteAsync((checked, failure) -> {}, this::runOnThread);
+    scheduleTimeout(check, check::completeExceptionally);
+    return check;
+  }
+
+  /** A callback may block the resolver's thread, and with it the resolver's own timeouts. */
+  private void scheduleTimeout(CompletableFuture<?> waiter, Consumer<ChainlogException> handler) {
+    long timeoutNanos = context.options.getRequestTimeoutNanos();
+    Runnable expiry =
+        () -> {
+          if (!waiter.isDone()) {
+            handler.accept(
+                CoreContext.createTimeout(
+                    timeoutNanos, "a lookup at " + context.options.getBootstrapAddresses(), null));
+          }
+        };
+    context.scheduler.schedule(
+        TIMEOUT_GRACE_NANOS,
+        () -> {
+          if (!waiter.isDone()) {
+            context.scheduler.schedule(timeoutNanos, expiry);
+          }
+        });
   }
 
   /** Ends the operations on a deleted topic's logs. Later ones resolve its name again. */

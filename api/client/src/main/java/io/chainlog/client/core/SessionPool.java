@@ -68,6 +68,14 @@ final class SessionPool {
     return isConfirmed ? failure : null;
   }
 
+  /** Returns whether a node of another cluster has answered at every address of {@code log}. */
+  boolean isReplacedByOtherCluster(CachedRoute log) {
+    return !log.getAddresses().isEmpty()
+        && log.getAddresses().stream()
+            .mapToLong(address -> getSession(address).getClusterId())
+            .allMatch(clusterId -> clusterId != 0 && clusterId != context.clusterId.get());
+  }
+
   HandshakePacer getHandshakePacer() {
     return handshakePacer;
   }

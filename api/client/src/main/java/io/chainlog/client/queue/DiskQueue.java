@@ -67,12 +67,14 @@ public final class DiskQueue implements Closeable {
             clientId);
     QueueDirectory files = null;
     try {
+      var reserve = new SpaceReserve(directory, maxBytes);
       files = QueueDirectory.openDirectory(directory, clientId);
-      var bindings = new TopicBindings(directory, !files.listSegmentBases().isEmpty());
-      var undeliverable = new UndeliverableStore(directory);
+      var bindings = new TopicBindings(directory, reserve, !files.listSegmentBases().isEmpty());
+      var undeliverable = new UndeliverableStore(directory, reserve);
       // A random start keeps a record inside a payload from passing for one of this queue.
       var journal =
-          new EventJournal(files, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
+          new EventJournal(
+              files, reserve, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
       var sender = new QueueSender(journal, undeliverable, bindings, client, listener);
       sender.startThread();
       return new DiskQueue(journal, sender, undeliverable);
@@ -149,7 +151,7 @@ public final class DiskQueue implements Closeable {
    * Returns whether every event enqueued before this call got its final result within {@code
    * timeout}.
    *
-   * @throws IOException if the queue is closed or its disk failed
+   * @throws IOException if the queue is closed, or its disk still fails at the timeout
    */
   public boolean waitUntilSent(Duration timeout) throws IOException, InterruptedException {
     return sender.waitForPosition(journal.getEndPosition(), timeout);

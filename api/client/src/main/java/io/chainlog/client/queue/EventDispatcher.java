@@ -25,6 +25,8 @@ final class EventDispatcher {
 
   private static final long MIN_WINDOW_BYTES = 64 << 10;
 
+  private static final long DISK_RETRY_NANOS = 500_000_000;
+
   private record SenderKey(LogName log, TopicLayout layout) {}
 
   private final EventJournal journal;
@@ -34,6 +36,8 @@ final class EventDispatcher {
   private final Map<String, QueuedTopic> topics = new HashMap<>();
   private final Map<SenderKey, LogSender> senders = new HashMap<>();
   private long scanPosition;
+  private long delayNanos;
+  private @Nullable IOException failure;
   private EventJournal.Chunk lastChunk = new EventJournal.Chunk(0, 0, List.of());
 
   EventDispatcher(
@@ -47,20 +51,43 @@ final class EventDispatcher {
 
   /** Does a bounded amount of work, and returns the nanoseconds until more is due. */
   long advanceState(LogSender.ResultHandler handler) throws IOException {
-    long delayNanos = resolveTopics();
+    delayNanos = Long.MAX_VALUE;
+    failure = null;
+    topics.forEach((name, topic) -> runStep(() -> resolveTopic(name, topic)));
     long finishedPosition = scanPosition;
     for (Map.Entry<SenderKey, LogSender> entry : senders.entrySet()) {
-      delayNanos = Math.min(delayNanos, advanceSender(entry.getKey(), entry.getValue(), handler));
+      runStep(() -> limitDelay(advanceSender(entry.getKey(), entry.getValue(), handler)));
       finishedPosition = Math.min(finishedPosition, entry.getValue().getFinishedPosition());
     }
     for (QueuedTopic topic : topics.values()) {
       finishedPosition = Math.min(finishedPosition, topic.getUnresolvedPosition());
     }
     if (finishedPosition > journal.getFinishedPosition()) {
-      journal.recordProgress(finishedPosition);
+      long position = finishedPosition;
+      runStep(() -> journal.recordProgress(position));
     }
-    boolean hasCompacted = journal.compactSegment(this::isFinished);
-    return readNextChunk() || hasCompacted ? 0 : delayNanos;
+    runStep(() -> limitDelay(journal.compactSegment(this::isFinished) ? 0 : Long.MAX_VALUE));
+    runStep(() -> limitDelay(readNextChunk() ? 0 : Long.MAX_VALUE));
+    return delayNanos;
+  }
+
+  /** Returns a disk failure of the last {@link #advanceState}, or null. */
+  @Nullable IOException getFailure() {
+    return failure;
+  }
+
+  /** A failed step is repeated later. The others continue, because they may free its space. */
+  private void runStep(DiskOperation step) {
+    try {
+      step.runOperation();
+    } catch (IOException e) {
+      failure = e;
+      limitDelay(DISK_RETRY_NANOS);
+    }
+  }
+
+  private void limitDelay(long maxNanos) {
+    delayNanos = Math.min(delayNanos, maxNanos);
   }
 
   private long advanceSender(SenderKey key, LogSender sender, LogSender.ResultHandler handler)
@@ -70,31 +97,27 @@ final class EventDispatcher {
       sender.refuseEvents(handler);
       return Long.MAX_VALUE;
     }
-    long delayNanos = sender.advanceState(handler);
+    long retryNanos = sender.advanceState(handler);
     if (sender.pollMissingTopic() && topic.getResolver() == null) {
       topic.startResolution(
           new TopicResolver(client, changeSignal, key.log().topic()), journal.getEndPosition());
       return 0;
     }
-    return delayNanos;
+    return retryNanos;
   }
 
-  private long resolveTopics() throws IOException {
-    long delayNanos = Long.MAX_VALUE;
-    for (Map.Entry<String, QueuedTopic> entry : topics.entrySet()) {
-      QueuedTopic topic = entry.getValue();
-      TopicResolver resolver = topic.getResolver();
-      if (resolver == null) {
-        continue;
-      }
-      delayNanos = Math.min(delayNanos, resolver.advanceState());
-      TopicLayout layout = resolver.getLayout();
-      if (layout != null) {
-        rescanTopic(entry.getKey(), topic.getUnresolvedPosition());
-        topic.finishResolution(layout, journal.getOpenPosition());
-      }
+  private void resolveTopic(String name, QueuedTopic topic) throws IOException {
+    TopicResolver resolver = topic.getResolver();
+    if (resolver == null) {
+      return;
     }
-    return delayNanos;
+    limitDelay(resolver.advanceState());
+    TopicLayout layout = resolver.getLayout();
+    if (layout != null) {
+      long position = topic.getUnresolvedPosition();
+      topic.finishResolution(layout, journal.getOpenPosition());
+      rescanTopic(name, position);
+    }
   }
 
   private void rescanTopic(String topic, long position) {

@@ -45,6 +45,10 @@ final class EventJournal implements Closeable {
     }
   }
 
+  private interface DamageHandler {
+    void handleBytes(long position, byte[] bytes) throws IOException;
+  }
+
   private static final class Segment {
     long byteCount;
     long finishedBytes;
@@ -55,6 +59,7 @@ final class EventJournal implements Closeable {
   }
 
   private final QueueDirectory directory;
+  private final SpaceReserve reserve;
   private final UndeliverableStore undeliverable;
   private final long maxBytes;
   private final long openPosition;
@@ -81,11 +86,13 @@ final class EventJournal implements Closeable {
   /** Takes ownership of {@code directory}. An empty one starts at {@code initialPosition}. */
   EventJournal(
       QueueDirectory directory,
+      SpaceReserve reserve,
       UndeliverableStore undeliverable,
       long maxBytes,
       long initialPosition)
       throws IOException {
     this.directory = directory;
+    this.reserve = reserve;
     this.undeliverable = undeliverable;
     this.maxBytes = maxBytes;
     for (long base : directory.listSegmentBases()) {
@@ -102,11 +109,13 @@ final class EventJournal implements Closeable {
     }
     openPosition = Math.max(startPosition, progress);
     endPosition = openPosition;
+    reserve.runWrite(() -> directory.openSegment(getOpenPosition()).close());
     activeSegment = directory.openSegment(openPosition);
     segments.put(openPosition, new Segment(0));
     compactedPosition = directory.readCompactedPosition();
     recordProgress(Math.max(progress, segments.firstKey()));
-    for (QueuedEvent event : readChunk(finishedPosition).events()) {
+    // The sender keeps damaged bytes when it reads them, and can retry that on a full disk.
+    for (QueuedEvent event : readChunk(finishedPosition, (position, bytes) -> {}).events()) {
       if (event.position() < finishedPosition) {
         finishEvent(event);
       }
@@ -144,6 +153,7 @@ final class EventJournal implements Closeable {
           ErrorCode.DISK_FULL,
           "queue directory=%s is at its limit, maxBytes=%d".formatted(directory, maxBytes));
     }
+    reserve.allocateSpace();
     // After a failed write or sync the file's content is unknown, so nothing may follow it.
     hasWriteFailed = true;
     if (position - segments.lastKey() >= SEGMENT_BYTES) {
@@ -161,6 +171,10 @@ final class EventJournal implements Closeable {
 
   /** Reads the synced events of one segment, from {@code position} or earlier to its end. */
   Chunk readChunk(long position) throws IOException {
+    return readChunk(position, undeliverable::saveDamagedBytes);
+  }
+
+  private Chunk readChunk(long position, DamageHandler damageHandler) throws IOException {
     long syncedPosition = endPosition;
     long base = findBase(position);
     Long nextBase = segments.higherKey(position);
@@ -176,7 +190,7 @@ final class EventJournal implements Closeable {
           chunkEnd);
     }
     var events = new ArrayList<QueuedEvent>();
-    decodeEvents(bytes, chunkStart, chunkEnd, (event, index) -> events.add(event));
+    decodeEvents(bytes, chunkStart, chunkEnd, damageHandler, (event, index) -> events.add(event));
     return new Chunk(chunkStart, chunkEnd, events);
   }
 
@@ -191,7 +205,13 @@ final class EventJournal implements Closeable {
 
   /** Records that every event before {@code position} is finished, and deletes whole segments. */
   void recordProgress(long position) throws IOException {
-    directory.writeProgress(position);
+    try {
+      reserve.runWrite(() -> directory.writeProgress(position));
+    } catch (IOException e) {
+      // The deletions below may be the only way to free space for this write.
+      LOGGER.warn(
+          "cannot record position={} in queue directory={}: {}", position, directory, e.toString());
+    }
     for (long base : segments.headMap(findBase(position)).keySet()) {
       replaceSegment(base, new byte[0]);
     }
@@ -217,8 +237,8 @@ final class EventJournal implements Closeable {
     long base = selectedBase.get();
     long nextBase = Objects.requireNonNull(segments.higherKey(base));
     if (nextBase > compactedPosition) {
+      reserve.runWrite(() -> directory.writeCompactedPosition(nextBase));
       compactedPosition = nextBase;
-      directory.writeCompactedPosition(nextBase);
     }
     byte[] bytes = directory.readSegment(base, 0, nextBase - base);
     var retained = new ByteArrayOutputStream();
@@ -226,6 +246,7 @@ final class EventJournal implements Closeable {
         bytes,
         base,
         nextBase,
+        undeliverable::saveDamagedBytes,
         (event, index) -> {
           if (!isFinished.test(event)) {
             retained.write(bytes, index, event.byteCount());
@@ -258,16 +279,23 @@ final class EventJournal implements Closeable {
       Files.delete(directory.getSegmentPath(base));
       segments.remove(base);
     } else {
-      DurableFiles.writeFile(directory.getSegmentPath(base), records);
+      reserve.runWrite(() -> DurableFiles.writeFile(directory.getSegmentPath(base), records));
       segments.put(base, new Segment(records.length));
     }
     finishedBytes -= segment.finishedBytes;
     pendingBytes.addAndGet(records.length - (segment.byteCount - segment.finishedBytes));
   }
 
-  /** Passes each valid record and its byte index to {@code visitor}, and keeps all other bytes. */
-  private void decodeEvents(
-      byte[] bytes, long startPosition, long limitPosition, ObjIntConsumer<QueuedEvent> visitor)
+  /**
+   * Passes each valid record and its byte index to {@code visitor}, and all other bytes to {@code
+   * damageHandler}.
+   */
+  private static void decodeEvents(
+      byte[] bytes,
+      long startPosition,
+      long limitPosition,
+      DamageHandler damageHandler,
+      ObjIntConsumer<QueuedEvent> visitor)
       throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     long minPosition = startPosition;
@@ -284,7 +312,7 @@ final class EventJournal implements Closeable {
         continue;
       }
       if (index > validEnd) {
-        undeliverable.saveDamagedBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
+        damageHandler.handleBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
       }
       visitor.accept(event, index);
       minPosition = event.getEndPosition();
@@ -292,7 +320,7 @@ final class EventJournal implements Closeable {
       validEnd = index;
     }
     if (index > validEnd) {
-      undeliverable.saveDamagedBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
+      damageHandler.handleBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
     }
   }
 }

@@ -30,6 +30,7 @@ final class LogSender {
 
   private static final Set<ErrorCode> UNDELIVERABLE_CODES =
       EnumSet.of(
+          ErrorCode.INVALID_ARGUMENT,
           ErrorCode.PAYLOAD_TOO_LARGE,
           ErrorCode.REQUEST_EXPIRED,
           ErrorCode.REQUEST_UNDECIDABLE,
@@ -118,14 +119,13 @@ final class LogSender {
   void refuseEvents(ResultHandler handler) throws IOException {
     finishEvents(handler);
     while (sentSlots.isEmpty() && !unsentSlots.isEmpty()) {
-      Slot slot = unsentSlots.remove();
-      NewEntry entry = slot.event.entry();
+      NewEntry entry = unsentSlots.element().event.entry();
       var cause =
           new ChainlogException(
               ErrorCode.UNKNOWN_TOPIC,
               "topic=%s was deleted and created again, and the event may predate that"
                   .formatted(entry.destination().topic()));
-      finishEvent(slot, AppendResult.createRefusal(entry.requestId(), cause), handler);
+      finishEvent(unsentSlots, AppendResult.createRefusal(entry.requestId(), cause), handler);
     }
   }
 
@@ -162,7 +162,7 @@ final class LogSender {
     while (!sentSlots.isEmpty() && (result = sentSlots.element().result) != null) {
       if (result.isAcknowledged()) {
         retryTimer.resetBackoff();
-        finishEvent(sentSlots.remove(), result, handler);
+        finishEvent(sentSlots, result, handler);
       } else if (takeBackSentEvents()) {
         handleFailure(unsentSlots.element(), result, handler);
       } else {
@@ -197,16 +197,20 @@ final class LogSender {
       // An earlier process may have met the same refusal, so mayBeStored stays as it is.
       retryTimer.startBackoff();
     } else if (UNDELIVERABLE_CODES.contains(code)) {
-      finishEvent(unsentSlots.remove(), result, handler);
+      // If the event cannot be kept, it is sent again after this backoff.
+      retryTimer.startBackoff();
+      finishEvent(unsentSlots, result, handler);
+      retryTimer.resetBackoff();
     } else {
       isTopicMissing |= code == ErrorCode.UNKNOWN_TOPIC;
       LOGGER.warn("{}; retrying in {} ms", result, retryTimer.startBackoff());
     }
   }
 
-  private void finishEvent(Slot slot, AppendResult result, ResultHandler handler)
+  /** Removes the first of {@code slots}, unless {@code handler} fails. */
+  private void finishEvent(ArrayDeque<Slot> slots, AppendResult result, ResultHandler handler)
       throws IOException {
-    windowBytes -= slot.event.byteCount() + EVENT_OVERHEAD_BYTES;
-    handler.handleResult(slot.event, result);
+    handler.handleResult(slots.element().event, result);
+    windowBytes -= slots.remove().event.byteCount() + EVENT_OVERHEAD_BYTES;
   }
 }

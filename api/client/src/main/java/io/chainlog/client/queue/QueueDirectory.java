@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -53,6 +54,8 @@ final class QueueDirectory implements Closeable {
           .filter(name -> name.matches("[0-9]{19}\\" + SEGMENT_SUFFIX))
           .map(name -> Long.parseLong(name.replace(SEGMENT_SUFFIX, "")))
           .toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException("cannot list queue directory=" + path, e);
     }
   }
 

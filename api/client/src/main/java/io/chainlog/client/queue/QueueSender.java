@@ -4,6 +4,7 @@ import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -28,6 +29,9 @@ final class QueueSender {
   private final Thread thread = new Thread(this::sendUntilStopped, "chainlog-disk-queue");
   private final Semaphore changes = new Semaphore(0);
   private volatile @Nullable IOException stopCause;
+
+  /** The disk failure that the thread is retrying. */
+  private volatile @Nullable IOException diskFailure;
 
   QueueSender(
       EventJournal journal,
@@ -69,6 +73,10 @@ final class QueueSender {
       long remainingNanos =
           TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos);
       if (remainingNanos <= 0) {
+        IOException failure = diskFailure;
+        if (failure != null) {
+          throw new IOException("the queue is retrying a disk failure: " + failure, failure);
+        }
         return false;
       }
       TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
@@ -107,6 +115,13 @@ final class QueueSender {
       while (stopCause == null) {
         changes.drainPermits();
         long delayNanos = dispatcher.advanceState(this::finishEvent);
+        if (diskFailure == null && dispatcher.getFailure() != null) {
+          LOGGER.error(
+              "the disk of clientId={} failed; retrying",
+              client.getClientId(),
+              dispatcher.getFailure());
+        }
+        diskFailure = dispatcher.getFailure();
         synchronized (this) {
           notifyAll();
         }
@@ -145,6 +160,9 @@ final class QueueSender {
       LOGGER.error("the queue's listener failed for {}", result, e);
     }
     // The listener may have closed the queue, and with it the journal.
-    checkRunning();
+    IOException cause = stopCause;
+    if (cause != null) {
+      throw new UncheckedIOException(cause);
+    }
   }
 }

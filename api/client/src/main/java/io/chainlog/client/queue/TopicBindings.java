@@ -28,10 +28,12 @@ final class TopicBindings {
   record Binding(long topicId, long startPosition) {}
 
   private final Path file;
+  private final SpaceReserve reserve;
   private final Map<String, Binding> bindings = new HashMap<>();
 
   /** Without a journal the file is deleted, because a new journal has unrelated positions. */
-  TopicBindings(Path queueDirectory, boolean hasJournal) throws IOException {
+  TopicBindings(Path queueDirectory, SpaceReserve reserve, boolean hasJournal) throws IOException {
+    this.reserve = reserve;
     file = queueDirectory.resolve("topics");
     if (!hasJournal) {
       Files.deleteIfExists(file);
@@ -46,16 +48,19 @@ final class TopicBindings {
 
   /** Returns once {@code binding} is durable. */
   void saveBinding(String topic, Binding binding) throws IOException {
-    if (binding.equals(bindings.put(topic, binding))) {
+    if (binding.equals(bindings.get(topic))) {
       return;
     }
+    var updated = new HashMap<>(bindings);
+    updated.put(topic, binding);
     var properties = new Properties();
-    bindings.forEach(
+    updated.forEach(
         (name, value) ->
             properties.setProperty(name, value.topicId() + "," + value.startPosition()));
     var text = new ByteArrayOutputStream();
     properties.store(text, null);
-    DurableFiles.writeFile(file, text.toByteArray());
+    reserve.runWrite(() -> DurableFiles.writeFile(file, text.toByteArray()));
+    bindings.put(topic, binding);
   }
 
   private void readBindings() throws IOException {

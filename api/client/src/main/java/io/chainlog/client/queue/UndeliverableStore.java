@@ -2,6 +2,7 @@ package io.chainlog.client.queue;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
@@ -15,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,8 +38,10 @@ final class UndeliverableStore {
   private static final String PROPERTIES_SUFFIX = ".properties";
 
   private final Path directory;
+  private final SpaceReserve reserve;
 
-  UndeliverableStore(Path queueDirectory) {
+  UndeliverableStore(Path queueDirectory, SpaceReserve reserve) {
+    this.reserve = reserve;
     directory = queueDirectory.resolve("undeliverable");
   }
 
@@ -62,7 +66,7 @@ final class UndeliverableStore {
     }
   }
 
-  /** Returns the events in the order of their request ids. */
+  /** Returns the intact events in the order of their request ids. */
   synchronized List<UndeliverableEvent> listEvents() throws IOException {
     if (!DurableFiles.isPresent(directory)) {
       return List.of();
@@ -73,8 +77,8 @@ final class UndeliverableStore {
       for (Path file : files) {
         try {
           events.add(readEvent(file));
-        } catch (IllegalArgumentException e) {
-          throw new IOException(file + " is malformed: " + e.getMessage(), e);
+        } catch (IllegalArgumentException | ChainlogException | NoSuchFileException e) {
+          LOGGER.error("the event of {} is damaged and cannot be resent: {}", file, e.toString());
         }
       }
     }
@@ -88,14 +92,18 @@ final class UndeliverableStore {
   }
 
   private Path writeFile(String fileName, byte[] bytes) throws IOException {
-    DurableFiles.createPrivateDirectory(directory);
-    DurableFiles.writeFile(directory.resolve(fileName), bytes);
+    reserve.runWrite(
+        () -> {
+          DurableFiles.createPrivateDirectory(directory);
+          DurableFiles.writeFile(directory.resolve(fileName), bytes);
+        });
     return directory.resolve(fileName);
   }
 
   private static Properties encodeProperties(UndeliverableEvent event) {
     NewEntry entry = event.entry();
     var properties = new Properties();
+    properties.setProperty("checksum", computeChecksum(entry));
     properties.setProperty("error", event.errorCode().name());
     properties.setProperty("message", event.message());
     properties.setProperty("topic", entry.destination().topic());
@@ -144,10 +152,20 @@ final class UndeliverableStore {
                     properties, properties.containsKey("routing_key") ? "routing_key" : "key"));
     long requestId = Long.parseLong(getText(properties, "request_id"));
     byte[] payload = Files.readAllBytes(directory.resolve(requestId + PAYLOAD_SUFFIX));
+    var entry = new NewEntry(destination, payload, requestId, extension);
+    // Earlier releases wrote no checksum.
+    String expected = properties.getProperty("checksum");
+    if (expected != null && !expected.equals(computeChecksum(entry))) {
+      throw new IllegalArgumentException(
+          "checksum=%s, expected checksum=%s".formatted(computeChecksum(entry), expected));
+    }
     return new UndeliverableEvent(
-        new NewEntry(destination, payload, requestId, extension),
-        ErrorCode.valueOf(getText(properties, "error")),
-        getText(properties, "message"));
+        entry, ErrorCode.valueOf(getText(properties, "error")), getText(properties, "message"));
+  }
+
+  /** Returns the checksum of the event's record at position 0, which covers all of its fields. */
+  private static String computeChecksum(NewEntry entry) {
+    return HexFormat.of().formatHex(QueuedEvent.encodeEvent(0, entry), 0, Integer.BYTES);
   }
 
   private static String getText(Properties properties, String name) {

@@ -10,6 +10,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.LoopbackServer;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class CheckpointStoreTest {
@@ -160,6 +163,91 @@ class CheckpointStoreTest {
     assertThatThrownBy(() -> store.saveOffset("a", LOG, 10).get())
         .hasMessageContaining("STALE_CHECKPOINT");
     assertThat(store.loadOffset("a", LOG).get()).hasValue(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20, 50})
+  void fencesAReaderAfterAResetAtOrAboveItsLastSave(long resetOffset) throws Exception {
+    store.saveOffset("a", LOG, 20).get();
+    otherStore.resetOffset("a", LOG, resetOffset).get();
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 100).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
+  }
+
+  @Test
+  void fencesAReaderThatLoadedNoCheckpoint() throws Exception {
+    assertThat(store.loadOffset("a", LOG).get()).isEmpty();
+    otherStore.resetOffset("a", LOG, 0).get();
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 51).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
+  }
+
+  @Test
+  void fencesAReaderAfterASaveWithoutAGeneration() throws Exception {
+    otherStore.saveOffset("a", LOG, 9).get();
+    otherStore.resetOffset("a", LOG, 3).get();
+    store.loadOffset("a", LOG).get();
+    var topic = new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC);
+    String register = new CheckpointId("a", LOG).formatClientId(0);
+    assertThat(topic.writeRegister(register, 2, new byte[] {'8'}, List.of()).get()).isTrue();
+    otherStore.resetOffset("a", LOG, 4).get();
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 10).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
+  }
+
+  @Test
+  void fencesASaveThatWasSubmittedBeforeTheLoadOfARewind() throws Exception {
+    store.saveOffset("a", LOG, 50).get();
+    otherStore.resetOffset("a", LOG, 0).get();
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Read read && read.fromOffset() == 51
+                        ? FakeCluster.refuseRequest(request, ErrorCode.OVERLOADED)
+                        : null);
+    CompletableFuture<Void> save = store.saveOffset("a", LOG, 52);
+    assertThat(store.loadOffset("a", LOG).get()).hasValue(0);
+    server.changeCluster(fake -> fake.script = request -> null);
+    assertThatThrownBy(save::get).hasMessageContaining("STALE_CHECKPOINT");
+  }
+
+  @Test
+  void givesEachPipelinedSaveItsOwnResult() throws Exception {
+    var saves =
+        client
+            .getEventLoop()
+            .submit(
+                () ->
+                    LongStream.of(1, 5000, 2, 4, 5000)
+                        .mapToObj(offset -> store.saveOffset("a", LOG, offset))
+                        .toList())
+            .get();
+    assertThat(saves)
+        .map(save -> save.handle((unused, failure) -> failure == null).join())
+        .containsExactly(true, false, true, true, false);
+    assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(4);
+  }
+
+  @Test
+  void refusesToSaveAnOffsetAfterItsHistoryWasAbandoned() throws Exception {
+    store.saveOffset("a", LOG, 7).get();
+    server.changeCluster(
+        fake ->
+            fake.getLog(LOG.topic(), 0)
+                .entries
+                .set(6, EntryFormat.encodeEntry(new byte[] {'x'}, 1, new byte[1])));
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 9).get())
+        .hasMessageContaining("HISTORY_CHANGED");
+  }
+
+  @Test
+  void refusesToSaveAPositionForADeletedLog() throws Exception {
+    var position = client.findPosition(LOG, 7).get();
+    server.changeCluster(fake -> fake.deleteTopic(LOG.topic()));
+    recreateTopic();
+    assertThatThrownBy(() -> store.savePosition("a", LOG, position).get())
+        .hasMessageContaining("expected logId=0");
   }
 
   @Test

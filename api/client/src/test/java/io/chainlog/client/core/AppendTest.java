@@ -332,7 +332,14 @@ class AppendTest {
         EntryFormat.encodeEntry(clientId.getBytes(UTF_8), Request.NO_REQUEST_ID, new byte[1]);
     client.submitAppend(
         new AppendSubmission(
-            clientId, LOG, entry, result::complete, result, client.getLastSeenFailure(true), null));
+            clientId,
+            LOG,
+            entry,
+            result::complete,
+            result,
+            client.getLastSeenFailure(true),
+            null,
+            id -> true));
     assertThat(network.awaitResult(result).isAcknowledged()).isTrue();
     return result.join().requestId();
   }

@@ -10,15 +10,21 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadPositionTest {
   private final SimulatedNetwork network = new SimulatedNetwork();
@@ -26,6 +32,8 @@ class ReadPositionTest {
   private final List<Long> offsets = new ArrayList<>();
   private final CompletableFuture<ErrorCode> error = new CompletableFuture<>();
   private final ReadPosition position = appendAndFindPosition();
+  private Subscription subscription;
+  private boolean pausesAtEachEntry;
 
   @Test
   void resumesAtAStoredPosition() {
@@ -73,6 +81,80 @@ class ReadPositionTest {
     assertThat(offsets).hasSize(6);
   }
 
+  @Test
+  void deliversReceivedEntriesBeforeAFinalRefusal() {
+    pausesAtEachEntry = true;
+    subscribe(StartPosition.atOffset(0));
+    network.cluster.refuseSubscriptions(ErrorCode.OFFSET_LOST);
+    for (int index = 0; index < 6; index++) {
+      network.scheduler.advanceMillis(5000);
+      subscription.resumeDelivery();
+    }
+    assertThat(offsets).hasSize(6);
+    assertThat(error).isCompletedWithValue(ErrorCode.OFFSET_LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void endsAnIdleSubscriptionThatReconnectsToAnotherHistory(boolean isRelative) {
+    subscribe(isRelative ? StartPosition.beforeEnd(0) : StartPosition.atOffset(6));
+    replaceEntry(5);
+    network.cluster.getMembers().forEach(network::resetConnections);
+    network.scheduler.advanceMillis(1000);
+    assertThat(error).isCompletedWithValue(ErrorCode.HISTORY_CHANGED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,HISTORY_CHANGED", "false,OFFSET_TRIMMED"})
+  void refusesAPositionOfAnotherHistoryAtTheStartOfATrimmedLog(
+      boolean hasTrimFingerprint, ErrorCode expected) {
+    replaceEntry(3);
+    network.getLog().startOffset = 4;
+    network.getLog().hasTrimFingerprint = hasTrimFingerprint;
+    subscribe(position);
+    assertThat(error).isCompletedWithValue(expected);
+    assertThat(offsets).isEmpty();
+  }
+
+  @Test
+  void skipsEntriesBeforeAFutureStartTime() {
+    network.cluster.script =
+        request ->
+            request instanceof Request.FindTimestamp
+                ? new Response.QueryResult(request.correlationId(), 6)
+                : null;
+    subscribe(StartPosition.atTime(9000));
+    network.awaitAll(
+        LongStream.range(6, 11).mapToObj(id -> appendText(client, id, "scan")).toList());
+    network.scheduler.advanceMillis(200);
+    assertThat(offsets).containsExactly(9L, 10L);
+  }
+
+  @Test
+  void resolvesTheOldestEntryAgainAfterAConcurrentTrim() {
+    network.cluster.script =
+        request -> {
+          if (request instanceof Request.Subscribe) {
+            network.getLog().startOffset = 4;
+          }
+          return null;
+        };
+    subscribe(StartPosition.atStart());
+    assertThat(offsets).containsExactly(4L, 5L);
+  }
+
+  @Test
+  void failsOnlyWhenAnotherClusterHasEveryAddress() {
+    subscribe(position);
+    for (String address : network.cluster.getMembers()) {
+      assertThat(error).isNotDone();
+      network.cluster.clusterIds.put(address, 8L);
+      network.resetConnections(address);
+      network.scheduler.advanceMillis(5000);
+    }
+    assertThat(error).isCompletedWithValue(ErrorCode.HISTORY_CHANGED);
+  }
+
   private ReadPosition appendAndFindPosition() {
     network.awaitAll(
         LongStream.range(0, 6).mapToObj(id -> appendText(client, id, "scan")).toList());
@@ -87,20 +169,28 @@ class ReadPositionTest {
   }
 
   private void subscribe(ReadPosition start) {
-    client.subscribe(
-        LOG,
-        StartPosition.atPosition(start),
-        new SubscriptionListener() {
-          @Override
-          public void handleEntry(LogEntry entry) {
-            offsets.add(entry.getOffset());
-          }
+    subscribe(StartPosition.atPosition(start));
+  }
 
-          @Override
-          public void handleError(ChainlogException failure) {
-            error.complete(failure.getErrorCode());
-          }
-        });
+  private void subscribe(StartPosition start) {
+    subscription =
+        client.subscribe(
+            LOG,
+            start,
+            new SubscriptionListener() {
+              @Override
+              public void handleEntry(LogEntry entry) {
+                offsets.add(entry.getOffset());
+                if (pausesAtEachEntry) {
+                  subscription.pauseDelivery();
+                }
+              }
+
+              @Override
+              public void handleError(ChainlogException failure) {
+                error.complete(failure.getErrorCode());
+              }
+            });
     network.scheduler.advanceMillis(200);
   }
 }

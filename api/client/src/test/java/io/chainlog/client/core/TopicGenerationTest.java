@@ -13,9 +13,12 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.KeyHashType;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.ArrayList;
@@ -151,5 +154,23 @@ class TopicGenerationTest implements SubscriptionListener {
     network.awaitResult(appendText(writer, 102, "new"));
 
     assertThat(network.getLog().getPayloads()).containsExactly("new");
+  }
+
+  @Test
+  void failsAppendsOfAFormerLogBeforeOneReachesItsSuccessor() {
+    var context = client.getReadPool().getContext();
+    RouteCache routes = new RouteResolver(context).createCache(context);
+    var writer = new ClientCore(client.getReadPool(), client.getReadPool(), routes, "writer");
+    var results = new ArrayList<CompletableFuture<AppendResult>>();
+    for (int logId = 0; logId < 2; logId++) {
+      routes.applyTopic(
+          LOG.topic(),
+          List.of(new LogRoute(logId, 1, network.cluster.getMembers())),
+          new TopicLayout(logId + 1, 1, KeyHashType.CRC32C),
+          0);
+      results.add(appendText(writer, logId, "scan"));
+    }
+    network.awaitAll(results);
+    assertThat(results).noneMatch(result -> result.join().isAcknowledged());
   }
 }

@@ -46,7 +46,8 @@ class UnresolvedTopicOrderTest {
     byte[] entry = EntryFormat.encodeEntry("truck".getBytes(UTF_8), 2, new byte[0]);
 
     client.submitAppend(
-        new AppendSubmission("truck", LOG, entry, successor::complete, null, seenBefore, null));
+        new AppendSubmission(
+            "truck", LOG, entry, successor::complete, null, seenBefore, null, id -> true));
 
     assertThat(network.awaitAll(List.of(successor))).isZero();
     assertThat(successor.join().status()).isEqualTo(AppendResult.Status.REFUSED);

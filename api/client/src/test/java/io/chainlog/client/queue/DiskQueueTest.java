@@ -20,6 +20,7 @@ import io.chainlog.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -371,6 +372,81 @@ class DiskQueueTest {
     }
   }
 
+  @Test
+  void opensADirectoryOfFormatVersion2() throws Exception {
+    copyFiles(Path.of(getClass().getResource("/queue-c7801336").toURI()), directory);
+    try (DiskQueue queue = openQueue()) {
+      queue.resendEvent(queue.listUndeliverableEvents().get(0), LOG);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+    }
+    assertThat(server.getPayloads()).containsExactly("a", "b", "kept");
+  }
+
+  @Test
+  void deletesSentSegmentsWhileAWriteFailsAndRetriesThatWrite() throws Exception {
+    enqueueOffline("a");
+    enqueueOffline("b");
+    List<Path> segments = listSegments();
+    Files.write(segments.get(1), new byte[9], StandardOpenOption.APPEND);
+    Path conflictingFile = Files.createFile(directory.resolve("undeliverable"));
+    setOffline(false);
+    try (DiskQueue queue = openQueue()) {
+      while (Files.exists(segments.get(0))) {
+        Thread.sleep(10);
+      }
+      assertThatThrownBy(() -> queue.waitUntilSent(Duration.ZERO))
+          .hasMessageContaining("disk failure");
+      Files.delete(conflictingFile);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+    }
+    assertThat(server.getPayloads()).containsExactly("a", "b");
+  }
+
+  @Test
+  void releasesItsReservedSpaceForAWriteThatFails() throws Exception {
+    enqueueOffline("a");
+    Path file = directory.resolve("reserve");
+    assertThat(Files.size(file)).isGreaterThan(1 << 20);
+    new SpaceReserve(directory, 20 << 20).runWrite(() -> Files.createFile(file));
+    assertThat(file).isEmptyFile();
+  }
+
+  @Test
+  void givesUpAnInvalidEvent() throws Exception {
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Append
+                        ? refuseRequest(request, ErrorCode.INVALID_ARGUMENT)
+                        : null);
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(LOG, new byte[1]);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      assertThat(queue.listUndeliverableEvents())
+          .map(UndeliverableEvent::errorCode)
+          .containsExactly(ErrorCode.INVALID_ARGUMENT);
+    }
+  }
+
+  @Test
+  void listsOnlyIntactUndeliverableEvents() throws Exception {
+    var absentLog = new LogName(LOG.topic(), 99);
+    try (DiskQueue queue = openQueue()) {
+      long damagedId = queue.enqueueEvent(absentLog, "weight=1200".getBytes(UTF_8));
+      long missingId = queue.enqueueEvent(absentLog, new byte[1]);
+      long intactId = queue.enqueueEvent(absentLog, new byte[1]);
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      Files.writeString(
+          directory.resolve("undeliverable/" + damagedId + ".payload"), "weight=9200");
+      assertThat(queue.listUndeliverableEvents()).hasSize(2);
+      Files.delete(directory.resolve("undeliverable/" + missingId + ".payload"));
+      assertThat(queue.listUndeliverableEvents())
+          .map(event -> event.entry().requestId())
+          .containsExactly(intactId);
+    }
+  }
+
   private void recreateTopic() {
     server.changeCluster(
         fake -> {
@@ -449,7 +525,10 @@ class DiskQueueTest {
   private static void copyFiles(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.list(source)) {
       for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(file.getFileName()));
+        Path copy = Files.copy(file, target.resolve(file.getFileName()));
+        if (Files.isDirectory(file)) {
+          copyFiles(file, copy);
+        }
       }
     }
   }

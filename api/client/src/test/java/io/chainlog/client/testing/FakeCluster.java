@@ -1,5 +1,6 @@
 package io.chainlog.client.testing;
 
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
@@ -134,6 +135,12 @@ public final class FakeCluster {
     }
   }
 
+  /** Ends every subscription after the entries that it has received. */
+  public void refuseSubscriptions(ErrorCode code) {
+    readers.forEach(reader -> send(reader.peer, refuseRequest(reader.request, code)));
+    readers.clear();
+  }
+
   public void handleClose(Peer peer) {
     readers.removeIf(reader -> reader.peer.equals(peer));
   }
@@ -252,6 +259,9 @@ public final class FakeCluster {
     } else if (request instanceof Request.FindTimestamp find) {
       return new Response.QueryResult(id, find.timestampMs() / 1000);
     } else if (request instanceof Request.Read read) {
+      if (read.fromOffset() == log.startOffset - 1) {
+        return refuseTrimmedOffset(id, log, read.fromOffset());
+      }
       if (read.fromOffset() == log.lostOffset) {
         return new Response.Refused(
             id, ErrorCode.OFFSET_LOST, "nextOffset=" + (log.lostOffset + 1), null);
@@ -265,8 +275,7 @@ public final class FakeCluster {
       return new Response.Entries(id, batches, log.commitOffset);
     } else if (request instanceof Request.Subscribe subscribe) {
       if (subscribe.fromOffset() < log.startOffset) {
-        String range = "startOffset=" + log.startOffset + ", latestOffset=" + log.commitOffset;
-        return new Response.Refused(id, ErrorCode.OFFSET_TRIMMED, range, null);
+        return refuseTrimmedOffset(id, log, subscribe.fromOffset());
       }
       var reader = new Reader();
       reader.peer = peer;
@@ -286,6 +295,17 @@ public final class FakeCluster {
       }
     }
     return null;
+  }
+
+  private static Response refuseTrimmedOffset(int id, FakeLog log, long offset) {
+    String message = "startOffset=" + log.startOffset + ", latestOffset=" + log.commitOffset;
+    if (offset == log.startOffset - 1 && log.hasTrimFingerprint) {
+      RecordBatch batch = log.readBatch(offset);
+      message =
+          EntryFingerprints.addToMessage(
+              message, EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(offset)));
+    }
+    return new Response.Refused(id, ErrorCode.OFFSET_TRIMMED, message, null);
   }
 
   private void commitEntries() {

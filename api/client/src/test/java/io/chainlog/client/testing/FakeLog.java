@@ -17,6 +17,7 @@ public final class FakeLog {
 
   public final List<byte[]> entries = new ArrayList<>();
   public int startOffset;
+  public boolean hasTrimFingerprint = true;
 
   /** The offset of an entry whose loss was accepted, or -1. */
   public long lostOffset = -1;
