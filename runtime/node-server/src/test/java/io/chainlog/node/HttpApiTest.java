@@ -405,6 +405,23 @@ class HttpApiTest {
   }
 
   @Test
+  void givesAReaderWithoutEntriesAPositionWithAFingerprint() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
+    String position =
+        http.sendGet(LOG + "entries").replaceAll(".*\"next_position\":\"([^\"]+)\".*", "$1");
+
+    for (String start : List.of("last=0", "from=1", "since=99999999999999")) {
+      assertThat(http.sendGet(LOG + "entries?" + start)).contains("\"entries\":[]", position);
+    }
+    assertThat(
+            http.sendGet(LOG + "follow?last=0", BodyHandlers.ofLines())
+                .headers()
+                .firstValue("Chainlog-Start-Position"))
+        .contains(position);
+  }
+
+  @Test
   void disablesProxyBufferingOfStreams() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
 

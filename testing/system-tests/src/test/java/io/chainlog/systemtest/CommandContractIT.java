@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The commands that scripts rely on, against the default local cluster. Tests use distinct logs.
@@ -128,6 +129,28 @@ final class CommandContractIT {
     assertThat(
             cli.runCommand("log find-request --log 1 --client-id truck --request-id 41").getLines())
         .containsExactly("1");
+  }
+
+  @Test
+  void followsFromAFutureTime() throws IOException {
+    cli.runCommand("topic create future --logs 1").assertSuccess();
+    Instant startTime = Instant.now().plusSeconds(4);
+    Process reader =
+        cli.createProcessBuilder(
+                "read --topic future --log 0 --follow --count 1 --json --since " + startTime)
+            .start();
+    try {
+      createWait("an entry at the start time")
+          .until(
+              () -> {
+                cli.runCommand("append --topic future --log 0", "x\n").assertSuccess();
+                return !reader.isAlive();
+              });
+      assertThat(JsonMapper.shared().readTree(reader.getInputStream()).get("timestamp").asLong())
+          .isGreaterThanOrEqualTo(startTime.toEpochMilli());
+    } finally {
+      reader.destroyForcibly();
+    }
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,7 @@ final class FollowStream implements SubscriptionListener {
   private final ChainlogClient client;
   private final LogName log;
   private final PayloadEncoding encoding;
+  private final StartPosition start;
   private final Channel channel;
   private @Nullable Subscription subscription;
   private @Nullable Chunk pendingChunk;
@@ -47,15 +49,25 @@ final class FollowStream implements SubscriptionListener {
 
   /** Sends the head of the response. */
   FollowStream(
-      HttpExchange exchange, ChainlogClient client, LogName log, PayloadEncoding encoding) {
+      HttpExchange exchange,
+      ChainlogClient client,
+      LogName log,
+      PayloadEncoding encoding,
+      StartPosition start) {
+    this.start = start;
     this.exchange = exchange;
     this.client = client;
     this.log = log;
     this.encoding = encoding;
-    channel = exchange.beginStream(HttpExchange.JSON_LINES_TYPE);
+    channel =
+        exchange.beginStream(
+            HttpExchange.JSON_LINES_TYPE,
+            start instanceof StartPosition.Position(ReadPosition position)
+                ? Map.of("chainlog-start-position", position.toString())
+                : Map.of());
   }
 
-  void startStream(ReadPosition from) {
+  void startStream() {
     Future<?> keepalive =
         channel
             .eventLoop()
@@ -65,7 +77,7 @@ final class FollowStream implements SubscriptionListener {
                 KEEPALIVE_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> keepalive.cancel(false));
-    client.getEventLoop().execute(() -> subscribeToLog(from));
+    client.getEventLoop().execute(this::subscribeToLog);
   }
 
   @Override
@@ -89,8 +101,8 @@ final class FollowStream implements SubscriptionListener {
     endStream(HttpError.convertClientCode(error.getErrorCode()), error.getMessage());
   }
 
-  private void subscribeToLog(ReadPosition from) {
-    Subscription started = client.subscribe(log, StartPosition.atPosition(from), this);
+  private void subscribeToLog() {
+    Subscription started = client.subscribe(log, start, this);
     subscription = started;
     channel
         .pipeline()

@@ -3,9 +3,8 @@ package io.chainlog.http.api;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
-import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
-import io.chainlog.client.ReadResult;
+import io.chainlog.client.StartPosition;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.HttpExchange;
 import io.chainlog.http.server.Parameters;
@@ -16,7 +15,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
@@ -58,14 +56,10 @@ public final class ReadEndpoints {
             ? (int) parameters.getNumber("count", 1, MAX_ENTRY_COUNT)
             : DEFAULT_ENTRY_COUNT;
     ChainlogClient client = gateway.getClient();
+    StartPosition start = parseStart(parameters);
     exchange.respondWhenDone(
-        TopicRetries.runQuery(() -> findStart(client, log, parameters)),
-        from ->
-            exchange.respondWhenDone(
-                TopicRetries.runQuery(() -> readAtPosition(client, log, from, count)),
-                result ->
-                    exchange.sendJson(
-                        HttpResponseStatus.OK, json -> writePage(json, from, result, encoding))));
+        TopicRetries.runQuery(() -> Page.readPage(client, log, start, count)),
+        page -> exchange.sendJson(HttpResponseStatus.OK, json -> writePage(json, page, encoding)));
   }
 
   private void readPayload(HttpExchange exchange) {
@@ -106,65 +100,51 @@ public final class ReadEndpoints {
     LogName log = authorizeLog(exchange);
     PayloadEncoding encoding = PayloadEncoding.getEncoding(exchange.getParameters());
     ChainlogClient client = gateway.getClient();
+    StartPosition start = parseStart(exchange.getParameters());
     exchange.respondWhenDone(
-        TopicRetries.runQuery(
-            () ->
-                findStart(client, log, exchange.getParameters())
-                    .thenCompose(
-                        from -> readAtPosition(client, log, from, 1).thenApply(_ -> from))),
-        from -> {
+        TopicRetries.runQuery(() -> Page.readPage(client, log, start, 1)),
+        page -> {
           if (exchange.isHeadRequest()) {
             exchange.sendResponse(
                 HttpExchange.createResponse(
                     HttpResponseStatus.OK, HttpExchange.JSON_LINES_TYPE, Unpooled.EMPTY_BUFFER));
           } else {
-            new FollowStream(exchange, client, log, encoding).startStream(from);
+            // A time may lie in the future, and a trim may remove the oldest entry at any moment.
+            boolean isResolvedAgain =
+                start instanceof StartPosition.Time
+                    || (start.equals(StartPosition.atStart()) && !page.entries().isEmpty());
+            new FollowStream(
+                    exchange,
+                    client,
+                    log,
+                    encoding,
+                    isResolvedAgain ? start : StartPosition.atPosition(page.from()))
+                .startStream();
           }
         });
   }
 
-  /** Checks the position after the read, so that the result belongs to the checked history. */
-  private static CompletableFuture<ReadResult> readAtPosition(
-      ChainlogClient client, LogName log, ReadPosition from, int count) {
-    CompletableFuture<ReadResult> read = client.read(log, from.offset(), count);
-    return from.hasFingerprint()
-        ? read.handle((_, _) -> from)
-            .thenCompose(_ -> client.checkPosition(log, from))
-            .thenCompose(_ -> read)
-        : read;
-  }
-
-  private static CompletableFuture<ReadPosition> findStart(
-      ChainlogClient client, LogName log, Parameters parameters) {
+  private static StartPosition parseStart(Parameters parameters) {
     List<String> given =
         Stream.of("from", "position", "last", "since").filter(parameters::hasParameter).toList();
     if (given.size() > 1) {
       throw HttpError.createInvalidArgument("parameters " + given + " exclude each other");
     }
-    if (!given.contains("position")) {
-      return findStartOffset(client, log, parameters, given).thenApply(ReadPosition::ofOffset);
-    }
-    try {
-      return CompletableFuture.completedFuture(
-          ReadPosition.parsePosition(parameters.getText("position")));
-    } catch (IllegalArgumentException exception) {
-      throw HttpError.createInvalidArgument(String.valueOf(exception.getMessage()));
-    }
-  }
-
-  private static CompletableFuture<Long> findStartOffset(
-      ChainlogClient client, LogName log, Parameters parameters, List<String> given) {
     if (given.isEmpty()) {
-      return client.getOffsetRange(log).thenApply(LogRange::startOffset);
+      return StartPosition.atStart();
+    }
+    if (given.contains("position")) {
+      try {
+        return StartPosition.atPosition(ReadPosition.parsePosition(parameters.getText("position")));
+      } catch (IllegalArgumentException exception) {
+        throw HttpError.createInvalidArgument(String.valueOf(exception.getMessage()));
+      }
     }
     long value = parameters.getNumber(given.getFirst(), 0, Long.MAX_VALUE);
     return switch (given.getFirst()) {
-      case "from" -> CompletableFuture.completedFuture(value);
-      case "since" -> client.findOffsetByTime(log, checkTimestampMs(value));
-      default ->
-          client
-              .getOffsetRange(log)
-              .thenApply(range -> Math.max(range.startOffset(), range.latestOffset() - value));
+      case "from" -> StartPosition.atPosition(ReadPosition.ofOffset(value));
+      case "since" -> StartPosition.atTime(checkTimestampMs(value));
+      default -> StartPosition.beforeEnd(value);
     };
   }
 
@@ -177,21 +157,19 @@ public final class ReadEndpoints {
     return value;
   }
 
-  private static void writePage(
-      JsonGenerator json, ReadPosition from, ReadResult result, PayloadEncoding encoding) {
+  private static void writePage(JsonGenerator json, Page page, PayloadEncoding encoding) {
     json.writeArrayPropertyStart("entries");
-    for (LogEntry entry : result.entries()) {
+    for (LogEntry entry : page.entries()) {
       json.writeStartObject();
       encoding.writeEntryFields(json, entry);
       json.writeEndObject();
     }
     json.writeEndArray();
-    ReadPosition next =
-        result.entries().isEmpty() ? from : result.entries().getLast().getNextPosition();
+    ReadPosition next = page.next();
     json.writeStringProperty("next_position", next.toString());
     json.writeNumberProperty("next_offset", next.offset());
-    if (result.latestOffset() >= 0) {
-      json.writeNumberProperty("latest_offset", result.latestOffset());
+    if (page.latestOffset() >= 0) {
+      json.writeNumberProperty("latest_offset", page.latestOffset());
     }
   }
 

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -189,12 +190,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   /** Must run on the channel's thread. */
-  void beginStream(String contentType) {
+  void beginStream(String contentType, Map<String, String> headers) {
     state = State.DISCARDING;
     keepAlive = false;
     releaseBody();
     var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    headers.forEach(response.headers()::set);
     // nginx would otherwise withhold entries until its buffer is full.
     response.headers().set("x-accel-buffering", "no");
     HttpUtil.setTransferEncodingChunked(response, supportsChunks);

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,8 +79,8 @@ public final class HttpExchange {
   }
 
   /** Sends the head of a chunked response. The caller writes to the channel, and closes it. */
-  public Channel beginStream(String contentType) {
-    connection.beginStream(contentType);
+  public Channel beginStream(String contentType, Map<String, String> headers) {
+    connection.beginStream(contentType, headers);
     return connection.getChannel();
   }
 

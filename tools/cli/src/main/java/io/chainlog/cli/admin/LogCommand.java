@@ -15,8 +15,6 @@ import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
-import io.chainlog.client.LogRange;
-import io.chainlog.client.ReadPosition;
 import io.chainlog.cluster.admin.AdminRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,7 +71,6 @@ public final class LogCommand {
       ChainlogClient client, LogName log, String key, @Nullable String clientId, Duration timeout) {
     var requests = new ArrayList<FoundRequest>();
     var filter = new KeyFilter(key);
-    LogRange range = awaitResult(client.getOffsetRange(log));
     Predicate<LogEntry> collector =
         entry -> {
           if (filter.matchesEntry(entry)
@@ -88,14 +85,7 @@ public final class LogCommand {
           }
           return true;
         };
-    awaitResult(
-        LogScanner.scanEntries(
-            client,
-            log,
-            ReadPosition.ofOffset(range.startOffset()),
-            range.latestOffset(),
-            timeout,
-            collector));
+    awaitResult(LogScanner.scanLastEntries(client, log, Long.MAX_VALUE, false, timeout, collector));
     filter.printKeylessNotice();
     if (requests.isEmpty()) {
       throw new CommandException("%s holds no such request with key '%s'".formatted(log, key));

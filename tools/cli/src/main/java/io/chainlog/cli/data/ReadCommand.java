@@ -16,11 +16,15 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointStore;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -85,6 +89,7 @@ public final class ReadCommand implements Callable<Integer> {
   @Mixin OutputOptions format = new OutputOptions();
 
   private long printedCount;
+  private boolean hasReachedStartTime;
 
   @Override
   public Integer call() throws Exception {
@@ -100,17 +105,25 @@ public final class ReadCommand implements Callable<Integer> {
             log,
             range,
             storedPosition.map(ReadPosition::offset).orElse(range.startOffset()));
-    if (maxCount > 0) {
+    if (maxCount == 0) {
+      return 0;
+    }
+    Duration timeout = connection.getTimeout();
+    if (storedPosition.isEmpty() && start.offset == null && start.time == null) {
+      long entryCount = Objects.requireNonNullElse(start.lastCount, Long.MAX_VALUE);
       printEntries(
-          client,
-          log,
-          storedPosition.orElse(ReadPosition.ofOffset(fromOffset)),
-          follows ? Long.MAX_VALUE : range.latestOffset());
+          visitor ->
+              LogScanner.scanLastEntries(client, log, entryCount, follows, timeout, visitor));
+    } else {
+      ReadPosition from = storedPosition.orElse(ReadPosition.ofOffset(fromOffset));
+      long endOffset = follows ? Long.MAX_VALUE : range.latestOffset();
+      printEntries(
+          visitor -> LogScanner.scanEntries(client, log, from, endOffset, timeout, visitor));
     }
     return 0;
   }
 
-  private void printEntries(ChainlogClient client, LogName log, ReadPosition from, long endOffset)
+  private void printEntries(Function<Predicate<LogEntry>, CompletableFuture<Boolean>> scan)
       throws InterruptedException, ExecutionException {
     var output = new StandardOutput();
     Consumer<LogEntry> printer =
@@ -124,15 +137,16 @@ public final class ReadCommand implements Callable<Integer> {
           if (entry.getTimestampMs() >= endTimeMs) {
             return false;
           }
-          if (filter.matchesEntry(entry)) {
+          // A start time may be later than the end of the log.
+          hasReachedStartTime |=
+              start.time == null || entry.getTimestampMs() >= start.time.toEpochMilli();
+          if (hasReachedStartTime && filter.matchesEntry(entry)) {
             printer.accept(entry);
             printedCount++;
           }
           return printedCount < maxCount;
         };
-    Streams.flushUntilComplete(
-        output,
-        LogScanner.scanEntries(client, log, from, endOffset, connection.getTimeout(), visitor));
+    Streams.flushUntilComplete(output, scan.apply(visitor));
     filter.printKeylessNotice();
   }
 
@@ -160,9 +174,7 @@ public final class ReadCommand implements Callable<Integer> {
     if (start.time != null) {
       return awaitResult(client.findOffsetByTime(log, start.time.toEpochMilli()));
     }
-    if (start.lastCount != null) {
-      return Math.max(range.startOffset(), range.latestOffset() - start.lastCount);
-    }
+
     long offset = start.offset == null ? defaultOffset : start.offset;
     if (offset < range.startOffset() || offset > range.latestOffset()) {
       throw new CommandException(

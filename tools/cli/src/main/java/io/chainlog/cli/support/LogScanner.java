@@ -8,13 +8,18 @@ import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Passes a range of a log to a visitor. A blocked visitor blocks it, which withholds credit. */
 public final class LogScanner implements SubscriptionListener {
+  private static final int MAX_RETRY_COUNT = 20;
+
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private final long endOffset;
   private final Predicate<LogEntry> visitor;
@@ -48,6 +53,51 @@ public final class LogScanner implements SubscriptionListener {
     }
     Subscription subscription = client.subscribe(log, StartPosition.atPosition(start), scanner);
     return scanner.completion.whenComplete((_, _) -> subscription.close());
+  }
+
+  /** Like {@link #scanEntries}, for the last {@code entryCount} entries that the log retains. */
+  public static CompletableFuture<Boolean> scanLastEntries(
+      ChainlogClient client,
+      LogName log,
+      long entryCount,
+      boolean follows,
+      Duration timeout,
+      Predicate<LogEntry> visitor) {
+    var canRetry = new AtomicBoolean();
+    Predicate<LogEntry> recorder =
+        entry -> {
+          canRetry.set(false);
+          return visitor.test(entry);
+        };
+    Supplier<CompletableFuture<Boolean>> scan =
+        () ->
+            client
+                .getOffsetRange(log)
+                .thenCompose(
+                    range -> {
+                      long offset =
+                          Math.max(range.startOffset(), range.latestOffset() - entryCount);
+                      canRetry.set(offset < range.latestOffset());
+                      return scanEntries(
+                          client,
+                          log,
+                          ReadPosition.ofOffset(offset),
+                          follows ? Long.MAX_VALUE : range.latestOffset(),
+                          timeout,
+                          recorder);
+                    });
+    CompletableFuture<Boolean> result = scan.get();
+    // A trim may overtake the chosen offset. A follower of new entries must not skip them.
+    for (int index = 0; index < MAX_RETRY_COUNT; index++) {
+      result =
+          result.exceptionallyCompose(
+              failure ->
+                  canRetry.get()
+                          && ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
+                      ? scan.get()
+                      : CompletableFuture.failedFuture(failure));
+    }
+    return result;
   }
 
   @Override
