@@ -6,6 +6,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import java.util.ArrayList;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -152,10 +153,8 @@ final class AppendStream extends PendingOperation {
       source.recordRoundTrip(delayNanos, nowNanos);
       window.recordAcknowledgement(
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
-      removeAppend(append);
-      context.operations.runOperation(this, nowNanos);
-      context.runCallback(
-          append.callback, createResult(append, Status.ACKNOWLEDGED, acknowledged.offset(), null));
+      append.offset = acknowledged.offset();
+      reportAcknowledgements(nowNanos);
       return;
     }
     log.learnRoute(response);
@@ -176,6 +175,21 @@ final class AppendStream extends PendingOperation {
       isDraining = true;
     }
     context.operations.runOperation(this, nowNanos);
+  }
+
+  /** A head acknowledges the retry of a stored entry at once, but results keep their order. */
+  private void reportAcknowledgements(long nowNanos) {
+    var acknowledged = new ArrayList<PendingAppend>(1);
+    for (PendingAppend append = oldest; append != null && append.offset >= 0; append = oldest) {
+      cancelAttempt(append);
+      removeAppend(append);
+      acknowledged.add(append);
+    }
+    context.operations.runOperation(this, nowNanos);
+    for (PendingAppend append : acknowledged) {
+      context.runCallback(
+          append.callback, createResult(append, Status.ACKNOWLEDGED, append.offset, null));
+    }
   }
 
   void handleConnectionLoss(PendingAppend append, ChainlogException cause) {
@@ -404,6 +418,9 @@ final class AppendStream extends PendingOperation {
   private AppendResult endAppend(PendingAppend append, ChainlogException cause) {
     cancelAttempt(append);
     removeAppend(append);
+    if (append.offset >= 0) {
+      return createResult(append, Status.ACKNOWLEDGED, append.offset, null);
+    }
     Status status = append.hasUnresolvedAttempt ? Status.UNKNOWN : Status.REFUSED;
     return createResult(append, status, -1, Objects.requireNonNullElse(append.finalRefusal, cause));
   }

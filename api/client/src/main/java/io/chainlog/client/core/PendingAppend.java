@@ -28,6 +28,9 @@ final class PendingAppend implements ResponseHandler {
   int attemptCount;
   long sendNanos;
 
+  /** The acknowledged offset, or -1. */
+  long offset = -1;
+
   /** Whether the stream chooses the request id. */
   final boolean isAutomatic;
 

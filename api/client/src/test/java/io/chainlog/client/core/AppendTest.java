@@ -398,4 +398,20 @@ class AppendTest {
           .isEqualTo(loggedIds.indexOf(submittedIds.get(index)));
     }
   }
+
+  @Test
+  void reportsTheRetryOfAStoredEntryAfterEarlierAppends() {
+    network.awaitResult(appendText(client, 2, "stored"));
+    var requestIds = new ArrayList<Long>();
+    network.cluster.stallChain();
+    var results =
+        List.of(
+            appendText(client, 3, "new").thenApply(result -> requestIds.add(result.requestId())),
+            appendText(client, 2, "stored")
+                .thenApply(result -> requestIds.add(result.requestId())));
+    network.scheduler.advanceMillis(10);
+    network.cluster.startEpoch(network.cluster.getMembers(), true);
+    network.awaitAll(results);
+    assertThat(requestIds).containsExactly(3L, 2L);
+  }
 }
