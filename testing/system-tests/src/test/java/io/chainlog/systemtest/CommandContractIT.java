@@ -154,6 +154,29 @@ final class CommandContractIT {
   }
 
   @Test
+  void refusesToAppendFromAClosedStandardInput() throws IOException {
+    Path errorFile = directory.resolve("closed-input-error");
+    ProcessBuilder builder =
+        cli.createProcessBuilder("append --log 0").redirectError(errorFile.toFile());
+    builder.command().addAll(0, List.of("bash", "-c", "exec \"$@\" <&-", "-"));
+    assertThat(Cli.waitForExit(builder.start())).isEqualTo(1);
+    assertThat(errorFile).content().contains("standard input is closed");
+  }
+
+  @Test
+  void exitsWithStatus2ForInvalidArguments() {
+    assertThat(
+            List.of(
+                "read",
+                "read --log 0 --position x",
+                "append --log 0 --client-id=",
+                "latest --log 0 --timeout 0"))
+        .allSatisfy(
+            command ->
+                assertThat(cli.runCommand(command).assertFailure("--").status()).isEqualTo(2));
+  }
+
+  @Test
   void refusesAnEmptyBootstrapVariable() {
     cli.withVariable("CHAINLOG_BOOTSTRAP", "")
         .runCommand("append --log 0", "entry\n")

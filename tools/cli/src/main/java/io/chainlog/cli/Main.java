@@ -13,6 +13,7 @@ import io.chainlog.cli.security.CertificateCommand;
 import io.chainlog.cli.security.CredentialCommand;
 import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputClosedException;
+import io.chainlog.cli.support.UsageException;
 import io.chainlog.launcher.CommandPlugin;
 import io.chainlog.server.DnsCache;
 import io.chainlog.server.ErrorMessages;
@@ -126,6 +127,6 @@ public final class Main {
       return OUTPUT_CLOSED_STATUS;
     }
     System.err.println(ErrorMessages.formatErrorLine(failure));
-    return ExitCode.SOFTWARE;
+    return failure instanceof UsageException ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 }

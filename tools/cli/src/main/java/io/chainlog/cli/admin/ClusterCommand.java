@@ -19,6 +19,7 @@ import io.chainlog.launcher.LocalClusterOptions;
 import io.chainlog.launcher.LocalProcess;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -111,7 +112,10 @@ public final class ClusterCommand {
 
   @Command(name = "stop", description = "Stop a local cluster and keep its data.")
   void stopCluster(@Mixin DirectoryOption directory, @Mixin OutputOptions output) {
-    LocalCluster cluster = LocalCluster.openCluster(directory.getDirectory());
+    Optional<LocalCluster> running =
+        directory.directory == null ? LocalDirectories.findRunningCluster() : Optional.empty();
+    LocalCluster cluster =
+        running.orElseGet(() -> LocalCluster.openCluster(directory.getDirectory()));
     long runningCount = cluster.getProcesses().stream().filter(LocalProcess::isRunning).count();
     cluster.stopCluster();
     output.printResult(

@@ -79,7 +79,7 @@ record ReplicaComparison(
     return reads.stream().map(read -> awaitResult(read).entries()).toList();
   }
 
-  private static boolean areIdentical(List<List<LogEntry>> copies, int index) {
+  static boolean areIdentical(List<List<LogEntry>> copies, int index) {
     LogEntry expected = copies.getFirst().get(index);
     return copies.stream()
         .skip(1)
@@ -89,7 +89,8 @@ record ReplicaComparison(
                 entry.getRequestId() == expected.getRequestId()
                     && entry.getTimestampMs() == expected.getTimestampMs()
                     && entry.getClientId().equals(expected.getClientId())
-                    && entry.getPayloadBuffer().equals(expected.getPayloadBuffer()));
+                    && entry.getPayloadBuffer().equals(expected.getPayloadBuffer())
+                    && entry.getExtension().equals(expected.getExtension()));
   }
 
   private static void printProgress(LogRange range, long offset, long elapsedNs) {

@@ -10,6 +10,7 @@ import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.StandardOutput;
+import io.chainlog.cli.support.UsageException;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogClient;
@@ -82,6 +83,10 @@ public final class AppendCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     String id = requireNonNullElseGet(clientId, () -> "cli-" + UUID.randomUUID());
+    if (id.isEmpty() || id.getBytes(UTF_8).length > EntryFormat.MAX_CLIENT_ID_BYTES) {
+      throw new UsageException(
+          "--client-id must have 1 to %d bytes".formatted(EntryFormat.MAX_CLIENT_ID_BYTES));
+    }
     ChainlogClient client =
         ChainlogClient.connect(
             connection
@@ -94,7 +99,12 @@ public final class AppendCommand implements Callable<Integer> {
     Consumer<AppendResult> printer = format.isJson() ? createJsonPrinter(output, id) : _ -> {};
     var pipeline =
         new LineAppender(
-            client, log, chooseFirstRequestId(client, log), createExtension(), printer);
+            client,
+            log,
+            chooseFirstRequestId(client, log),
+            createExtension(),
+            connection.getTimeout(),
+            printer);
     var lines =
         new LineReader(
             new FileInputStream(FileDescriptor.in), EntryFormat.MAX_PAYLOAD_BYTES, isRaw);

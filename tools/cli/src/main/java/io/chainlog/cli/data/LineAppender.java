@@ -8,7 +8,10 @@ import io.chainlog.client.NewEntry;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,6 @@ final class LineAppender {
   /** Far above the window, so that the client never waits for space while the monitor is held. */
   static final int CLIENT_BUFFER_BYTES = 1 << 30;
 
-  private static final int WINDOW_BYTES = 32 << 20;
   private static final int LINE_OVERHEAD_BYTES = 192;
 
   private final ChainlogClient client;
@@ -33,7 +35,12 @@ final class LineAppender {
   private final Consumer<AppendResult> acknowledgementPrinter;
   private final CompletableFuture<String> completion = new CompletableFuture<>();
 
-  private long pendingBytes;
+  private final AppendWindow window;
+
+  /** A slow consumer of the output must delay only the input, and not the client's event loop. */
+  private final Executor outputExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("output").factory());
+
   private boolean isWaitingForWindow;
   private long submittedCount;
   private long resultCount;
@@ -49,7 +56,9 @@ final class LineAppender {
       LogName log,
       long firstRequestId,
       EntryExtension extension,
+      Duration timeout,
       Consumer<AppendResult> acknowledgementPrinter) {
+    this.window = new AppendWindow(timeout);
     this.client = client;
     this.log = log;
     this.firstRequestId = firstRequestId;
@@ -79,7 +88,7 @@ final class LineAppender {
 
   /** Returns false, without submitting {@code line}, if an earlier line has failed. */
   private synchronized boolean submitLine(byte[] line) throws InterruptedException {
-    isWaitingForWindow = pendingBytes >= WINDOW_BYTES;
+    isWaitingForWindow = window.isFull();
     while (isWaitingForWindow) {
       wait();
     }
@@ -91,10 +100,12 @@ final class LineAppender {
       throw new CommandException("the next request id exceeds " + Long.MAX_VALUE);
     }
     int byteCount = line.length + LINE_OVERHEAD_BYTES;
-    pendingBytes += byteCount;
+    window.addAppend(byteCount);
+    long submitNanos = System.nanoTime();
     submittedCount++;
     client.append(
-        new NewEntry(log, line, requestId, extension), result -> handleResult(result, byteCount));
+        new NewEntry(log, line, requestId, extension),
+        result -> handleResult(result, byteCount, System.nanoTime() - submitNanos));
     return true;
   }
 
@@ -104,24 +115,33 @@ final class LineAppender {
     completeIfSettled();
   }
 
-  private synchronized void handleResult(AppendResult result, int byteCount) {
-    resultCount++;
-    pendingBytes -= byteCount;
-    if (isWaitingForWindow && pendingBytes <= WINDOW_BYTES / 4 * 3) {
-      isWaitingForWindow = false;
-      notifyAll();
-    }
-    if (result.status() == AppendResult.Status.ACKNOWLEDGED) {
+  private synchronized void handleResult(AppendResult result, int byteCount, long latencyNanos) {
+    if (result.isAcknowledged()) {
       acknowledgedCount++;
       lowestOffset = Math.min(lowestOffset, result.offset());
       highestOffset = Math.max(highestOffset, result.offset());
-      try {
-        acknowledgementPrinter.accept(result);
-      } catch (RuntimeException e) {
-        completion.completeExceptionally(e);
-      }
     } else if (earliestFailure == null || result.requestId() < earliestFailure.requestId()) {
       earliestFailure = result;
+    }
+    outputExecutor.execute(
+        () -> {
+          try {
+            if (result.isAcknowledged()) {
+              acknowledgementPrinter.accept(result);
+            }
+            finishLine(byteCount, latencyNanos);
+          } catch (RuntimeException e) {
+            completion.completeExceptionally(e);
+          }
+        });
+  }
+
+  private synchronized void finishLine(int byteCount, long latencyNanos) {
+    resultCount++;
+    window.removeAppend(byteCount, latencyNanos);
+    if (isWaitingForWindow && window.hasFreeQuarter()) {
+      isWaitingForWindow = false;
+      notifyAll();
     }
     completeIfSettled();
   }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Splits a stream into lines without decoding them, because payloads may be in any encoding.
  *
  * <p>Unless the reader is raw, a carriage return alone also ends a line in an input that has no
- * line feed within the length of a line. In any other input, one inside the first line or an
- * unterminated last line is ambiguous, and is refused.
+ * line feed within the length of a line. In any other input, one inside a line is ambiguous, and is
+ * refused.
  */
 final class LineReader {
   private static final byte[] UTF8_BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
@@ -28,7 +28,10 @@ final class LineReader {
   private boolean splitsAtCarriageReturn;
   private boolean followsCarriageReturn;
 
-  /** Unless {@code isRaw} is set, a line loses its carriage return and the first its BOM. */
+  /**
+   * Unless {@code isRaw} is set, a line loses its carriage return, and the BOM of a concatenated
+   * file.
+   */
   LineReader(InputStream input, int maxLineBytes, boolean isRaw) {
     this.input = input;
     this.maxLineBytes = maxLineBytes;
@@ -62,7 +65,9 @@ final class LineReader {
     if (detectCarriageReturnEndings()) {
       return readLine();
     }
-    return startIndex == endIndex ? null : takeLine(endIndex, endIndex);
+    return startIndex + (isRaw ? 0 : measureByteOrderMark(endIndex)) == endIndex
+        ? null
+        : takeLine(endIndex, endIndex);
   }
 
   private boolean detectCarriageReturnEndings() {
@@ -78,14 +83,13 @@ final class LineReader {
   private byte[] takeLine(int lineEndIndex, int nextStartIndex) {
     int fromIndex = startIndex;
     int toIndex = lineEndIndex;
-    if (!isRaw && lineCount == 0) {
+    if (!isRaw) {
       fromIndex += measureByteOrderMark(toIndex);
     }
     while (!isRaw && toIndex > fromIndex && buffer[toIndex - 1] == '\r') {
       toIndex--;
     }
-    boolean isFirstOrUnterminated = lineCount == 0 || lineEndIndex == nextStartIndex;
-    if (!isRaw && isFirstOrUnterminated && containsCarriageReturn(fromIndex, toIndex)) {
+    if (!isRaw && containsCarriageReturn(fromIndex, toIndex)) {
       throw new CommandException(
           "line %d contains a carriage return, so the line endings are ambiguous; convert them with tr '\\r' '\\n', or use --raw"
               .formatted(lineCount + 1));
@@ -97,8 +101,9 @@ final class LineReader {
   }
 
   private int measureByteOrderMark(int lineEndIndex) {
-    if (startsWith(lineEndIndex, (byte) 0xFF, (byte) 0xFE)
-        || startsWith(lineEndIndex, (byte) 0xFE, (byte) 0xFF)) {
+    if (lineCount == 0
+        && (startsWith(lineEndIndex, (byte) 0xFF, (byte) 0xFE)
+            || startsWith(lineEndIndex, (byte) 0xFE, (byte) 0xFF))) {
       throw new CommandException(
           "the input starts with a UTF-16 byte order mark; convert it to UTF-8, or use --raw");
     }

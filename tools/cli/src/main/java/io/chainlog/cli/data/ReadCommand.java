@@ -47,7 +47,7 @@ public final class ReadCommand implements Callable<Integer> {
         names = "--position",
         paramLabel = "POSITION",
         description = "Continue at an entry's next_position, unless the log has lost that entry.")
-    @Nullable String position;
+    @Nullable ReadPosition position;
 
     @Option(
         names = "--since",
@@ -152,7 +152,7 @@ public final class ReadCommand implements Callable<Integer> {
 
   private Optional<ReadPosition> loadPosition(ChainlogClient client, LogName log) {
     if (start.position != null) {
-      ReadPosition position = ReadPosition.parsePosition(start.position);
+      ReadPosition position = start.position;
       awaitResult(client.checkPosition(log, position));
       return Optional.of(position);
     }

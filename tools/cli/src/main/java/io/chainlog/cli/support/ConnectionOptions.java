@@ -61,6 +61,9 @@ public final class ConnectionOptions {
   }
 
   public ClientOptions.Builder createClientOptions() {
+    if (!timeout.isPositive()) {
+      throw new UsageException("--timeout must be positive");
+    }
     ClientOptions.Builder builder =
         findBootstrap().map(ClientOptions::builder).orElseGet(this::createLocalClientOptions);
     findPath(caFile, "CHAINLOG_CA_FILE").ifPresent(builder::setTrustedCertificates);

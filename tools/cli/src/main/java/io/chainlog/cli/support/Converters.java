@@ -1,5 +1,6 @@
 package io.chainlog.cli.support;
 
+import io.chainlog.client.ReadPosition;
 import io.chainlog.server.Units;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,8 @@ public final class Converters {
     commandLine.registerConverter(
         Duration.class, text -> convertValue(() -> Units.parseDuration(text)));
     commandLine.registerConverter(Instant.class, Converters::parseTime);
+    commandLine.registerConverter(
+        ReadPosition.class, text -> convertValue(() -> ReadPosition.parsePosition(text)));
   }
 
   /** Parses a size with an optional unit. */

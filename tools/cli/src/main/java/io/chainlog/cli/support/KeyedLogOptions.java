@@ -31,7 +31,7 @@ public final class KeyedLogOptions {
   /** Fails before any connection is made. */
   public void checkSelection() {
     if (index == null && key == null) {
-      throw new CommandException("missing option: give --log or --key");
+      throw new UsageException("missing option: give --log or --key");
     }
   }
 

@@ -30,7 +30,7 @@ public final class LocalDirectories {
     }
   }
 
-  static Optional<LocalCluster> findRunningCluster() {
+  public static Optional<LocalCluster> findRunningCluster() {
     return Stream.of(getDefaultClusterDirectory(), getLastStartLink())
         .filter(LocalCluster::holdsCluster)
         .map(LocalCluster::openCluster)

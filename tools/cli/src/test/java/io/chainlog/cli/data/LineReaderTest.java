@@ -24,7 +24,8 @@ final class LineReaderTest {
 
   @Test
   void dropsByteOrderMarkAndCarriageReturnsUnlessRaw() throws IOException {
-    assertThat(readLines("\uFEFFa\r\n\uFEFFb\rc\r\n", false)).containsExactly("a", "\uFEFFb\rc");
+    assertThat(readLines("\uFEFFa\r\n\uFEFFb\r\n", false)).containsExactly("a", "b");
+    assertThat(readLines("\uFEFF", false)).isEmpty();
     assertThat(readLines("\uFEFFa\r\n", true)).containsExactly("\uFEFFa\r");
   }
 
@@ -40,6 +41,7 @@ final class LineReaderTest {
 
   @Test
   void refusesMixedLineEndings() {
+    assertThatThrownBy(() -> readLines("a\nb\rc\nd\n", false)).hasMessageContaining("line 2");
     assertThatThrownBy(() -> readLines("a\rb\rc\n", false))
         .hasMessageContainingAll("line 1", "--raw");
     assertThatThrownBy(() -> readLines("a\nb\rc\r", false))
