@@ -1,4 +1,5 @@
 package io.chainlog.storage;
+import io.chainlog.protocol.RecordBatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,7 +84,35 @@ final class DirectoryIdentityTest {
     assertThat(fixture.disk.listFiles()).contains(laterFile);
   }
 
-  private LogStore getLog() {
+  @Test
+void keepsCurrentStoreBesideBackupOfEarlierDisk() throws IOException {
+  MemoryDirectory backup = replaceDisk(2);
+  long storageId = fixture.store.getStorageId();
+  extractBackup(backup);
+
+  assertThat(fixture.store.getStorageId()).isEqualTo(storageId);
+  assertThat(getLog().hasDamagedSuffix()).isFalse();
+}
+
+@Test
+void refusesTwoStoresWithEqualEpochs() {
+  MemoryDirectory backup = replaceDisk(1);
+
+  assertThatThrownBy(() -> extractBackup(backup)).hasMessageContaining("storageIds=");
+}
+
+/** Returns the earlier disk, which has more checkpoints than its replacement. */
+private MemoryDirectory replaceDisk(long epoch) {
+  for (int count = 1; count <= 9; count++) { appendAndRestart(count, "first"); }
+  MemoryDirectory backup = fixture.disk.copySyncedState();
+  fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
+  fixture.restartProcess();
+  getLog().appendBatch(RecordBatch.createMarker(epoch, 0));
+  fixture.appendUpTo(getLog(), 20);
+  return backup;
+}
+
+private LogStore getLog() {
     return fixture.store.openLog(1);
   }
 

@@ -67,7 +67,13 @@ final class FormatCompatibilityTest {
   }
 
   @Test
-  void repeatsClientFileMigrationAfterPowerLoss() {
+void reportsIdBelowHighestTrimmedIdOfVersion1AsUndecidable() {
+  fixture.restartProcess();
+
+  assertThat(fixture.findRequest(fixture.store.openLog(1), "c", 3)).hasToString("Undecidable[]");
+}
+
+@Test void repeatsClientFileMigrationAfterPowerLoss() {
     for (int operationCount = 0; !fixture.listFiles(".clients").isEmpty(); operationCount++) {
       assertThat(operationCount).isLessThan(200);
       fixture.losePowerAndRestart();

@@ -1,4 +1,6 @@
 package io.chainlog.storage;
+import java.util.function.BiConsumer;
+import io.chainlog.storage.io.FileRange;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +42,10 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
   long checkpointDurationMs;
   Runnable roundStartHandler = () -> {};
   Runnable syncHandler = () -> {};
+BiConsumer<String, byte[]> readInterceptor = (_, _) -> {};
+
+  /** The name of a method of {@link StorageDirectory} that fails with an I/O error. */
+  String failingMethodName = "";
 
   private final Map<TaskQueue, Long> queueIdleNanos = new EnumMap<>(TaskQueue.class);
   private long remainingOperationCount = Long.MAX_VALUE;
@@ -211,11 +217,11 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
               if (--remainingOperationCount < 0) {
                 throw new IllegalStateException("the process has crashed");
               }
-              try {
-                Object result = method.invoke(disk, arguments);
+              if (method.getName().equals(failingMethodName)) { throw new IOException("Input/output error"); }
+try { Object result = method.invoke(disk, arguments);
                 if (method.getName().equals("readFile")) {
-                  readByteCount += (int) result;
-                }
+                  readByteCount += (int) result; readInterceptor.accept((String) arguments[0], (byte[]) arguments[2]); }
+else if (method.getName().equals("readRanges")) { for (Object range : (List<?>) arguments[1]) { readInterceptor.accept((String) arguments[0], ((FileRange) range).bytes); } }
                 return result;
               } catch (InvocationTargetException e) {
                 throw e.getCause();

@@ -1,4 +1,5 @@
 package io.chainlog.storage.io;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,7 +55,25 @@ final class DiskDirectoryTest {
   }
 
   @Test
-  void refusesDirectoryThatIsInUse() throws IOException {
+void appendsWithoutReadingLastPageAfterUseOfManyFiles() throws IOException {
+  try (var directory = DiskDirectory.openDirectory(path)) {
+    directory.createFile("a.data");
+    directory.writeFile("a.data", 0, List.of(new byte[] {1, 2}));
+    directory.syncFile("a.data");
+    assumeTrue(directory.getFileSize("a.data") > 2, "the file system has direct I/O");
+    for (int index = 0; index < 100; index++) {
+      directory.createFile(index + ".index");
+      assertThat(directory.getFileSize(index + ".index")).isZero();
+    }
+    // A read of the last page would now return wrong bytes.
+    Files.write(path.resolve("a.data"), new byte[OpenFile.PAGE_BYTES]);
+    directory.writeFile("a.data", 2, List.of(new byte[] {3}));
+
+    assertThat(Arrays.copyOf(Files.readAllBytes(path.resolve("a.data")), 3)).containsExactly(1, 2, 3);
+  }
+}
+
+@Test void refusesDirectoryThatIsInUse() throws IOException {
     try (var _ = DiskDirectory.openDirectory(path)) {
       assertThatThrownBy(() -> DiskDirectory.openDirectory(path)).hasMessageContaining("in use");
     }
