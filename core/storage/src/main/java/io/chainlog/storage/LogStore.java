@@ -172,7 +172,7 @@ public interface LogStore extends RequestIndex {
    */
   long getTrimmedTimestampMs();
 
-  /** Finds the highest batch boundary after which at least {@code byteCount} bytes are held. */
+  /** Finds the highest batch boundary after which at least {@code byteCount} committed bytes are held. */
   void findSizeBoundary(long byteCount, LongConsumer callback);
 
   /**

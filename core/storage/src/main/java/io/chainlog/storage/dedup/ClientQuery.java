@@ -81,7 +81,13 @@ public final class ClientQuery {
     }
   }
 
-  void resetResults() {
+  /** Records that the runs are unreadable, so that the index excludes no offset. */
+public void recordReadError() {
+ rangesWithoutHighestIds = List.of(new OffsetRange(0, Long.MAX_VALUE));
+ rangesWithoutExactIds = rangesWithoutHighestIds;
+}
+
+void resetResults() {
     cacheVersion = clients.cacheVersion;
     rangesWithoutHighestIds = clients.highestIds.listUncoveredRanges();
     rangesWithoutExactIds = clients.exactIds.listUncoveredRanges();

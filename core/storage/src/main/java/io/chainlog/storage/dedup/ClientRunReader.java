@@ -18,7 +18,7 @@ public final class ClientRunReader {
   private final PriorityQueue<Cursor> queue =
       new PriorityQueue<>(Comparator.comparing(cursor -> Objects.requireNonNull(cursor.range)));
 
-  private @Nullable ClientRun lastRun;
+  private @Nullable Cursor lastCursor;
 
   private static final class Cursor {
     final ClientRun run;
@@ -39,15 +39,17 @@ public final class ClientRunReader {
 
   /** Returns the run for which a read has just thrown {@link MalformedDataException}. */
   public ClientRun getUnreadableRun() {
-    return Objects.requireNonNull(lastRun);
-  }
+    return Objects.requireNonNull(lastCursor).run; }
+
+/** Returns whether {@link #getUnreadableRun} may be intact. It must then be kept, because no other file has the ids of trimmed entries. */
+public boolean hasReadError() { return Objects.requireNonNull(lastCursor).rows.hasReadError(); }
 
   /** Moves each run to its first range that ends at or after {@code requestId} in {@code key}. */
   void seekRange(ClientKey key, long requestId) throws IOException {
     byte[] rowKey = key.encodeRowKey(requestId);
     queue.clear();
     for (Cursor cursor : cursors) {
-      lastRun = cursor.run;
+      lastCursor = cursor;
       cursor.rows.seekKey(rowKey);
       cursor.ranges = new IdRowDecoder(cursor.rows::readRow);
       IdRange range;
@@ -64,7 +66,7 @@ public final class ClientRunReader {
       return null;
     }
     IdRange range = cursor.range;
-    lastRun = cursor.run;
+    lastCursor = cursor;
     enqueueCursor(cursor, cursor.ranges.readRange());
     return range;
   }

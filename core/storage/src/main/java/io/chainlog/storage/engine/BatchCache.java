@@ -19,7 +19,7 @@ final class BatchCache {
   /** One element for each cached batch. */
   private final ArrayDeque<SharedFileLog> owners = new ArrayDeque<>();
 
-  private long usedBytes;
+  private long usedBytes; private boolean hasDeletedLog;
 
   BatchCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -48,9 +48,21 @@ final class BatchCache {
       if (batch.getEndOffset() > evictableOffset && !log.isDeleted()) {
         return;
       }
-      owners.remove();
-      log.state.batches.removeFirst();
-      usedBytes -= batch.getByteCount() + OVERHEAD_BYTES;
+      evictFirstBatch(owners.remove());
     }
   }
+
+
+void recordLogDeletion() { hasDeletedLog = true; }
+
+/** Releases all deleted logs in one pass, because a topic can have thousands. */
+void evictDeletedLogs() {
+ for (int count = hasDeletedLog ? owners.size() : 0; count > 0; count--) {
+  SharedFileLog log = owners.remove();
+  if (log.isDeleted()) { evictFirstBatch(log); } else { owners.add(log); }
+ }
+ hasDeletedLog = false;
+}
+
+private void evictFirstBatch(SharedFileLog log) { usedBytes -= log.state.batches.removeFirst().getByteCount() + OVERHEAD_BYTES; }
 }

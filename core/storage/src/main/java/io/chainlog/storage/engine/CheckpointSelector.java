@@ -29,11 +29,11 @@ final class CheckpointSelector {
   }
 
   /**
-   * Returns the state in the newest intact checkpoint of the newest store among {@code files}.
+   * Returns the state in the newest intact checkpoint of each store that no other has abandoned.
    *
    * @throws IOException if a read error hides a checkpoint, because an older one would lose entries
    */
-  @Nullable StoreState readNewestState(List<StoreFile> files) throws IOException {
+  List<StoreState> readNewestStates(List<StoreFile> files) throws IOException {
     List<StoreFile> checkpoints =
         files.stream()
             .filter(file -> file.kind() == Kind.CHECKPOINT || file.kind() == Kind.CHECKPOINT_MIRROR)
@@ -54,7 +54,7 @@ final class CheckpointSelector {
       }
     }
     statesByStorageId.keySet().removeAll(abandonedIds);
-    return statesByStorageId.isEmpty() ? null : statesByStorageId.sequencedValues().getFirst();
+    return List.copyOf(statesByStorageId.values());
   }
 
   private @Nullable StoreState tryReadState(StoreFile checkpoint) throws IOException {

@@ -83,7 +83,7 @@ final class ClientExporter {
             },
             page -> log.runUnlessDeleted(() -> callback.accept(page)),
             () -> {
-              storeState.abandonClientRun(reader.getUnreadableRun());
+              if (reader.hasReadError()) { log.runUnlessDeleted(() -> callback.accept(ClientPage.UNAVAILABLE)); return; } storeState.abandonClientRun(reader.getUnreadableRun());
               readPage(log, request, callback);
             });
   }

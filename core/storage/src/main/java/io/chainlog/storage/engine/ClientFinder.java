@@ -72,7 +72,8 @@ final class ClientFinder {
         },
         this::completeQueries,
         () -> {
-          // Either the run is damaged, or a merge has replaced it since the search started.
+          if (reader.hasReadError()) { queries.forEach(ClientQuery::recordReadError); completeQueries(group); return; }
+// Either the run is damaged, or a merge has replaced it since the search started.
           state.abandonClientRun(reader.getUnreadableRun());
           searchRuns(group);
         });

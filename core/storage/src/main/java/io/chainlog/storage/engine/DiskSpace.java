@@ -55,10 +55,12 @@ final class DiskSpace {
 
   void startMeasurement() {
     if (!measuring) {
-      measuring = true;
+      measuring = true; long estimatedBytes = freeBytes;
       tasks.runTask(
           StorageExecutor.TaskQueue.READER,
-          directory::getFreeBytes,
+          () -> { try { return directory.getFreeBytes(); } catch (IOException _) {
+// The next tick measures again, and a write reports a full disk by itself.
+return estimatedBytes; } },
           byteCount -> {
             measuring = false;
             freeBytes = byteCount;

@@ -1,4 +1,5 @@
 package io.chainlog.storage.engine;
+import java.io.UncheckedIOException;
 
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.storage.destruction.DestructionRecorder;
@@ -115,7 +116,7 @@ final class FileDeleter {
           directory.deleteFile(each.name());
           if (isLastFile && !each.equals(file)) {
             // Otherwise a power loss can make a disk full again.
-            directory.syncDirectory();
+            syncDirectory();
           }
         },
         () -> {
@@ -146,11 +147,14 @@ final class FileDeleter {
         () -> {});
   }
 
-  private interface FileAction<T> {
+  /** A failure is final, because Linux reports it once, and a checkpoint may depend on it. */
+private void syncDirectory() { try { directory.syncDirectory(); } catch (IOException e) { throw new UncheckedIOException("cannot sync the data directory", e); } }
+
+private interface FileAction<T> {
     void runOn(T file) throws IOException;
   }
 
-  /** A failure only wastes space, so it neither stops the store nor holds back the other files. */
+  /** An {@link IOException} only wastes space, so it neither stops the store nor holds back the other files. */
   private <T> void runOnFiles(
       TaskQueue taskQueue, List<T> files, FileAction<T> action, Runnable callback) {
     runtime

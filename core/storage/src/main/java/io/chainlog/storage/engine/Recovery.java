@@ -1,4 +1,5 @@
 package io.chainlog.storage.engine;
+import java.util.HexFormat;
 
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.MalformedDataException;
@@ -53,10 +54,9 @@ final class Recovery {
    */
   StoreState recoverState(String nodeId, RandomGenerator random) throws IOException {
     directory.syncDirectory();
-    StoreState state = new CheckpointSelector(directory).readNewestState(files);
-    if (state == null) {
-      return createStore(nodeId, random);
-    }
+    List<StoreState> states = new CheckpointSelector(directory).readNewestStates(files);
+if (states.isEmpty()) { return createStore(nodeId, random); }
+StoreState state = states.size() == 1 ? states.getFirst() : selectLatestStore(states);
     if (!state.nodeId.isEmpty() && !state.nodeId.equals(nodeId)) {
       throw new IOException(
           ("the data directory belongs to nodeId=%s, not to nodeId=%s; start this node with its"
@@ -81,7 +81,23 @@ final class Recovery {
     return state;
   }
 
-  private void replayStream(StoreState state) throws IOException {
+  /** Selects among the stores of several disks, as after the extraction of a backup, and abandons the others. */
+private StoreState selectLatestStore(List<StoreState> states) throws IOException {
+ for (StoreState state : states) { replayStream(state); }
+ long storageId = StoreOrder.findLatestStorageId(states);
+ // The comparison has replayed the streams, and recovery starts from the checkpoint.
+ StoreState latest = new CheckpointSelector(directory).readNewestStates(files.stream().filter(file -> file.storageId() == storageId).toList()).getFirst();
+ for (StoreState state : states) {
+  if (state.storageId != storageId) {
+   LOGGER.warn("the files of storageId={} belong to an earlier disk, and are kept unused", HexFormat.of().toHexDigits(state.storageId));
+   latest.abandonedStorageIds.add(state.storageId);
+   latest.abandonedStorageIds.addAll(state.abandonedStorageIds);
+  }
+ }
+ return latest;
+}
+
+private void replayStream(StoreState state) throws IOException {
     long generation = FileNumbers.getGeneration(state.streamNumber);
     long lastStreamNumber =
         files.stream()

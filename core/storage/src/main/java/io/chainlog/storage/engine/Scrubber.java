@@ -1,4 +1,5 @@
 package io.chainlog.storage.engine;
+import java.io.IOException;
 
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
@@ -105,8 +106,8 @@ final class Scrubber {
         .runTask(
             TaskQueue.BACKGROUND,
             () -> {
-              var names = new HashSet<>(runtime.directory().listFiles());
-              var failed = new ArrayList<Target>();
+              var names = new HashSet<String>(); var failed = new ArrayList<Target>();
+try { names.addAll(runtime.directory().listFiles()); } catch (IOException e) { LOGGER.warn("cannot list the data directory: {}", e.toString()); return failed; }
               metadataTargets.stream()
                   .filter(target -> !names.contains(target.file.name()))
                   .forEach(failed::add);

@@ -397,7 +397,9 @@ final class SharedFileLog implements LogStore {
     sweeper.continueRebuild();
   }
 
-  void handleRoundStart() {
+  void startMeasurement() { reader.startMeasurement(); }
+
+void handleRoundStart() {
     inQueuedRound = false;
     syncingPosition = state.getEndPosition();
   }

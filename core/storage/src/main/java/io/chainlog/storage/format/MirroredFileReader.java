@@ -1,4 +1,5 @@
 package io.chainlog.storage.format;
+import java.util.Arrays;
 
 import static io.chainlog.storage.format.MirroredFileWriter.HEADER_BYTES;
 
@@ -58,13 +59,19 @@ public final class MirroredFileReader {
   private byte @Nullable [] tryReadChunk(StoreFile copy) throws IOException {
     var header = new byte[HEADER_BYTES];
     copy.readBytes(directory, position, header);
-    int length = BigEndian.getInt(header, 4);
-    if (length < 0 || length > MirroredFileWriter.MAX_CONTENT_BYTES) {
-      return null;
-    }
-    var chunk = new byte[HEADER_BYTES + length];
-    copy.readBytes(directory, position, chunk);
-    int checksum = copy.computeChecksum(position, chunk, 4, chunk.length - 4);
-    return BigEndian.getInt(chunk, 0) == checksum ? chunk : null;
-  }
+
+var bytes = new byte[HEADER_BYTES + Math.clamp(BigEndian.getInt(header, 4), 0, MirroredFileWriter.MAX_CONTENT_BYTES)];
+copy.readBytes(directory, position, bytes);
+byte[] chunk = parseChunk(copy, bytes);
+if (chunk != null) { return chunk; }
+int maxLength = Math.clamp(copy.readSize(directory) - position, HEADER_BYTES, HEADER_BYTES + MirroredFileWriter.MAX_CONTENT_BYTES);
+return copy.repeatRead(directory, position, maxLength, other -> parseChunk(copy, other));
 }
+
+/** Returns the chunk at the start of {@code bytes}, or null if it is invalid. */
+private byte @Nullable [] parseChunk(StoreFile copy, byte[] bytes) {
+ int length = BigEndian.getInt(bytes, 4);
+ if (length < 0 || length > bytes.length - HEADER_BYTES) { return null; }
+ int checksum = copy.computeChecksum(position, bytes, 4, HEADER_BYTES + length - 4);
+ return BigEndian.getInt(bytes, 0) == checksum ? Arrays.copyOf(bytes, HEADER_BYTES + length) : null;
+}}

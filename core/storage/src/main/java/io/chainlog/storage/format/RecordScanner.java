@@ -1,4 +1,5 @@
 package io.chainlog.storage.format;
+import java.util.function.Function;
 
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.io.FileSource;
@@ -38,7 +39,10 @@ public final class RecordScanner {
     for (int start = position; start + Frame.BYTES <= endPosition; start++) {
       int index = loadWindow(start, Frame.BYTES);
       Frame frame = Frame.decodeFrame(file, start, window, index);
-      if (frame != null) {
+if (frame == null && start == position) {
+ frame = repeatRead(start, Frame.BYTES, bytes -> Frame.decodeFrame(file, position, bytes, 0));
+}
+if (frame != null) {
         RecordBatch batch =
             frame.type() == RecordType.BATCH ? readBatch(start + Frame.BYTES, frame) : null;
         var record = new ScannedRecord(start, start - position, frame, batch);
@@ -74,8 +78,15 @@ public final class RecordScanner {
   private @Nullable RecordBatch readBatch(int start, Frame frame) throws IOException {
     int length = frame.getPayloadLength();
     int index = loadWindow(start, length);
-    return frame.parseBatch(Arrays.copyOfRange(window, index, index + length));
-  }
+    RecordBatch batch = frame.parseBatch(Arrays.copyOfRange(window, index, index + length));
+return batch != null ? batch : repeatRead(start, length, frame::parseBatch); }
+
+/** Discards the window if a further read proves it wrong. */
+private <T> @Nullable T repeatRead(int start, int length, Function<byte[], @Nullable T> parser) throws IOException {
+ T result = file.repeatRead(directory, start, length, parser);
+ if (result != null) { window = new byte[0]; }
+ return result;
+}
 
   /** Returns the index of {@code start} in a window that holds the next {@code length} bytes. */
   private int loadWindow(int start, int length) throws IOException {

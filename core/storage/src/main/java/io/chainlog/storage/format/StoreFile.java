@@ -1,4 +1,5 @@
 package io.chainlog.storage.format;
+import java.util.function.Function;
 
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.storage.io.FileRange;
@@ -43,7 +44,10 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
   /** The unit in which a disk fails reads. */
   private static final int SECTOR_BYTES = 4096;
 
-  private static final Pattern NAME_PATTERN =
+  /** The reads that must all fail a check before the bytes count as damaged. */
+private static final int MAX_READ_COUNT = 16;
+
+private static final Pattern NAME_PATTERN =
       Pattern.compile("([0-9a-f]{16})-(\\d{10})(?:-([1-8]\\d{8}))?\\.(.+)");
 
   public static StoreFile createIdentity(long storageId, Kind kind, long number) {
@@ -104,31 +108,45 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
    * Fills {@code buffer} from {@code position}. Absent bytes and unreadable sectors become zeros,
    * so every kind of damage appears as a checksum mismatch.
    *
+   * @return false if a read error hides any of the bytes
    * @throws IOException only if the error is transient
    */
-  public void readBytes(FileSource directory, long position, byte[] buffer) throws IOException {
-    int count = 0;
+public boolean readBytes(FileSource directory, long position, byte[] buffer) throws IOException { int count = 0; boolean isReadable = true;
     try {
       count = directory.readFile(name, position, buffer);
     } catch (IOException e) {
       IoErrors.rethrowIfTransient(e);
-      if (position % SECTOR_BYTES + buffer.length > SECTOR_BYTES
-          && !(e instanceof NoSuchFileException)) {
-        readSectors(directory, position, buffer);
-        return;
-      }
-    }
-    Arrays.fill(buffer, count, buffer.length, (byte) 0);
-  }
+isReadable = e instanceof NoSuchFileException;
+if (!isReadable && position % SECTOR_BYTES + buffer.length > SECTOR_BYTES) { return readSectors(directory, position, buffer); } }
+Arrays.fill(buffer, count, buffer.length, (byte) 0);
+return isReadable;
+}
 
-  private void readSectors(FileSource directory, long position, byte[] buffer) throws IOException {
+/**
+ * Reads bytes again that have failed a check, because a disk can return wrong bytes for intact ones.
+ *
+ * @param parser returns null for invalid bytes
+ * @return the first valid result, or null if there is none or the bytes are unreadable
+ */
+<T> @Nullable T repeatRead(FileSource directory, long position, int length, Function<byte[], @Nullable T> parser) throws IOException {
+ var buffer = new byte[length];
+ for (int readCount = 1; readCount < MAX_READ_COUNT; readCount++) {
+  directory.evictCachedPages(name);
+  if (!readBytes(directory, position, buffer)) { return null; }
+  T result = parser.apply(buffer);
+  if (result != null) { return result; }
+ }
+ return null;
+}
+
+private boolean readSectors(FileSource directory, long position, byte[] buffer) throws IOException {
+boolean isReadable = true;
     for (int index = 0; index < buffer.length; ) {
       int remainingSectorBytes = SECTOR_BYTES - (int) ((position + index) % SECTOR_BYTES);
       var sector = new byte[Math.min(remainingSectorBytes, buffer.length - index)];
-      readBytes(directory, position + index, sector);
+      isReadable &= readBytes(directory, position + index, sector);
       System.arraycopy(sector, 0, buffer, index, sector.length);
-      index += sector.length;
-    }
+      index += sector.length; } return isReadable;
   }
 
   /** Fills new {@code ranges} as {@link #readBytes} would. */

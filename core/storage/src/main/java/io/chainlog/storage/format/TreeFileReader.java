@@ -1,4 +1,5 @@
 package io.chainlog.storage.format;
+import java.nio.file.NoSuchFileException;
 
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.MalformedDataException;
@@ -25,7 +26,7 @@ public final class TreeFileReader {
   /** From the root to the leaf of the next row. */
   private final List<PathStep> path = new ArrayList<>();
 
-  private boolean atEnd = true;
+  private boolean atEnd = true; private boolean hasReadError;
 
   /** Creates a reader of {@code copies}: a file and its mirror, or one of them to verify it. */
   TreeFileReader(StorageDirectory directory, List<StoreFile> copies) {
@@ -96,13 +97,28 @@ public final class TreeFileReader {
     return step;
   }
 
-  private void readPage(long position, byte[] page) throws IOException {
-    for (StoreFile copy : copies) {
-      copy.readBytes(directory, position, page);
-      if (BigEndian.getInt(page, 0) == copy.computeChecksum(position, page, 4, page.length - 4)) {
-        return;
-      }
-    }
+/** Returns whether the last page that failed may be intact, because a copy was unreadable. */
+public boolean hasReadError() { return hasReadError; }
+
+private int readFile(String name, long position, byte[] buffer) throws IOException {
+ try { return directory.readFile(name, position, buffer); }
+ catch (IOException e) { hasReadError |= !(e instanceof NoSuchFileException); throw e; }
+}
+
+private static boolean isIntact(StoreFile copy, long position, byte[] page) {
+ return BigEndian.getInt(page, 0) == copy.computeChecksum(position, page, 4, page.length - 4);
+}
+
+private void readPage(long position, byte[] page) throws IOException {
+ hasReadError = false;
+ for (StoreFile copy : copies) {
+  copy.readBytes(this::readFile, position, page);
+  if (isIntact(copy, position, page)) { return; }
+ }
+ for (StoreFile copy : copies) {
+  byte[] intactPage = copy.repeatRead(this::readFile, position, page.length, bytes -> isIntact(copy, position, bytes) ? bytes : null);
+  if (intactPage != null) { System.arraycopy(intactPage, 0, page, 0, page.length); return; }
+ }
     throw new MalformedDataException(
         "checksum mismatch in file=%s at position=%d".formatted(copies.get(0).name(), position));
   }

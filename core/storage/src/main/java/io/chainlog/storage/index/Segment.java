@@ -6,9 +6,10 @@ import java.nio.ByteBuffer;
  * The part of a run that still belongs to its log.
  *
  * @param toOffset exclusive
- * @param byteCount positive; an estimate after damage has split the segment
+ * @param byteCount positive
+ * @param isEstimated whether {@code byteCount} awaits {@link SegmentMap#recordSize}
  */
-public record Segment(BatchRun run, long fromOffset, long toOffset, int byteCount) {
+public record Segment(BatchRun run, long fromOffset, long toOffset, int byteCount, boolean isEstimated) {
 
   public DataFile getDataFile() {
     return run.dataFile;
@@ -26,6 +27,8 @@ public record Segment(BatchRun run, long fromOffset, long toOffset, int byteCoun
 
   public static Segment decodeSegment(ByteBuffer buffer, DataFile dataFile) {
     BatchRun run = BatchRun.decodeRun(buffer, dataFile);
-    return new Segment(run, buffer.getLong(), buffer.getLong(), buffer.getInt());
+    long fromOffset = buffer.getLong(); long toOffset = buffer.getLong();
+boolean isPartial = fromOffset > run.firstOffset || toOffset < run.endOffset;
+return new Segment(run, fromOffset, toOffset, buffer.getInt(), isPartial);
   }
 }

@@ -81,7 +81,12 @@ public final class SegmentIndex {
     return clampToSegment(getFirstOffset(row));
   }
 
-  private long clampToSegment(long offset) {
+  /** Returns the bytes of the run before a batch boundary. */
+public int countBytesBefore(long offset) throws IOException {
+ return offset == segment.run().firstOffset ? 0 : getPrecedingBytes(findRow(offset - 1) + 1);
+}
+
+private long clampToSegment(long offset) {
     return Math.clamp(offset, segment.fromOffset(), segment.toOffset());
   }
 

@@ -1,4 +1,5 @@
 package io.chainlog.storage.io;
+import java.io.UncheckedIOException;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -86,8 +87,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
-      return files.map(file -> file.getFileName().toString()).sorted().toList();
-    }
+      return files.map(file -> file.getFileName().toString()).sorted().toList(); } catch (UncheckedIOException e) { throw e.getCause(); }
   }
 
   @Override
@@ -104,7 +104,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   public void resizeFile(String name, long size) throws IOException {
     long oldSize = getFileSize(name);
     if (size < oldSize) {
-      useFile(name, file -> file.channel.truncate(size));
+      useFile(name, file -> { file.hasPartialPage = false; return file.channel.truncate(size); });
     } else if (size > oldSize && IS_LINUX) {
       LinuxCalls.tryAllocate(path.resolve(name), oldSize, size - oldSize);
     }
@@ -131,8 +131,9 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     rangeReader.readRanges(name, ranges);
   }
 
-  @Override
-  public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
+  @Override public void evictCachedPages(String name) { if (IS_LINUX) { LinuxCalls.tryEvictPages(path.resolve(name)); } }
+
+@Override public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
     try {
       useFile(
           name,
@@ -233,7 +234,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     var iterator = openFiles.values().iterator();
     while (openFiles.size() > MAX_IDLE_FILES && iterator.hasNext()) {
       OpenFile candidate = iterator.next();
-      if (candidate.useCount == 0 && !candidate.unsynced) {
+      if (candidate.useCount == 0 && !candidate.unsynced && !candidate.hasPartialPage) {
         iterator.remove();
         evicted.add(candidate);
       }

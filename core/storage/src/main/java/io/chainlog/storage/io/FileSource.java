@@ -14,4 +14,8 @@ public interface FileSource {
       readFile(name, range.position, range.bytes);
     }
   }
+
+
+/** Makes the next read of the synced bytes of a file reach the disk. */
+default void evictCachedPages(String name) {}
 }

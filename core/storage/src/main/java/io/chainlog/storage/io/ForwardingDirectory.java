@@ -65,4 +65,7 @@ public abstract class ForwardingDirectory implements StorageDirectory {
   public long getFreeBytes() throws IOException {
     return delegate.getFreeBytes();
   }
+
+
+@Override public void evictCachedPages(String name) { delegate.evictCachedPages(name); }
 }

@@ -1,4 +1,5 @@
 package io.chainlog.storage.io;
+import java.io.UncheckedIOException;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -24,7 +25,9 @@ final class GradualDeletion {
       Files.deleteIfExists(file);
       if (channel != null) {
         // Otherwise a power loss could restore the name of a truncated file.
-        directory.force(true);
+        try { directory.force(true); } catch (IOException e) {
+// Unlike a failed deletion, a failed sync must stop the store.
+throw new UncheckedIOException("cannot sync the directory of file=" + file, e); }
         tryTruncateFile(channel);
       }
     }

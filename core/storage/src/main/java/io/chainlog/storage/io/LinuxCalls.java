@@ -12,18 +12,18 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** Linux system calls that the JDK does not expose. Each only affects speed, and may fail. */
+/** Linux system calls that the JDK does not expose. Each is advisory, and may fail. */
 final class LinuxCalls {
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private static final int O_WRONLY = 1;
-  private static final int MADV_COLLAPSE = 25;
+  private static final int POSIX_FADV_DONTNEED = 4; private static final int MADV_COLLAPSE = 25;
   private static final MethodHandle OPEN =
       linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle FALLOCATE =
       linkFunction(
           "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle CLOSE =
+  private static final MethodHandle FADVISE = linkFunction("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)); private static final MethodHandle CLOSE =
       linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle MADVISE =
       linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
@@ -49,7 +49,15 @@ final class LinuxCalls {
     }
   }
 
-  /** Moves aligned memory to a huge page, on Linux 6.1 or later. */
+  /** Drops the clean pages of a file from the page cache. */
+static void tryEvictPages(Path path) {
+ try (Arena arena = Arena.ofConfined()) {
+  int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_WRONLY);
+  if (descriptor >= 0) { int _ = (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED); int _ = (int) CLOSE.invokeExact(descriptor); }
+ } catch (Throwable e) { throw new LinkageError("cannot call posix_fadvise for file=" + path, e); }
+}
+
+/** Moves aligned memory to a huge page, on Linux 6.1 or later. */
   static void tryUseHugePage(MemorySegment memory) {
     try {
       int _ = (int) MADVISE.invokeExact(memory, memory.byteSize(), MADV_COLLAPSE);

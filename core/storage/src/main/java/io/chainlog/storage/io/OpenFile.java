@@ -41,7 +41,10 @@ final class OpenFile {
   /** Whether a write awaits its sync, which must use this descriptor to see a writeback error. */
   volatile boolean unsynced;
 
-  private final int alignment;
+  /** Whether the next append needs {@code tailBytes}, so that the file must stay open. */
+volatile boolean hasPartialPage;
+
+private final int alignment;
   private final boolean fillsZeros;
   private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
 
@@ -97,9 +100,11 @@ final class OpenFile {
   synchronized void writeBytes(long position, List<byte[]> parts) throws IOException {
     unsynced = true;
     if (position != tailPosition) {
-      var storedBytes = new byte[(int) (position % alignment)];
-      readBytes(position - storedBytes.length, storedBytes);
-      tailBytes = storedBytes;
+if (position % alignment != 0) {
+// A read of the page could not be verified, and its result would replace synced records.
+throw new IllegalStateException("position=%d is inside a page, and the last write ended at tailPosition=%d".formatted(position, tailPosition));
+}
+tailBytes = new byte[0];
       tailPosition = position;
     }
     long bufferPosition = position - tailBytes.length;
@@ -138,7 +143,7 @@ final class OpenFile {
     filledPosition = Math.max(filledPosition, bufferPosition + paddedLength);
     tailBytes = new byte[length % alignment];
     buffer.get(length - tailBytes.length, tailBytes);
-    tailPosition = bufferPosition + length;
+    tailPosition = bufferPosition + length; hasPartialPage = tailBytes.length > 0;
   }
 
   /** Only unwritten, preallocated pages of a direct file are filled. */

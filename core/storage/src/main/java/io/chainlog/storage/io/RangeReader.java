@@ -64,7 +64,7 @@ final class RangeReader implements AutoCloseable {
         result.get();
       }
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      switch (e.getCause()) { case IOException cause -> throw cause; case Error cause -> throw cause; case null, default -> throw new IllegalStateException("cannot read file=" + name, e); }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while reading file=" + name, e);

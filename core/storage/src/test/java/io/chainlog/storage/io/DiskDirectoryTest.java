@@ -25,15 +25,13 @@ final class DiskDirectoryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"direct.data", "buffered.index"})
-  void readsBackAppendsOfAnySizeAtAnyPositionAfterReopening(String name) throws IOException {
+  void readsBackAppendsOfAnySizeAtAnyPosition(String name) throws IOException {
     var random = new Random(1);
     var expected = new ByteArrayOutputStream();
     for (int opening = 0; opening < 3; opening++) {
       try (var directory = DiskDirectory.openDirectory(path)) {
-        if (opening == 0) {
-          directory.createFile(name);
-          directory.resizeFile(name, 1 << 20);
-        }
+        if (opening > 0) { var stored = new byte[expected.size()]; directory.readFile(name, 0, stored); assertThat(Arrays.mismatch(stored, expected.toByteArray())).isEqualTo(-1); expected.reset(); }
+directory.createFile(name); directory.resizeFile(name, 1 << 20);
         for (int count = 0; count < 40; count++) {
           var part = new byte[random.nextInt(1 << random.nextInt(21))];
           random.nextBytes(part);
