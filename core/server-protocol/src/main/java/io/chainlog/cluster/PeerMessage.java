@@ -47,7 +47,8 @@ public sealed interface PeerMessage {
       long epoch,
       LogPosition fromPosition,
       List<EpochHistory.Marker> markers,
-      long toOffset)
+      long toOffset,
+      long lastTimestampMs)
       implements PeerMessage {}
 
   /** From a learner that has moved to another source. */
@@ -158,7 +159,8 @@ public sealed interface PeerMessage {
       List<OffsetRange> missingRanges,
       List<OffsetRange> gapRanges,
       boolean copying,
-      long contiguousOffset)
+      long contiguousOffset,
+      TrimBoundary trimBoundary)
       implements CopyMessage {}
 
   /**
@@ -223,6 +225,7 @@ public sealed interface PeerMessage {
    *     Lookup#entryCount} entries, unless the stored batch ends earlier.
    * @param committed whether the request is known to be committed
    * @param possibleRanges the offsets at which its entry may still be
+   * @param undecidable whether a removed entry whose id is unknown may have been the request
    */
   @Tag(33)
   record LookupReply(
@@ -232,6 +235,7 @@ public sealed interface PeerMessage {
       LogPosition commitPosition,
       @Nullable RecordBatch entry,
       boolean committed,
-      List<OffsetRange> possibleRanges)
+      List<OffsetRange> possibleRanges,
+      boolean undecidable)
       implements RequestIdMessage {}
 }

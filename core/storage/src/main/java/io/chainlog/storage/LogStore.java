@@ -3,6 +3,7 @@ package io.chainlog.storage;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.destruction.Destructive;
 import java.util.List;
@@ -170,14 +171,33 @@ public interface LogStore extends RequestIndex {
   /**
    * Returns an upper bound of the trimmed entries' timestamps, {@link Long#MAX_VALUE} if unknown.
    */
-  long getTrimmedTimestampMs();
+  default long getTrimmedTimestampMs() {
+    return getTrimBoundary().timestampMs();
+  }
 
-  /** Finds the highest batch boundary after which at least {@code byteCount} committed bytes are held. */
+  TrimBoundary getTrimBoundary();
+
+  /**
+   * Returns whether a trim has passed a missing entry so recently that {@link #importTrimBoundary}
+   * will probably follow.
+   */
+  boolean isTrimBoundaryPending();
+
+  /** Adds what a replica with the same history and start offset knows. */
+  void importTrimBoundary(TrimBoundary boundary);
+
+  /** Records an upper bound of the timestamps that {@link #skipTo} is about to skip. */
+  void raiseLastTimestamp(long timestampMs);
+
+  /**
+   * Finds the highest batch boundary after which at least {@code byteCount} committed bytes are
+   * held.
+   */
   void findSizeBoundary(long byteCount, LongConsumer callback);
 
   /**
    * Trims, in the background, the committed batches that end at or below {@code trimOffset}. It
-   * reads only the batch at that offset, and passes missing ranges. Repeated calls with the same
+   * reads only the batches at that offset, and passes missing ranges. Repeated calls with the same
    * offset are cheap and continue the work.
    */
   @Destructive

@@ -13,13 +13,17 @@ public sealed interface LookupResult {
   /** The request was committed, and its entry was trimmed or given up. */
   record Expired() implements LookupResult {}
 
+  /** No entry has the request, but a trimmed or lost one whose id is unknown may have had it. */
+  record Undecidable() implements LookupResult {}
+
   /**
    * Damaged or missing data prevents an answer from this replica alone.
    *
    * @param committed whether the request is known to be committed; it has then expired unless it is
    *     in {@code possibleRanges}
    * @param possibleRanges the offsets at which its entry may be, including future ones
+   * @param undecidable whether it is {@link Undecidable} unless it is committed
    */
-  record Undetermined(boolean committed, List<OffsetRange> possibleRanges)
+  record Undetermined(boolean committed, List<OffsetRange> possibleRanges, boolean undecidable)
       implements LookupResult {}
 }

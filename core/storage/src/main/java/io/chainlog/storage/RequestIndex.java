@@ -59,7 +59,7 @@ public interface RequestIndex {
 
   /**
    * Gives up, in the background, the unknown ids of the entries between the offsets that this
-   * replica does not hold. Every id up to its client's highest imported id then counts as expired
+   * replica does not hold. Every id up to its client's highest imported id is then undecidable
    * unless its entry is found. Without {@link #hasHighestRequestIds}, a retry of such an entry may
    * be appended again. Repeated calls are cheap and continue the work.
    */

@@ -1,9 +1,9 @@
 package io.chainlog.storage;
-import io.chainlog.protocol.RecordBatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.util.List;
@@ -85,34 +85,36 @@ final class DirectoryIdentityTest {
   }
 
   @Test
-void keepsCurrentStoreBesideBackupOfEarlierDisk() throws IOException {
-  MemoryDirectory backup = replaceDisk(2);
-  long storageId = fixture.store.getStorageId();
-  extractBackup(backup);
+  void keepsCurrentStoreBesideBackupOfEarlierDisk() throws IOException {
+    MemoryDirectory backup = replaceDisk(2);
+    long storageId = fixture.store.getStorageId();
+    extractBackup(backup);
 
-  assertThat(fixture.store.getStorageId()).isEqualTo(storageId);
-  assertThat(getLog().hasDamagedSuffix()).isFalse();
-}
+    assertThat(fixture.store.getStorageId()).isEqualTo(storageId);
+    assertThat(getLog().hasDamagedSuffix()).isFalse();
+  }
 
-@Test
-void refusesTwoStoresWithEqualEpochs() {
-  MemoryDirectory backup = replaceDisk(1);
+  @Test
+  void refusesTwoStoresWithEqualEpochs() {
+    MemoryDirectory backup = replaceDisk(1);
 
-  assertThatThrownBy(() -> extractBackup(backup)).hasMessageContaining("storageIds=");
-}
+    assertThatThrownBy(() -> extractBackup(backup)).hasMessageContaining("storageIds=");
+  }
 
-/** Returns the earlier disk, which has more checkpoints than its replacement. */
-private MemoryDirectory replaceDisk(long epoch) {
-  for (int count = 1; count <= 9; count++) { appendAndRestart(count, "first"); }
-  MemoryDirectory backup = fixture.disk.copySyncedState();
-  fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
-  fixture.restartProcess();
-  getLog().appendBatch(RecordBatch.createMarker(epoch, 0));
-  fixture.appendUpTo(getLog(), 20);
-  return backup;
-}
+  /** Returns the earlier disk, which has more checkpoints than its replacement. */
+  private MemoryDirectory replaceDisk(long epoch) {
+    for (int count = 1; count <= 9; count++) {
+      appendAndRestart(count, "first");
+    }
+    MemoryDirectory backup = fixture.disk.copySyncedState();
+    fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
+    fixture.restartProcess();
+    getLog().appendBatch(RecordBatch.createMarker(epoch, 0));
+    fixture.appendUpTo(getLog(), 20);
+    return backup;
+  }
 
-private LogStore getLog() {
+  private LogStore getLog() {
     return fixture.store.openLog(1);
   }
 

@@ -67,13 +67,14 @@ final class FormatCompatibilityTest {
   }
 
   @Test
-void reportsIdBelowHighestTrimmedIdOfVersion1AsUndecidable() {
-  fixture.restartProcess();
+  void reportsIdBelowHighestTrimmedIdOfVersion1AsUndecidable() {
+    fixture.restartProcess();
 
-  assertThat(fixture.findRequest(fixture.store.openLog(1), "c", 3)).hasToString("Undecidable[]");
-}
+    assertThat(fixture.findRequest(fixture.store.openLog(1), "c", 3)).hasToString("Undecidable[]");
+  }
 
-@Test void repeatsClientFileMigrationAfterPowerLoss() {
+  @Test
+  void repeatsClientFileMigrationAfterPowerLoss() {
     for (int operationCount = 0; !fixture.listFiles(".clients").isEmpty(); operationCount++) {
       assertThat(operationCount).isLessThan(200);
       fixture.losePowerAndRestart();

@@ -171,6 +171,8 @@ final class ModelRun {
         result -> {
           switch (result) {
             case LookupResult.Found found -> assertThat(found.entry().offset()).isEqualTo(offset);
+            case LookupResult.Undecidable _ ->
+                throw new AssertionError("undecidable offset=" + offset);
             case LookupResult.Expired _ -> assertThat(offset).isLessThan(log.getStartOffset());
             case LookupResult.Absent _ -> throw new AssertionError("absent at offset=" + offset);
             case LookupResult.Undetermined _ -> {}

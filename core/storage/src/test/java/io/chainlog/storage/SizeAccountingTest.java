@@ -1,25 +1,30 @@
 package io.chainlog.storage;
-import io.chainlog.protocol.RecordBatch;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
+
+import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One data file has 20 large entries and then 200 small ones. */
 final class SizeAccountingTest {
   private static final int LARGE_BYTES = 32 << 10;
 
-  private final StoreFixture fixture = new StoreFixture(1, TestOptions.createOptions(8 << 20, 2000, 1));
+  private final StoreFixture fixture =
+      new StoreFixture(1, TestOptions.createOptions(8 << 20, 2000, 1));
   private final List<RecordBatch> batches = new ArrayList<>();
 
   @BeforeEach
   void createLog() {
     fixture.appendUpTo(getLog(), 0);
     fixture.runFor(5000);
-    for (int offset = 0; offset < 220; offset++) { appendEntry(offset < 20 ? LARGE_BYTES : 10); }
+    for (int offset = 0; offset < 220; offset++) {
+      appendEntry(offset < 20 ? LARGE_BYTES : 10);
+    }
     getLog().commitTo(220);
     fixture.runFor(1000);
   }
@@ -28,8 +33,14 @@ final class SizeAccountingTest {
   @ValueSource(booleans = {false, true})
   void countsExactBytesAfterTrim(boolean restarts) {
     getLog().trimTo(3);
-    for (int count = 0; count < 2000; count++) { appendEntry(10); fixture.runFor(1); }
-    if (restarts) { fixture.runFor(40_000); fixture.restartProcess(); }
+    for (int count = 0; count < 2000; count++) {
+      appendEntry(10);
+      fixture.runFor(1);
+    }
+    if (restarts) {
+      fixture.runFor(40_000);
+      fixture.restartProcess();
+    }
 
     assertThat(getLog().getStoredBytes()).isEqualTo(countBytesFrom(3));
   }
@@ -45,18 +56,28 @@ final class SizeAccountingTest {
   @Test
   void excludesUncommittedBytesFromSizeBoundary() {
     long limitBytes = countBytesFrom(2);
-    for (int count = 0; count < 5; count++) { appendEntry(LARGE_BYTES); }
+    for (int count = 0; count < 5; count++) {
+      appendEntry(LARGE_BYTES);
+    }
 
-    assertThat(fixture.<Long>awaitResult(done -> getLog().findSizeBoundary(limitBytes, done::accept))).isEqualTo(2);
+    assertThat(
+            fixture.<Long>awaitResult(done -> getLog().findSizeBoundary(limitBytes, done::accept)))
+        .isEqualTo(2);
   }
 
-  private long countBytesFrom(int offset) { return RecordBatch.countBytes(batches.subList(offset, batches.size())); }
+  private long countBytesFrom(int offset) {
+    return RecordBatch.countBytes(batches.subList(offset, batches.size()));
+  }
 
   private void appendEntry(int payloadBytes) {
     int offset = batches.size();
-    batches.add(TestBatches.createBatch(1, offset, List.of(new TestBatches.Entry("c", offset, payloadBytes))));
+    batches.add(
+        TestBatches.createBatch(
+            1, offset, List.of(new TestBatches.Entry("c", offset, payloadBytes))));
     getLog().appendBatch(batches.getLast());
   }
 
-  private LogStore getLog() { return fixture.store.openLog(1); }
+  private LogStore getLog() {
+    return fixture.store.openLog(1);
+  }
 }

@@ -1,6 +1,4 @@
 package io.chainlog.storage;
-import java.util.function.BiConsumer;
-import io.chainlog.storage.io.FileRange;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.engine.SharedFileStore;
+import io.chainlog.storage.io.FileRange;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor;
 import io.chainlog.storage.memory.MemoryDirectory;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -42,7 +42,7 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
   long checkpointDurationMs;
   Runnable roundStartHandler = () -> {};
   Runnable syncHandler = () -> {};
-BiConsumer<String, byte[]> readInterceptor = (_, _) -> {};
+  BiConsumer<String, byte[]> readInterceptor = (_, _) -> {};
 
   /** The name of a method of {@link StorageDirectory} that fails with an I/O error. */
   String failingMethodName = "";
@@ -217,11 +217,19 @@ BiConsumer<String, byte[]> readInterceptor = (_, _) -> {};
               if (--remainingOperationCount < 0) {
                 throw new IllegalStateException("the process has crashed");
               }
-              if (method.getName().equals(failingMethodName)) { throw new IOException("Input/output error"); }
-try { Object result = method.invoke(disk, arguments);
+              if (method.getName().equals(failingMethodName)) {
+                throw new IOException("Input/output error");
+              }
+              try {
+                Object result = method.invoke(disk, arguments);
                 if (method.getName().equals("readFile")) {
-                  readByteCount += (int) result; readInterceptor.accept((String) arguments[0], (byte[]) arguments[2]); }
-else if (method.getName().equals("readRanges")) { for (Object range : (List<?>) arguments[1]) { readInterceptor.accept((String) arguments[0], ((FileRange) range).bytes); } }
+                  readByteCount += (int) result;
+                  readInterceptor.accept((String) arguments[0], (byte[]) arguments[2]);
+                } else if (method.getName().equals("readRanges")) {
+                  for (Object range : (List<?>) arguments[1]) {
+                    readInterceptor.accept((String) arguments[0], ((FileRange) range).bytes);
+                  }
+                }
                 return result;
               } catch (InvocationTargetException e) {
                 throw e.getCause();

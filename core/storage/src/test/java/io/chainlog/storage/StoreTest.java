@@ -263,18 +263,19 @@ final class StoreTest {
   }
 
   @Test
-void evictsCachedBatchesOfDeletedLog() {
-  var cachingFixture = new StoreFixture(1, StorageOptions.DEFAULT);
-  LogStore deletedLog = cachingFixture.store.openLog(1);
-  cachingFixture.appendUpTo(deletedLog, 1);
-  deletedLog.commitTo(1);
-  cachingFixture.store.deleteLog(1);
-  cachingFixture.runFor(2000);
+  void evictsCachedBatchesOfDeletedLog() {
+    var cachingFixture = new StoreFixture(1, StorageOptions.DEFAULT);
+    LogStore deletedLog = cachingFixture.store.openLog(1);
+    cachingFixture.appendUpTo(deletedLog, 1);
+    deletedLog.commitTo(1);
+    cachingFixture.store.deleteLog(1);
+    cachingFixture.runFor(2000);
 
-  assertThat(deletedLog.findCachedBatch(0)).isNull();
-}
+    assertThat(deletedLog.findCachedBatch(0)).isNull();
+  }
 
-@Test void runsNoCallbackOfDeletedLog() {
+  @Test
+  void runsNoCallbackOfDeletedLog() {
     appendAndCommit(log, 5);
     log.readBatches(0, 5, 1000, _ -> fixture.failures.add(new AssertionError("read")));
     log.fillBatches(List.<RecordBatch>of(), () -> fixture.failures.add(new AssertionError("fill")));

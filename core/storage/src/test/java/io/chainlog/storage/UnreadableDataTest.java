@@ -1,7 +1,4 @@
 package io.chainlog.storage;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,12 +11,15 @@ import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Read errors and damage cost the affected batches only, and only while they last. */
@@ -353,73 +353,77 @@ final class UnreadableDataTest {
   }
 
   @Test
-void keepsIdsOfTrimmedEntriesThroughLongReadOutage() {
-  appendAndCommit(1, 10);
-  getLog(1).trimTo(10);
-  fixture.runFor(60_000);
-  fixture.restartProcess();
-  failReads("");
-  assertThat(fixture.findRequest(getLog(1), "c", 6)).isInstanceOf(LookupResult.Undetermined.class);
-  fixture.runFor(100_000);
-  endReadErrors();
+  void keepsIdsOfTrimmedEntriesThroughLongReadOutage() {
+    appendAndCommit(1, 10);
+    getLog(1).trimTo(10);
+    fixture.runFor(60_000);
+    fixture.restartProcess();
+    failReads("");
+    assertThat(fixture.findRequest(getLog(1), "c", 6))
+        .isInstanceOf(LookupResult.Undetermined.class);
+    fixture.runFor(100_000);
+    endReadErrors();
 
-  assertThat(fixture.findRequest(getLog(1), "c", 6)).isEqualTo(new LookupResult.Expired());
-  fixture.runFor(60_000);
-  fixture.losePowerAndRestart();
-  assertThat(fixture.findRequest(getLog(1), "c", 6)).isEqualTo(new LookupResult.Expired());
-}
+    assertThat(fixture.findRequest(getLog(1), "c", 6)).isEqualTo(new LookupResult.Expired());
+    fixture.runFor(60_000);
+    fixture.losePowerAndRestart();
+    assertThat(fixture.findRequest(getLog(1), "c", 6)).isEqualTo(new LookupResult.Expired());
+  }
 
-@ParameterizedTest
-@CsvSource({".data,0,1", ".data,0,10", ".data,85,2", ".checkpoint,0,10"})
-void recoversAllEntriesDespiteWrongReads(String namePart, byte value, int readCount) {
-  fixture.appendUpTo(getLog(1), 5);
-  fixture.restartProcess();
-  fixture.appendUpTo(getLog(1), 10);
-  corruptReads(namePart, value, readCount);
-  fixture.restartProcess();
+  @ParameterizedTest
+  @CsvSource({".data,0,1", ".data,0,10", ".data,85,2", ".checkpoint,0,10"})
+  void recoversAllEntriesDespiteWrongReads(String namePart, byte value, int readCount) {
+    fixture.appendUpTo(getLog(1), 5);
+    fixture.restartProcess();
+    fixture.appendUpTo(getLog(1), 10);
+    corruptReads(namePart, value, readCount);
+    fixture.restartProcess();
 
-  assertHoldsBatches(1, 10);
-}
+    assertHoldsBatches(1, 10);
+  }
 
-@Test
-void replaysStreamWhoseFirstReadsReturnZeros() {
-  fixture.appendUpTo(getLog(1), 10);
-  corruptReads(".data", (byte) 0, 10);
-  fixture.restartProcess();
+  @Test
+  void replaysStreamWhoseFirstReadsReturnZeros() {
+    fixture.appendUpTo(getLog(1), 10);
+    corruptReads(".data", (byte) 0, 10);
+    fixture.restartProcess();
 
-  assertHoldsBatches(1, 10);
-}
+    assertHoldsBatches(1, 10);
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"listFiles", "getFreeBytes"})
-void continuesAfterReadErrorOfDirectory(String methodName) {
-  fixture.failingMethodName = methodName;
-  fixture.runFor(30_000);
+  @ParameterizedTest
+  @ValueSource(strings = {"listFiles", "getFreeBytes"})
+  void continuesAfterReadErrorOfDirectory(String methodName) {
+    fixture.failingMethodName = methodName;
+    fixture.runFor(30_000);
 
-  assertThat(fixture.failures).isEmpty();
-}
+    assertThat(fixture.failures).isEmpty();
+  }
 
-@Test
-void stopsAfterFailedDirectorySyncOfDeletion() {
-  appendAndRestart(10);
-  fixture.runFor(10_000);
-  List<String> checkpoints = fixture.listFiles(".checkpoint");
-  getLog(1).trimTo(10);
-  fixture.runUntil(() -> !fixture.listFiles(".checkpoint").equals(checkpoints));
-  fixture.failingMethodName = "syncDirectory";
-  fixture.runFor(500);
+  @Test
+  void stopsAfterFailedDirectorySyncOfDeletion() {
+    appendAndRestart(10);
+    fixture.runFor(10_000);
+    List<String> checkpoints = fixture.listFiles(".checkpoint");
+    getLog(1).trimTo(10);
+    fixture.runUntil(() -> !fixture.listFiles(".checkpoint").equals(checkpoints));
+    fixture.failingMethodName = "syncDirectory";
+    fixture.runFor(500);
 
-  assertThat(fixture.failures).hasSize(1);
-}
+    assertThat(fixture.failures).hasSize(1);
+  }
 
-private void corruptReads(String namePart, byte value, int readCount) {
-  var remainingCount = new AtomicInteger(readCount);
-  fixture.readInterceptor = (name, buffer) -> {
-    if (name.contains(namePart) && remainingCount.getAndDecrement() > 0) { Arrays.fill(buffer, value); }
-  };
-}
+  private void corruptReads(String namePart, byte value, int readCount) {
+    var remainingCount = new AtomicInteger(readCount);
+    fixture.readInterceptor =
+        (name, buffer) -> {
+          if (name.contains(namePart) && remainingCount.getAndDecrement() > 0) {
+            Arrays.fill(buffer, value);
+          }
+        };
+  }
 
-private LogStore getLog(int logId) {
+  private LogStore getLog(int logId) {
     return fixture.store.openLog(logId);
   }
 

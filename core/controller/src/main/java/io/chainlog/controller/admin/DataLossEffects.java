@@ -70,7 +70,7 @@ final class DataLossEffects {
     }
     effects.add(
         reference.canBeHead()
-            ? "A retry of such an entry is refused with REQUEST_EXPIRED. If the exact ids were lost too, so is an unused id below its client's highest."
+            ? "A retry of such an entry is refused with REQUEST_EXPIRED. If the exact ids were lost too, it gets REQUEST_UNDECIDABLE, as does an unused id below its client's highest."
             : "The request ids of these entries are unknown, so a retry of one can be appended again.");
     view.replicas().values().stream()
         .filter(holder -> !holder.node().isLive())

@@ -99,6 +99,7 @@ final class AppendAdmission {
         && !append.isPredecessorCommittedIn(log)) {
       // The retry of an expired id was refused, and may have followed a dropped append.
       if (predecessorLookup instanceof AppendLookup.Absent
+          || predecessorLookup instanceof AppendLookup.Undecidable
           || (predecessorLookup instanceof AppendLookup.Expired && !append.isGroup())) {
         return refuseAppend(
             connection,
@@ -122,6 +123,13 @@ final class AppendAdmission {
           append,
           ErrorCode.REQUEST_EXPIRED,
           "the id was used by an entry that is no longer in the log");
+    }
+    if (lookup instanceof AppendLookup.Undecidable) {
+      return refuseAppend(
+          connection,
+          append,
+          ErrorCode.REQUEST_UNDECIDABLE,
+          "a trimmed or lost entry whose id is unknown may have used the id");
     }
     if (!(lookup instanceof AppendLookup.Found original)) {
       return Outcome.NEEDS_OWN_LOOKUP;

@@ -19,6 +19,8 @@ sealed interface AppendLookup {
 
   record Expired() implements AppendLookup {}
 
+  record Undecidable() implements AppendLookup {}
+
   record Undetermined() implements AppendLookup {}
 
   /** Returns how many leading entries of an append {@code lookup} has shown to be absent. */
@@ -46,6 +48,7 @@ sealed interface AppendLookup {
               entry.offset(), append.isStoredAt(entry.batch().getBytes(), entry.entryIndex()));
       case LookupResult.Absent _ -> new Absent();
       case LookupResult.Expired _ -> new Expired();
+      case LookupResult.Undecidable _ -> new Undecidable();
       case LookupResult.Undetermined _ -> new Undetermined();
     };
   }

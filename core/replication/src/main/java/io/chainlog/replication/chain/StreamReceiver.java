@@ -187,6 +187,7 @@ final class StreamReceiver {
 
   private void skipEntries(PeerMessage.Skip skip) {
     if (canContinueAt(skip.fromPosition())) {
+      log.raiseLastTimestamp(skip.lastTimestampMs());
       log.skipTo(log.getEpochHistory().addMarkers(skip.markers()), skip.toOffset());
     }
   }

@@ -146,7 +146,9 @@ final class StreamSender {
       }
     }
     messenger.sendMessage(
-        follower, new PeerMessage.Skip(log.getLogId(), epoch, position, markers, end.offset()));
+        follower,
+        new PeerMessage.Skip(
+            log.getLogId(), epoch, position, markers, end.offset(), log.getLastTimestampMs()));
     return end;
   }
 }

@@ -59,7 +59,8 @@ public final class CopySource {
             log.getMissingRanges(),
             log.getGapRanges(),
             role != null,
-            confirmsCopy ? log.getContiguousOffset() : PeerMessage.NO_OFFSET));
+            confirmsCopy ? log.getContiguousOffset() : PeerMessage.NO_OFFSET,
+            log.getTrimBoundary()));
   }
 
   /** Waits while a chain link has a backlog, because TCP would give the copy an equal share. */

@@ -69,11 +69,13 @@ final class RequestIdSource {
         switch (result) {
           case LookupResult.Undetermined undetermined -> undetermined;
           case LookupResult.Found _, LookupResult.Expired _ ->
-              new LookupResult.Undetermined(/* committed= */ true, List.of());
-          case LookupResult.Absent _ ->
+              new LookupResult.Undetermined(
+                  /* committed= */ true, List.of(), /* undecidable= */ false);
+          case LookupResult.Absent _, LookupResult.Undecidable _ ->
               new LookupResult.Undetermined(
                   /* committed= */ false,
-                  List.of(new OffsetRange(searchedEndOffset, Long.MAX_VALUE)));
+                  List.of(new OffsetRange(searchedEndOffset, Long.MAX_VALUE)),
+                  result instanceof LookupResult.Undecidable);
         };
     return new PeerMessage.LookupReply(
         log.getLogId(),
@@ -84,7 +86,8 @@ final class RequestIdSource {
             ? extractEntries(entry, lookup.entryCount())
             : null,
         partial.committed(),
-        partial.possibleRanges());
+        partial.possibleRanges(),
+        partial.undecidable());
   }
 
   /** A group lies in one batch, so entries after the end of that batch are never needed. */

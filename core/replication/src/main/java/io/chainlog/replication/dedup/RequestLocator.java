@@ -75,7 +75,8 @@ public final class RequestLocator {
     RecordBatch entry = reply.entry();
     lookup.addResult(
         entry == null
-            ? new LookupResult.Undetermined(reply.committed(), reply.possibleRanges())
+            ? new LookupResult.Undetermined(
+                reply.committed(), reply.possibleRanges(), reply.undecidable())
             : new LookupResult.Found(
                 new StoredEntry(entry.getFirstOffset(), entry, RecordBatch.HEADER_BYTES)));
   }
@@ -112,6 +113,7 @@ public final class RequestLocator {
     private final Consumer<LookupResult> callback;
     private List<OffsetRange> possibleRanges = List.of(new OffsetRange(0, Long.MAX_VALUE));
     private boolean committed;
+    private boolean undecidable;
     private int attemptCount;
     private boolean searchingOwnLog;
     long deadlineNanos = scheduler.getMonotonicNanos() + LOCAL_TIMEOUT_NANOS;
@@ -163,18 +165,19 @@ public final class RequestLocator {
         return;
       }
       committed |= partial.committed();
+      undecidable |= partial.undecidable();
       possibleRanges = OffsetRanges.intersectRanges(possibleRanges, partial.possibleRanges());
       if (committed && possibleRanges.isEmpty()) {
         finishLookup(new LookupResult.Expired());
       } else if (!committed
           && possibleRanges.stream().allMatch(range -> range.fromOffset() >= commitOffset)) {
-        finishLookup(new LookupResult.Absent());
+        finishLookup(undecidable ? new LookupResult.Undecidable() : new LookupResult.Absent());
       }
     }
 
     void repeatLookup() {
       if (attemptCount == MAX_ATTEMPT_COUNT) {
-        finishLookup(new LookupResult.Undetermined(committed, possibleRanges));
+        finishLookup(new LookupResult.Undetermined(committed, possibleRanges, undecidable));
       } else if (lookups.containsKey(lookupId)) {
         if (!searchingOwnLog) {
           searchOwnLog();

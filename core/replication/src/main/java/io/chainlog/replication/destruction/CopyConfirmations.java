@@ -15,9 +15,9 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Asks the members whether they hold the entries that this replica was ordered to delete. Only
- * active members of the replica's epoch confirm, and those delete nothing, so any number of holders
- * may execute orders at once.
+ * Asks the members whether they hold the entries that this replica was ordered to delete, or share
+ * the history that it must trim. Only active members of the replica's epoch confirm, and those
+ * delete nothing, so any number of holders may execute orders at once.
  */
 public final class CopyConfirmations {
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -63,6 +63,7 @@ public final class CopyConfirmations {
   }
 
   public void recordReport(NodeIdentity member, PeerMessage.RangeReport report) {
+    reports.values().removeIf(old -> old.epoch() < report.epoch());
     reports.merge(member, report, (old, next) -> next.queryId() - old.queryId() >= 0 ? next : old);
   }
 

@@ -100,6 +100,26 @@ public final class DataDestroyer {
   }
 
   /**
+   * Trims a replica outside the chain, once an active member has confirmed its committed history. A
+   * full disk keeps a replica outside, and only the trim frees it.
+   */
+  public void trimUnlistedLog(LogStore log, CopyConfirmations confirmations) {
+    ChainConfiguration chain = configurations.apply(log.getLogId());
+    if (chain == null
+        || Math.min(chain.trimOffset(), log.getCommitOffset()) <= log.getStartOffset()) {
+      return;
+    }
+    if (confirmations.countCopies(chain, /* belowOffset= */ 0) > 0) {
+      getEvidence(log).alignedEpoch = chain.epoch();
+    }
+    if (hasCurrentHistory(chain, log)) {
+      trimLog(log);
+    } else {
+      confirmations.requestConfirmations(chain);
+    }
+  }
+
+  /**
    * Trims to the start offset of a copy's source. The trim offset must cover {@code startOffset},
    * unless the source itself defines the current history, which can be trimmed further than a
    * restored controller knows.

@@ -23,6 +23,7 @@ import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.replication.chain.ReferenceRole;
 import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
+import io.chainlog.replication.copy.TrimBoundaryCopier;
 import io.chainlog.replication.destruction.CopyConfirmations;
 import io.chainlog.replication.health.ChainMonitor;
 import io.chainlog.replication.read.ReadService;
@@ -66,6 +67,7 @@ final class Replica {
   private final ReadService reads;
   private final RangeCopier copier;
   private final CopySource copySource;
+  private final TrimBoundaryCopier boundaryCopier;
   private final CopyConfirmations confirmations;
   private final RetentionTracker retention;
   private final ArrayDeque<EarlyMessage> earlyMessages = new ArrayDeque<>();
@@ -91,6 +93,7 @@ final class Replica {
     this.reads = parts.createReadService();
     this.copier = parts.createRangeCopier();
     this.copySource = parts.createCopySource();
+    this.boundaryCopier = new TrimBoundaryCopier(log, node.getIdentity(), node::sendMessage);
     this.confirmations = new CopyConfirmations(log, node::getNowNanos, node::sendMessage);
     this.retention = parts.createRetentionTracker();
   }
@@ -252,6 +255,9 @@ final class Replica {
     if (configuration != null && hasDeletionOrder(configuration)) {
       confirmations.requestConfirmations(configuration);
     }
+    if (role == null && !diverged) {
+      node.getDestroyer().trimUnlistedLog(log, confirmations);
+    }
     if (role == null || configuration == null || !monitor.isTickDue(nowNanos)) {
       return;
     }
@@ -267,6 +273,7 @@ final class Replica {
     role.handleTick();
     parts.getRequestIds().handleTick();
     copier.handleTick();
+    boundaryCopier.handleTick(configuration, nowNanos);
     if (appends != null) {
       appends.handleTick();
       retention.handleTick();
@@ -413,8 +420,9 @@ final class Replica {
 
   private void handleRangeReport(NodeIdentity sender, PeerMessage.RangeReport report) {
     copier.handleRangeReport(sender, report);
+    boundaryCopier.handleRangeReport(report);
+    confirmations.recordReport(sender, report);
     if (configuration != null && hasDeletionOrder(configuration)) {
-      confirmations.recordReport(sender, report);
       if (!diverged && confirmations.provesDivergence(configuration)) {
         LOGGER.error(
             "logId={}: the history of node={} differs below commitOffset={}; the replica is kept",

@@ -194,7 +194,16 @@ final class ReadQueries {
                             connection,
                             correlationId,
                             ErrorCode.REQUEST_EXPIRED,
-                            "requestId=%d is not in the log, and counts as used by a trimmed or lost entry"
+                            "requestId=%d was used by a trimmed or lost entry"
+                                .formatted(query.requestId()));
+                case LookupResult.Undecidable _ ->
+                    services
+                        .refuser()
+                        .refuseRequest(
+                            connection,
+                            correlationId,
+                            ErrorCode.REQUEST_UNDECIDABLE,
+                            "requestId=%d is not in the log, but a trimmed or lost entry may have used it"
                                 .formatted(query.requestId()));
                 case LookupResult.Undetermined _ ->
                     refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
@@ -210,7 +219,8 @@ final class ReadQueries {
         query.timestampMs(),
         offset -> {
           diskQueryCount--;
-          if (offset < 0) {
+          if (offset < 0
+              || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
             refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
           } else if (isTimeTrimmed(query.timestampMs(), offset)) {
             services

@@ -2,6 +2,7 @@ package io.chainlog.replication.read;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
@@ -43,7 +44,9 @@ final class ReadRefusals {
 
   /** Refuses an offset that is trimmed, missing here, or (after a read barrier) past the end. */
   void refuseOffset(ClientConnection connection, int correlationId, long offset) {
-    if (offset >= log.getStartOffset() && offset <= log.getCommitOffset()) {
+    boolean isLastTrimmed = offset >= 0 && offset == log.getStartOffset() - 1;
+    if ((offset >= log.getStartOffset() && offset <= log.getCommitOffset())
+        || (isLastTrimmed && log.isTrimBoundaryPending())) {
       refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
       return;
     }
@@ -55,8 +58,10 @@ final class ReadRefusals {
         connection,
         correlationId,
         code,
-        "offset=%d is outside the valid range: startOffset=%d, latestOffset=%d"
-            .formatted(offset, log.getStartOffset(), log.getCommitOffset()));
+        EntryFingerprints.addToMessage(
+            "offset=%d is outside the valid range: startOffset=%d, latestOffset=%d"
+                .formatted(offset, log.getStartOffset(), log.getCommitOffset()),
+            isLastTrimmed ? log.getTrimBoundary().fingerprint() : EntryFingerprints.UNKNOWN));
   }
 
   /**

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * Converts the client files of format version 1 to runs, in bounded memory. Those files have each
- * client's highest id and highest trimmed id. Every id up to the latter stays expired, because the
+ * client's highest id and highest trimmed id. Every id below the latter is undecidable, because the
  * trimmed ids themselves were not recorded.
  */
 public final class ClientFileMigration {
@@ -60,7 +60,11 @@ public final class ClientFileMigration {
         new IdRange(new ClientKey(indexId, Kind.IMPORTED_HIGHEST, clientId), 0, item.getLong()));
     long highestTrimmedId = item.getLong();
     if (highestTrimmedId != ClientIndex.NO_ID) {
-      ranges.add(new IdRange(new ClientKey(indexId, Kind.EXACT, clientId), 0, highestTrimmedId));
+      ranges.add(
+          new IdRange(
+              new ClientKey(indexId, Kind.EXACT, clientId), highestTrimmedId, highestTrimmedId));
+      ranges.add(
+          new IdRange(new ClientKey(indexId, Kind.UNDECIDABLE, clientId), 0, highestTrimmedId));
     }
     if (ranges.size() >= MAX_RANGES_PER_RUN) {
       writeRun();

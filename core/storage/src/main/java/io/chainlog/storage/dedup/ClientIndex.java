@@ -243,7 +243,9 @@ public final class ClientIndex {
     }
     long latestId = cache.getLatestId(row);
     boolean endsSeries = latestId < query.requestId || latestId == Long.MAX_VALUE;
-    if ((query.committed && endsSeries) || !query.listUndecidedRanges().isEmpty()) {
+    if ((query.committed && endsSeries)
+        || query.isUndecidable()
+        || !query.listUndecidedRanges().isEmpty()) {
       return;
     }
     // The series of a committed id may have advanced during the query.

@@ -18,7 +18,9 @@ final class ClientKey implements Comparable<ClientKey> {
     /** Up to the highest id that it has imported. */
     IMPORTED_HIGHEST(0, 1),
     /** The committed ids. */
-    EXACT(1, 2);
+    EXACT(1, 2),
+    /** Up to the highest id that a removed entry whose id is unknown may have had. */
+    UNDECIDABLE(1, 3);
 
     private final byte section;
     private final byte code;
@@ -26,6 +28,10 @@ final class ClientKey implements Comparable<ClientKey> {
     Kind(int section, int code) {
       this.section = (byte) section;
       this.code = (byte) code;
+    }
+
+    boolean isInExactSection() {
+      return section == EXACT.section;
     }
   }
 

@@ -31,7 +31,7 @@ public final class ClientPageCodec {
   public static boolean isValidResumeKey(boolean exact, byte[] resumeKey) {
     try {
       return resumeKey.length == 0
-          || (exact == (ClientKey.decodeRowKey(resumeKey).getKind() == Kind.EXACT)
+          || (exact == ClientKey.decodeRowKey(resumeKey).getKind().isInExactSection()
               && ClientKey.decodeLastId(resumeKey) >= 0);
     } catch (MalformedDataException _) {
       return false;
@@ -82,7 +82,11 @@ public final class ClientPageCodec {
                           : null);
           return () -> {
             IdRange range = ranges.readRange();
-            return range == null ? null : range.deriveRange(indexId, kind);
+            if (range == null) {
+              return null;
+            }
+            boolean isUndecidable = exact && range.key().getKind() == Kind.UNDECIDABLE;
+            return range.deriveRange(indexId, isUndecidable ? Kind.UNDECIDABLE : kind);
           };
         });
   }

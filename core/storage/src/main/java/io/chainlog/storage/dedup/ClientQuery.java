@@ -31,6 +31,7 @@ public final class ClientQuery {
 
   private final ClientKey exactKey;
   private long highestImportedId;
+  private boolean undecidable;
   private List<OffsetRange> rangesWithoutHighestIds = List.of();
   private List<OffsetRange> rangesWithoutExactIds = List.of();
 
@@ -57,6 +58,11 @@ public final class ClientQuery {
     return committed;
   }
 
+  /** Returns whether a removed entry whose id is unknown may have been the request. */
+  public boolean isUndecidable() {
+    return undecidable;
+  }
+
   /** Returns the ranges, committed at the start, in which a request that was not found may be. */
   public List<OffsetRange> listUndecidedRanges() {
     return requestId <= highestImportedId ? rangesWithoutExactIds : rangesWithoutHighestIds;
@@ -77,23 +83,25 @@ public final class ClientQuery {
     for (ClientQuery query : sortedQueries) {
       if (query.requestId <= query.highestId) {
         query.readExactIds(reader);
+        query.readUndecidableIds(reader);
       }
     }
   }
 
   /** Records that the runs are unreadable, so that the index excludes no offset. */
-public void recordReadError() {
- rangesWithoutHighestIds = List.of(new OffsetRange(0, Long.MAX_VALUE));
- rangesWithoutExactIds = rangesWithoutHighestIds;
-}
+  public void recordReadError() {
+    rangesWithoutHighestIds = List.of(new OffsetRange(0, Long.MAX_VALUE));
+    rangesWithoutExactIds = rangesWithoutHighestIds;
+  }
 
-void resetResults() {
+  void resetResults() {
     cacheVersion = clients.cacheVersion;
     rangesWithoutHighestIds = clients.highestIds.listUncoveredRanges();
     rangesWithoutExactIds = clients.exactIds.listUncoveredRanges();
     highestImportedId = ClientIndex.NO_ID;
     lastFreeId = Long.MAX_VALUE;
     committed = false;
+    undecidable = false;
   }
 
   private void readHighestIds(ClientRunReader reader) throws IOException {
@@ -119,5 +127,12 @@ void resetResults() {
         return;
       }
     }
+  }
+
+  private void readUndecidableIds(ClientRunReader reader) throws IOException {
+    ClientKey key = exactKey.deriveKey(clients.indexId, Kind.UNDECIDABLE);
+    reader.seekRange(key, requestId);
+    IdRange range = reader.readRange();
+    undecidable = range != null && range.key().equals(key);
   }
 }

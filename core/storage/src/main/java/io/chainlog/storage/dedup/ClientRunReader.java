@@ -39,10 +39,16 @@ public final class ClientRunReader {
 
   /** Returns the run for which a read has just thrown {@link MalformedDataException}. */
   public ClientRun getUnreadableRun() {
-    return Objects.requireNonNull(lastCursor).run; }
+    return Objects.requireNonNull(lastCursor).run;
+  }
 
-/** Returns whether {@link #getUnreadableRun} may be intact. It must then be kept, because no other file has the ids of trimmed entries. */
-public boolean hasReadError() { return Objects.requireNonNull(lastCursor).rows.hasReadError(); }
+  /**
+   * Returns whether {@link #getUnreadableRun} may be intact. It must then be kept, because no other
+   * file has the ids of trimmed entries.
+   */
+  public boolean hasReadError() {
+    return Objects.requireNonNull(lastCursor).rows.hasReadError();
+  }
 
   /** Moves each run to its first range that ends at or after {@code requestId} in {@code key}. */
   void seekRange(ClientKey key, long requestId) throws IOException {

@@ -48,7 +48,7 @@ public final class ClientRunWriter {
         });
   }
 
-  /** Prepares a run in which every id up to its client's highest imported id is committed. */
+  /** Prepares a run in which every id up to its client's highest imported id is undecidable. */
   public static ClientRunWriter prepareExpiry(StoreFile file, ClientRunReader reader, int indexId) {
     ClientKey start = ClientKey.createSectionStart(indexId, Kind.IMPORTED_HIGHEST);
     return new ClientRunWriter(
@@ -58,7 +58,7 @@ public final class ClientRunWriter {
           return () -> {
             for (IdRange range; (range = reader.readRangeInSection(start)) != null; ) {
               if (range.key().getKind() == Kind.IMPORTED_HIGHEST) {
-                return range.deriveRange(indexId, Kind.EXACT);
+                return range.deriveRange(indexId, Kind.UNDECIDABLE);
               }
             }
             return null;

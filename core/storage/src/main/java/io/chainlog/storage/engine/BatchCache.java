@@ -19,7 +19,8 @@ final class BatchCache {
   /** One element for each cached batch. */
   private final ArrayDeque<SharedFileLog> owners = new ArrayDeque<>();
 
-  private long usedBytes; private boolean hasDeletedLog;
+  private long usedBytes;
+  private boolean hasDeletedLog;
 
   BatchCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -52,17 +53,24 @@ final class BatchCache {
     }
   }
 
+  void recordLogDeletion() {
+    hasDeletedLog = true;
+  }
 
-void recordLogDeletion() { hasDeletedLog = true; }
+  /** Releases all deleted logs in one pass, because a topic can have thousands. */
+  void evictDeletedLogs() {
+    for (int count = hasDeletedLog ? owners.size() : 0; count > 0; count--) {
+      SharedFileLog log = owners.remove();
+      if (log.isDeleted()) {
+        evictFirstBatch(log);
+      } else {
+        owners.add(log);
+      }
+    }
+    hasDeletedLog = false;
+  }
 
-/** Releases all deleted logs in one pass, because a topic can have thousands. */
-void evictDeletedLogs() {
- for (int count = hasDeletedLog ? owners.size() : 0; count > 0; count--) {
-  SharedFileLog log = owners.remove();
-  if (log.isDeleted()) { evictFirstBatch(log); } else { owners.add(log); }
- }
- hasDeletedLog = false;
-}
-
-private void evictFirstBatch(SharedFileLog log) { usedBytes -= log.state.batches.removeFirst().getByteCount() + OVERHEAD_BYTES; }
+  private void evictFirstBatch(SharedFileLog log) {
+    usedBytes -= log.state.batches.removeFirst().getByteCount() + OVERHEAD_BYTES;
+  }
 }

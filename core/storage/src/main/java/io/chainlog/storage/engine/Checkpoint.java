@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.TrimBoundary;
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
 import io.chainlog.storage.dedup.LogClients;
@@ -42,7 +44,7 @@ record Checkpoint(
    * The version of the whole directory. A store writes a checkpoint before any record, so an
    * earlier release refuses the directory before it can mistake a newer record for damage.
    */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** The version that release 1.0.0 wrote. */
   static final int OLDEST_FORMAT_VERSION = 1;
@@ -58,7 +60,7 @@ record Checkpoint(
       long commitOffset,
       long endOffset,
       long lastTimestampMs,
-      long trimmedTimestampMs,
+      TrimBoundary trimBoundary,
       boolean damagedSuffix,
       boolean tornSuffix,
       boolean rebuilt,
@@ -76,7 +78,7 @@ record Checkpoint(
           log.commitOffset,
           log.endOffset,
           log.lastTimestampMs,
-          log.trimmedTimestampMs,
+          log.trimBoundary,
           log.damagedSuffix,
           log.tornSuffix,
           log.rebuilt,
@@ -194,7 +196,10 @@ record Checkpoint(
         (segment, buffer) ->
             segment.encodeSegment(
                 buffer.putInt(Objects.requireNonNull(fileIndexes.get(segment.getDataFile())))));
-    writer.beginItem(Long.BYTES).putLong(log.trimmedTimestampMs);
+    writer
+        .beginItem(MAX_ITEM_BYTES)
+        .putLong(log.trimBoundary.timestampMs())
+        .putLong(log.trimBoundary.fingerprint());
     writeList(
         writer,
         log.suspectRanges,
@@ -271,7 +276,11 @@ record Checkpoint(
     readList(reader, buffer -> Segment.decodeSegment(buffer, dataFiles.get(buffer.getInt())))
         .forEach(log.segments::addSegment);
     if (state.recoveredFormatVersion > 1) {
-      log.trimmedTimestampMs = reader.readItem().getLong();
+      ByteBuffer item = reader.readItem();
+      log.trimBoundary =
+          new TrimBoundary(
+              item.getLong(),
+              state.recoveredFormatVersion > 2 ? item.getLong() : EntryFingerprints.UNKNOWN);
       readList(
           reader,
           buffer -> {
@@ -279,6 +288,9 @@ record Checkpoint(
                 dataFiles.get(buffer.getInt()), buffer.getLong(), buffer.getLong());
             return log;
           });
+    }
+    if (state.recoveredFormatVersion < 3) {
+      log.trimBoundary = log.trimBoundary.limitTimestamp(lastTimestampMs);
     }
     return log;
   }

@@ -83,7 +83,11 @@ final class ClientExporter {
             },
             page -> log.runUnlessDeleted(() -> callback.accept(page)),
             () -> {
-              if (reader.hasReadError()) { log.runUnlessDeleted(() -> callback.accept(ClientPage.UNAVAILABLE)); return; } storeState.abandonClientRun(reader.getUnreadableRun());
+              if (reader.hasReadError()) {
+                log.runUnlessDeleted(() -> callback.accept(ClientPage.UNAVAILABLE));
+                return;
+              }
+              storeState.abandonClientRun(reader.getUnreadableRun());
               readPage(log, request, callback);
             });
   }

@@ -72,8 +72,12 @@ final class ClientFinder {
         },
         this::completeQueries,
         () -> {
-          if (reader.hasReadError()) { queries.forEach(ClientQuery::recordReadError); completeQueries(group); return; }
-// Either the run is damaged, or a merge has replaced it since the search started.
+          if (reader.hasReadError()) {
+            queries.forEach(ClientQuery::recordReadError);
+            completeQueries(group);
+            return;
+          }
+          // Either the run is damaged, or a merge has replaced it since the search started.
           state.abandonClientRun(reader.getUnreadableRun());
           searchRuns(group);
         });

@@ -77,7 +77,15 @@ final class ClientMerger {
               }
             },
             () -> {
-              if (reader.hasReadError()) { runtime.scheduler().schedule(runtime.getCheckpointDelayNanos(), () -> writeRun(reader, writer, callback)); return; } storeState.abandonClientRun(reader.getUnreadableRun());
+              if (reader.hasReadError()) {
+                runtime
+                    .scheduler()
+                    .schedule(
+                        runtime.getCheckpointDelayNanos(),
+                        () -> writeRun(reader, writer, callback));
+                return;
+              }
+              storeState.abandonClientRun(reader.getUnreadableRun());
               callback.accept(false);
             });
   }

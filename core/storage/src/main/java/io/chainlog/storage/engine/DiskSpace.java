@@ -55,12 +55,18 @@ final class DiskSpace {
 
   void startMeasurement() {
     if (!measuring) {
-      measuring = true; long estimatedBytes = freeBytes;
+      measuring = true;
+      long estimatedBytes = freeBytes;
       tasks.runTask(
           StorageExecutor.TaskQueue.READER,
-          () -> { try { return directory.getFreeBytes(); } catch (IOException _) {
-// The next tick measures again, and a write reports a full disk by itself.
-return estimatedBytes; } },
+          () -> {
+            try {
+              return directory.getFreeBytes();
+            } catch (IOException _) {
+              // The next tick measures again, and a write reports a full disk by itself.
+              return estimatedBytes;
+            }
+          },
           byteCount -> {
             measuring = false;
             freeBytes = byteCount;

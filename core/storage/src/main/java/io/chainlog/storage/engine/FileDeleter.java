@@ -1,5 +1,4 @@
 package io.chainlog.storage.engine;
-import java.io.UncheckedIOException;
 
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.storage.destruction.DestructionRecorder;
@@ -8,6 +7,7 @@ import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -148,13 +148,22 @@ final class FileDeleter {
   }
 
   /** A failure is final, because Linux reports it once, and a checkpoint may depend on it. */
-private void syncDirectory() { try { directory.syncDirectory(); } catch (IOException e) { throw new UncheckedIOException("cannot sync the data directory", e); } }
+  private void syncDirectory() {
+    try {
+      directory.syncDirectory();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot sync the data directory", e);
+    }
+  }
 
-private interface FileAction<T> {
+  private interface FileAction<T> {
     void runOn(T file) throws IOException;
   }
 
-  /** An {@link IOException} only wastes space, so it neither stops the store nor holds back the other files. */
+  /**
+   * An {@link IOException} only wastes space, so it neither stops the store nor holds back the
+   * other files.
+   */
   private <T> void runOnFiles(
       TaskQueue taskQueue, List<T> files, FileAction<T> action, Runnable callback) {
     runtime

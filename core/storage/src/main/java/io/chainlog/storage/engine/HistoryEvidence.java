@@ -63,7 +63,9 @@ final class HistoryEvidence {
     epoch.firstOffset = marker.offset();
     epoch.endOffset = Math.max(epoch.endOffset, marker.offset());
     epoch.continuesTerm = marker.type() != RecordType.MARKER;
-    if (previousFrame != null && previousFrame.type() == RecordType.COMMIT && previousFrame.logId() == marker.logId()) {
+    if (previousFrame != null
+        && previousFrame.type() == RecordType.COMMIT
+        && previousFrame.logId() == marker.logId()) {
       epoch.previousEpoch = Math.max(epoch.previousEpoch, previousFrame.argument());
       if (marker.type() == RecordType.SKIPPING_MARKER) {
         addCommit(previousFrame.argument(), marker.offset());

@@ -28,7 +28,8 @@ final class LogReader {
   private final StoreRuntime runtime;
   private final Compactor compactor;
   private final SharedFileLog log;
-  private final LogState state; private boolean measuring;
+  private final LogState state;
+  private boolean measuring;
 
   LogReader(StoreRuntime runtime, Compactor compactor, SharedFileLog log, LogState state) {
     this.runtime = runtime;
@@ -83,28 +84,42 @@ final class LogReader {
   }
 
   /** Replaces, in the background, the estimated sizes that trims and damage have left. */
-void startMeasurement() {
- if (!measuring) { measuring = true; measureSegments(() -> measuring = false); }
-}
+  void startMeasurement() {
+    if (!measuring) {
+      measuring = true;
+      measureSegments(() -> measuring = false);
+    }
+  }
 
-/** Runs {@code callback}, possibly inside this call, once all segments have exact sizes. */
-private void measureSegments(Runnable callback) {
- Segment segment = state.segments.findEstimatedSegment();
- if (segment == null) { callback.run(); return; }
- record ByteRange(int fromBytes, int toBytes) {}
- runOnSegment(segment,
-  index -> new ByteRange(index.countBytesBefore(segment.fromOffset()), index.countBytesBefore(segment.toOffset())),
-  range -> { state.segments.recordSize(segment, range.fromBytes(), range.toBytes()); measureSegments(callback); },
-  () -> measureSegments(callback));
-}
+  /** Runs {@code callback}, possibly inside this call, once all segments have exact sizes. */
+  private void measureSegments(Runnable callback) {
+    Segment segment = state.segments.findEstimatedSegment();
+    if (segment == null) {
+      callback.run();
+      return;
+    }
+    record ByteRange(int fromBytes, int toBytes) {}
+    runOnSegment(
+        segment,
+        index ->
+            new ByteRange(
+                index.countBytesBefore(segment.fromOffset()),
+                index.countBytesBefore(segment.toOffset())),
+        range -> {
+          state.segments.recordSize(segment, range.fromBytes(), range.toBytes());
+          measureSegments(callback);
+        },
+        () -> measureSegments(callback));
+  }
 
-void findSizeBoundary(long byteCount, LongConsumer callback) {
- measureSegments(() -> searchMeasuredSegments(byteCount, callback));
-}
+  void findSizeBoundary(long byteCount, LongConsumer callback) {
+    measureSegments(() -> searchMeasuredSegments(byteCount, callback));
+  }
 
-private void searchMeasuredSegments(long byteCount, LongConsumer callback) {
+  private void searchMeasuredSegments(long byteCount, LongConsumer callback) {
     // Under retention the boundary is near the start, so the search begins there.
-    long excessBytes = state.segments.getByteCount() - state.uncommittedBytes - Math.max(0, byteCount);
+    long excessBytes =
+        state.segments.getByteCount() - state.uncommittedBytes - Math.max(0, byteCount);
     Segment segment = state.segments.findNextSegment(0);
     if (segment == null || excessBytes < 0) {
       callback.accept(state.startOffset);

@@ -55,6 +55,8 @@ final class LogReplay {
       damagedBatchCount++;
     } else if (record.frame().type() == RecordType.REPAIRED) {
       log.clearSuffixFlags();
+    } else if (record.frame().type() == RecordType.TIMESTAMP) {
+      log.lastTimestampMs = Math.max(log.lastTimestampMs, record.frame().argument());
     } else if (stopped || (endUnknown && !provesContinuity(record))) {
       stopped = true;
     } else {

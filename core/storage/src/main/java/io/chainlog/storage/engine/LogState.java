@@ -4,6 +4,7 @@ import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
@@ -42,7 +43,7 @@ final class LogState {
   long commitOffset;
   long endOffset;
   long lastTimestampMs;
-  long trimmedTimestampMs = Long.MAX_VALUE;
+  TrimBoundary trimBoundary = TrimBoundary.UNKNOWN;
   long uncommittedBytes;
   boolean damagedSuffix;
   boolean tornSuffix;
@@ -223,15 +224,18 @@ final class LogState {
   }
 
   void raiseStartOffset(long offset) {
-    if (segments.findNextSegment(offset - 1) == null) {
-      // The last trimmed entry is missing, so no batch that this log has seen bounds its timestamp.
-      lastTimestampMs = 0;
-    }
+    trimBoundary = TrimBoundary.UNKNOWN.limitTimestamp(findTimestampBound(offset));
     segments.removeRange(startOffset, offset);
     uncoveredOffsets.removeRange(startOffset, offset);
     gapOffsets.removeRange(startOffset, offset);
     startOffset = offset;
-    trimmedTimestampMs = Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns an upper bound of the timestamps below {@code offset}, or 0 if no held batch gives one.
+   */
+  long findTimestampBound(long offset) {
+    return segments.findNextSegment(offset - 1) == null ? 0 : lastTimestampMs;
   }
 
   /** Drops all committed batches from memory. */

@@ -2,6 +2,7 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import java.util.List;
@@ -15,6 +16,9 @@ final class LogSweeper {
   /** Limits a rebuild for which nothing waits to about 50 MB/s. */
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** After this time, probably no holder knows the last trimmed entry. */
+  private static final long BOUNDARY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final StoreRuntime runtime;
   private final CheckpointRequests checkpoints;
   private final SharedFileLog log;
@@ -24,6 +28,7 @@ final class LogSweeper {
   /** The end of the first batch, if it was read and reached past the trim offset. */
   private long nextBoundaryOffset;
 
+  private long boundaryDeadlineNanos;
   private boolean trimming;
   private boolean rebuilding;
 
@@ -33,6 +38,7 @@ final class LogSweeper {
     this.checkpoints = checkpoints;
     this.log = log;
     this.state = state;
+    this.boundaryDeadlineNanos = runtime.scheduler().getMonotonicNanos();
   }
 
   void trimTo(long offset) {
@@ -42,12 +48,28 @@ final class LogSweeper {
     }
     for (OffsetRange range : state.listMissingRanges()) {
       if (range.fromOffset() < limitOffset && limitOffset <= range.toOffset()) {
-        raiseStartOffset(limitOffset == range.toOffset() ? limitOffset : range.fromOffset());
+        if (limitOffset == range.toOffset()) {
+          raiseStartOffset(limitOffset);
+        } else {
+          readBatchBefore(range.fromOffset());
+        }
         return;
       }
     }
-    trimming = true;
-    log.readBatches(limitOffset - 1, limitOffset, 1, this::trimAtBatch);
+    readBatchBefore(limitOffset);
+  }
+
+  boolean isBoundaryPending() {
+    return !state.trimBoundary.hasFingerprint()
+        && runtime.scheduler().getMonotonicNanos() - boundaryDeadlineNanos < 0;
+  }
+
+  void recordBoundary(TrimBoundary boundary) {
+    TrimBoundary merged = state.trimBoundary.mergeWith(boundary);
+    if (!merged.equals(state.trimBoundary)) {
+      state.trimBoundary = merged;
+      checkpoints.requestCheckpoint(Priority.LATER);
+    }
   }
 
   void trimToBoundary(long offset) {
@@ -88,20 +110,34 @@ final class LogSweeper {
     return unindexed == null ? trimOffset : Math.min(trimOffset, unindexed.fromOffset());
   }
 
+  private void readBatchBefore(long offset) {
+    if (offset > state.startOffset) {
+      trimming = true;
+      log.readBatches(offset - 1, offset, 1, this::trimAtBatch);
+    }
+  }
+
   private void trimAtBatch(List<RecordBatch> batches) {
     trimming = false;
-    if (!batches.isEmpty()) {
-      RecordBatch batch = batches.getFirst();
-      trimToBoundary(
-          batch.getEndOffset() > trimOffset ? batch.getFirstOffset() : batch.getEndOffset());
-      if (state.startOffset <= batch.getEndOffset() && batch.getTimestampMs() > 0) {
-        state.trimmedTimestampMs = Math.min(state.trimmedTimestampMs, batch.getTimestampMs());
-      }
-      if (state.startOffset == batch.getFirstOffset()) {
-        nextBoundaryOffset = batch.getEndOffset();
-      }
-      trimTo(trimOffset);
+    if (batches.isEmpty()) {
+      return;
     }
+    RecordBatch batch = batches.getFirst();
+    if (batch.getEndOffset() > raiseTrimOffset(trimOffset)) {
+      nextBoundaryOffset = batch.getFirstOffset() == state.startOffset ? batch.getEndOffset() : 0;
+      if (state.segments.findSegment(batch.getFirstOffset() - 1) == null) {
+        trimToBoundary(batch.getFirstOffset());
+      } else {
+        readBatchBefore(batch.getFirstOffset());
+      }
+      return;
+    }
+    raiseStartOffset(batch.getEndOffset());
+    if (state.startOffset == batch.getEndOffset()) {
+      recordBoundary(TrimBoundary.createAfter(batch));
+      boundaryDeadlineNanos = runtime.scheduler().getMonotonicNanos();
+    }
+    trimTo(trimOffset);
   }
 
   private void raiseStartOffset(long offset) {
@@ -113,6 +149,7 @@ final class LogSweeper {
       log.recordCoverageChange();
     }
     state.raiseStartOffset(offset);
+    boundaryDeadlineNanos = runtime.scheduler().getMonotonicNanos() + BOUNDARY_TIMEOUT_NANOS;
     checkpoints.requestCheckpoint(
         changesCoverage && state.decidesAllRequests() ? Priority.NOW : Priority.LATER);
   }

@@ -1,5 +1,4 @@
 package io.chainlog.storage.engine;
-import java.util.HexFormat;
 
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.MalformedDataException;
@@ -20,6 +19,7 @@ import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -55,8 +55,10 @@ final class Recovery {
   StoreState recoverState(String nodeId, RandomGenerator random) throws IOException {
     directory.syncDirectory();
     List<StoreState> states = new CheckpointSelector(directory).readNewestStates(files);
-if (states.isEmpty()) { return createStore(nodeId, random); }
-StoreState state = states.size() == 1 ? states.getFirst() : selectLatestStore(states);
+    if (states.isEmpty()) {
+      return createStore(nodeId, random);
+    }
+    StoreState state = states.size() == 1 ? states.getFirst() : selectLatestStore(states);
     if (!state.nodeId.isEmpty() && !state.nodeId.equals(nodeId)) {
       throw new IOException(
           ("the data directory belongs to nodeId=%s, not to nodeId=%s; start this node with its"
@@ -81,23 +83,33 @@ StoreState state = states.size() == 1 ? states.getFirst() : selectLatestStore(st
     return state;
   }
 
-  /** Selects among the stores of several disks, as after the extraction of a backup, and abandons the others. */
-private StoreState selectLatestStore(List<StoreState> states) throws IOException {
- for (StoreState state : states) { replayStream(state); }
- long storageId = StoreOrder.findLatestStorageId(states);
- // The comparison has replayed the streams, and recovery starts from the checkpoint.
- StoreState latest = new CheckpointSelector(directory).readNewestStates(files.stream().filter(file -> file.storageId() == storageId).toList()).getFirst();
- for (StoreState state : states) {
-  if (state.storageId != storageId) {
-   LOGGER.warn("the files of storageId={} belong to an earlier disk, and are kept unused", HexFormat.of().toHexDigits(state.storageId));
-   latest.abandonedStorageIds.add(state.storageId);
-   latest.abandonedStorageIds.addAll(state.abandonedStorageIds);
+  /**
+   * Selects among the stores of several disks, as after the extraction of a backup, and abandons
+   * the others.
+   */
+  private StoreState selectLatestStore(List<StoreState> states) throws IOException {
+    for (StoreState state : states) {
+      replayStream(state);
+    }
+    long storageId = StoreOrder.findLatestStorageId(states);
+    // The comparison has replayed the streams, and recovery starts from the checkpoint.
+    StoreState latest =
+        new CheckpointSelector(directory)
+            .readNewestStates(files.stream().filter(file -> file.storageId() == storageId).toList())
+            .getFirst();
+    for (StoreState state : states) {
+      if (state.storageId != storageId) {
+        LOGGER.warn(
+            "the files of storageId={} belong to an earlier disk, and are kept unused",
+            HexFormat.of().toHexDigits(state.storageId));
+        latest.abandonedStorageIds.add(state.storageId);
+        latest.abandonedStorageIds.addAll(state.abandonedStorageIds);
+      }
+    }
+    return latest;
   }
- }
- return latest;
-}
 
-private void replayStream(StoreState state) throws IOException {
+  private void replayStream(StoreState state) throws IOException {
     long generation = FileNumbers.getGeneration(state.streamNumber);
     long lastStreamNumber =
         files.stream()

@@ -52,7 +52,9 @@ final class RequestFinder {
     long commitOffset = log.getCommitOffset();
     Runnable continuation =
         () -> {
-          if (query.isCommitted() || !query.listUndecidedRanges().isEmpty()) {
+          if (query.isCommitted()
+              || query.isUndecidable()
+              || !query.listUndecidedRanges().isEmpty()) {
             new Lookup(log, query, commitOffset, callback).checkNextOffset();
           } else {
             callback.accept(new LookupResult.Absent());
@@ -167,7 +169,8 @@ final class RequestFinder {
             OffsetRanges.subtractRanges(unsearchedOffsets.listRanges(), removedRanges);
         return ranges.isEmpty()
             ? new LookupResult.Expired()
-            : new LookupResult.Undetermined(/* committed= */ true, ranges);
+            : new LookupResult.Undetermined(
+                /* committed= */ true, ranges, /* undecidable= */ false);
       }
       removedRanges.forEach(
           range -> unsearchedOffsets.addRange(range.fromOffset(), range.toOffset()));
@@ -176,10 +179,11 @@ final class RequestFinder {
               OffsetRanges.intersectRanges(
                   unsearchedOffsets.listRanges(), query.listUndecidedRanges()));
       if (possibleOffsets.isEmpty()) {
-        return new LookupResult.Absent();
+        return query.isUndecidable() ? new LookupResult.Undecidable() : new LookupResult.Absent();
       }
       possibleOffsets.addRange(initialCommitOffset, Long.MAX_VALUE);
-      return new LookupResult.Undetermined(/* committed= */ false, possibleOffsets.listRanges());
+      return new LookupResult.Undetermined(
+          /* committed= */ false, possibleOffsets.listRanges(), query.isUndecidable());
     }
 
     void completeRunSearch() {

@@ -1,5 +1,4 @@
 package io.chainlog.storage.engine;
-import java.io.IOException;
 
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintRun;
@@ -10,6 +9,7 @@ import io.chainlog.storage.index.BatchRun;
 import io.chainlog.storage.index.DataFile;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -106,8 +106,14 @@ final class Scrubber {
         .runTask(
             TaskQueue.BACKGROUND,
             () -> {
-              var names = new HashSet<String>(); var failed = new ArrayList<Target>();
-try { names.addAll(runtime.directory().listFiles()); } catch (IOException e) { LOGGER.warn("cannot list the data directory: {}", e.toString()); return failed; }
+              var names = new HashSet<String>();
+              var failed = new ArrayList<Target>();
+              try {
+                names.addAll(runtime.directory().listFiles());
+              } catch (IOException e) {
+                LOGGER.warn("cannot list the data directory: {}", e.toString());
+                return failed;
+              }
               metadataTargets.stream()
                   .filter(target -> !names.contains(target.file.name()))
                   .forEach(failed::add);

@@ -5,6 +5,7 @@ import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
@@ -341,10 +342,26 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
-  public long getTrimmedTimestampMs() {
-    return state.lastTimestampMs > 0
-        ? Math.min(state.trimmedTimestampMs, state.lastTimestampMs)
-        : state.trimmedTimestampMs;
+  public TrimBoundary getTrimBoundary() {
+    return state.trimBoundary.limitTimestamp(state.findTimestampBound(state.startOffset));
+  }
+
+  @Override
+  public boolean isTrimBoundaryPending() {
+    return sweeper.isBoundaryPending();
+  }
+
+  @Override
+  public void importTrimBoundary(TrimBoundary boundary) {
+    sweeper.recordBoundary(boundary);
+  }
+
+  @Override
+  public void raiseLastTimestamp(long timestampMs) {
+    if (timestampMs > state.lastTimestampMs) {
+      queueRecord(RecordType.TIMESTAMP, timestampMs, 0);
+      state.lastTimestampMs = timestampMs;
+    }
   }
 
   @Override
@@ -397,9 +414,11 @@ final class SharedFileLog implements LogStore {
     sweeper.continueRebuild();
   }
 
-  void startMeasurement() { reader.startMeasurement(); }
+  void startMeasurement() {
+    reader.startMeasurement();
+  }
 
-void handleRoundStart() {
+  void handleRoundStart() {
     inQueuedRound = false;
     syncingPosition = state.getEndPosition();
   }

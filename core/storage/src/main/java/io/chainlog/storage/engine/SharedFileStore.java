@@ -179,7 +179,8 @@ public final class SharedFileStore implements NodeStore {
     SharedFileLog log = logs.remove(logId);
     if (log != null) {
       stream.appendRepeatedRecord(RecordType.DELETE, logId, 0, 0);
-      log.markDeleted(); cache.recordLogDeletion();
+      log.markDeleted();
+      cache.recordLogDeletion();
       state.deleteLog(logId);
       checkpoints.requestCheckpoint(Priority.SOON);
     }
@@ -266,7 +267,8 @@ public final class SharedFileStore implements NodeStore {
     ticksSinceSync++;
     tickTimer.setDelay(isIdle() && !isDiskFull() ? IDLE_TICK_NANOS : TICK_NANOS);
     logs.values().forEach(SharedFileLog::recordCommitOffset);
-    stream.appendSyncProof(); cache.evictDeletedLogs();
+    stream.appendSyncProof();
+    cache.evictDeletedLogs();
     if (space.isSpaceLow()) {
       compactor.searchFiles();
     }
@@ -278,7 +280,8 @@ public final class SharedFileStore implements NodeStore {
   private void resumeBackgroundWork() {
     checkpointer.startDueWrites();
     compactor.startNextFile();
-    logs.values().forEach(SharedFileLog::continueRebuild); logs.values().forEach(SharedFileLog::startMeasurement);
+    logs.values().forEach(SharedFileLog::continueRebuild);
+    logs.values().forEach(SharedFileLog::startMeasurement);
   }
 
   private void scheduleFileChecks() {

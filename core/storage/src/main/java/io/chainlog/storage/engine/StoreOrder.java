@@ -1,29 +1,44 @@
 package io.chainlog.storage.engine;
-import java.util.HexFormat;
+
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 
-/** Orders the stores of different disks by the epochs of their logs, which only rise in a cluster. */
+/**
+ * Orders the stores of different disks by the epochs of their logs, which only rise in a cluster.
+ */
 final class StoreOrder {
- private StoreOrder() {}
+  private StoreOrder() {}
 
- /** Returns the id of the store that is later than all others, or throws if there is none. */
- static long findLatestStorageId(List<StoreState> states) throws IOException {
-  for (StoreState state : states) {
-   if (states.stream().allMatch(other -> other.equals(state) || isLater(state, other))) { return state.storageId; }
+  /** Returns the id of the store that is later than all others, or throws if there is none. */
+  static long findLatestStorageId(List<StoreState> states) throws IOException {
+    for (StoreState state : states) {
+      if (states.stream().allMatch(other -> other.equals(state) || isLater(state, other))) {
+        return state.storageId;
+      }
+    }
+    throw new IOException(
+        ("the data directory has stores of storageIds=%s, and their epochs do not show which is"
+                + " current; move away all files whose names start with the other ids")
+            .formatted(
+                states.stream()
+                    .map(state -> HexFormat.of().toHexDigits(state.storageId))
+                    .toList()));
   }
-  throw new IOException(("the data directory has stores of storageIds=%s, and their epochs do not show which is"
-   + " current; move away all files whose names start with the other ids").formatted(states.stream().map(state -> HexFormat.of().toHexDigits(state.storageId)).toList()));
- }
 
- private static boolean isLater(StoreState state, StoreState other) {
-  boolean hasHigherEpoch = false;
-  for (LogState log : state.logs.values()) {
-   LogState otherLog = other.logs.get(log.logId);
-   int order = otherLog == null ? 0 : Long.compare(log.history.getLastEpoch(), otherLog.history.getLastEpoch());
-   if (order < 0) { return false; }
-   hasHigherEpoch |= order > 0;
+  private static boolean isLater(StoreState state, StoreState other) {
+    boolean hasHigherEpoch = false;
+    for (LogState log : state.logs.values()) {
+      LogState otherLog = other.logs.get(log.logId);
+      int order =
+          otherLog == null
+              ? 0
+              : Long.compare(log.history.getLastEpoch(), otherLog.history.getLastEpoch());
+      if (order < 0) {
+        return false;
+      }
+      hasHigherEpoch |= order > 0;
+    }
+    return hasHigherEpoch && state.clusterId == other.clusterId;
   }
-  return hasHigherEpoch && state.clusterId == other.clusterId;
- }
 }

@@ -1,5 +1,4 @@
 package io.chainlog.storage.format;
-import java.util.function.Function;
 
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.io.FileRange;
@@ -7,6 +6,7 @@ import io.chainlog.storage.io.FileSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,18 +35,27 @@ public final class BatchRecordReader {
     file.readRanges(directory, ranges);
     var batches = new ArrayList<@Nullable RecordBatch>();
     for (int index = 0; index < ranges.size(); index += 2) {
-batches.add(parseRecord(directory, ranges.get(index), ranges.get(index + 1))); }
+      batches.add(parseRecord(directory, ranges.get(index), ranges.get(index + 1)));
+    }
     return batches;
   }
 
+  private @Nullable RecordBatch parseRecord(
+      FileSource directory, FileRange header, FileRange payload) throws IOException {
+    Frame frame =
+        parseRange(
+            directory, header, bytes -> Frame.decodeFrame(file, (int) header.position, bytes, 0));
+    return frame != null && frame.logId() == logId
+        ? parseRange(directory, payload, frame::parseBatch)
+        : null;
+  }
 
-private @Nullable RecordBatch parseRecord(FileSource directory, FileRange header, FileRange payload) throws IOException {
- Frame frame = parseRange(directory, header, bytes -> Frame.decodeFrame(file, (int) header.position, bytes, 0));
- return frame != null && frame.logId() == logId ? parseRange(directory, payload, frame::parseBatch) : null;
-}
-
-private <T> @Nullable T parseRange(FileSource directory, FileRange range, Function<byte[], @Nullable T> parser) throws IOException {
- T result = parser.apply(range.bytes);
- return result != null ? result : file.repeatRead(directory, range.position, range.bytes.length, parser);
-}
+  private <T> @Nullable T parseRange(
+      FileSource directory, FileRange range, Function<byte[], @Nullable T> parser)
+      throws IOException {
+    T result = parser.apply(range.bytes);
+    return result != null
+        ? result
+        : file.repeatRead(directory, range.position, range.bytes.length, parser);
+  }
 }

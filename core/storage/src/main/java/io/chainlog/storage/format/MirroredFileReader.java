@@ -1,5 +1,4 @@
 package io.chainlog.storage.format;
-import java.util.Arrays;
 
 import static io.chainlog.storage.format.MirroredFileWriter.HEADER_BYTES;
 
@@ -8,6 +7,7 @@ import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,18 +60,32 @@ public final class MirroredFileReader {
     var header = new byte[HEADER_BYTES];
     copy.readBytes(directory, position, header);
 
-var bytes = new byte[HEADER_BYTES + Math.clamp(BigEndian.getInt(header, 4), 0, MirroredFileWriter.MAX_CONTENT_BYTES)];
-copy.readBytes(directory, position, bytes);
-byte[] chunk = parseChunk(copy, bytes);
-if (chunk != null) { return chunk; }
-int maxLength = Math.clamp(copy.readSize(directory) - position, HEADER_BYTES, HEADER_BYTES + MirroredFileWriter.MAX_CONTENT_BYTES);
-return copy.repeatRead(directory, position, maxLength, other -> parseChunk(copy, other));
-}
+    var bytes =
+        new byte
+            [HEADER_BYTES
+                + Math.clamp(BigEndian.getInt(header, 4), 0, MirroredFileWriter.MAX_CONTENT_BYTES)];
+    copy.readBytes(directory, position, bytes);
+    byte[] chunk = parseChunk(copy, bytes);
+    if (chunk != null) {
+      return chunk;
+    }
+    int maxLength =
+        Math.clamp(
+            copy.readSize(directory) - position,
+            HEADER_BYTES,
+            HEADER_BYTES + MirroredFileWriter.MAX_CONTENT_BYTES);
+    return copy.repeatRead(directory, position, maxLength, other -> parseChunk(copy, other));
+  }
 
-/** Returns the chunk at the start of {@code bytes}, or null if it is invalid. */
-private byte @Nullable [] parseChunk(StoreFile copy, byte[] bytes) {
- int length = BigEndian.getInt(bytes, 4);
- if (length < 0 || length > bytes.length - HEADER_BYTES) { return null; }
- int checksum = copy.computeChecksum(position, bytes, 4, HEADER_BYTES + length - 4);
- return BigEndian.getInt(bytes, 0) == checksum ? Arrays.copyOf(bytes, HEADER_BYTES + length) : null;
-}}
+  /** Returns the chunk at the start of {@code bytes}, or null if it is invalid. */
+  private byte @Nullable [] parseChunk(StoreFile copy, byte[] bytes) {
+    int length = BigEndian.getInt(bytes, 4);
+    if (length < 0 || length > bytes.length - HEADER_BYTES) {
+      return null;
+    }
+    int checksum = copy.computeChecksum(position, bytes, 4, HEADER_BYTES + length - 4);
+    return BigEndian.getInt(bytes, 0) == checksum
+        ? Arrays.copyOf(bytes, HEADER_BYTES + length)
+        : null;
+  }
+}

@@ -1,5 +1,4 @@
 package io.chainlog.storage.format;
-import java.util.function.Function;
 
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.io.FileSource;
@@ -7,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a data file in order, and finds the next frame after damaged bytes. */
@@ -39,10 +39,11 @@ public final class RecordScanner {
     for (int start = position; start + Frame.BYTES <= endPosition; start++) {
       int index = loadWindow(start, Frame.BYTES);
       Frame frame = Frame.decodeFrame(file, start, window, index);
-if (frame == null && start == position) {
- frame = repeatRead(start, Frame.BYTES, bytes -> Frame.decodeFrame(file, position, bytes, 0));
-}
-if (frame != null) {
+      if (frame == null && start == position) {
+        frame =
+            repeatRead(start, Frame.BYTES, bytes -> Frame.decodeFrame(file, position, bytes, 0));
+      }
+      if (frame != null) {
         RecordBatch batch =
             frame.type() == RecordType.BATCH ? readBatch(start + Frame.BYTES, frame) : null;
         var record = new ScannedRecord(start, start - position, frame, batch);
@@ -79,14 +80,18 @@ if (frame != null) {
     int length = frame.getPayloadLength();
     int index = loadWindow(start, length);
     RecordBatch batch = frame.parseBatch(Arrays.copyOfRange(window, index, index + length));
-return batch != null ? batch : repeatRead(start, length, frame::parseBatch); }
+    return batch != null ? batch : repeatRead(start, length, frame::parseBatch);
+  }
 
-/** Discards the window if a further read proves it wrong. */
-private <T> @Nullable T repeatRead(int start, int length, Function<byte[], @Nullable T> parser) throws IOException {
- T result = file.repeatRead(directory, start, length, parser);
- if (result != null) { window = new byte[0]; }
- return result;
-}
+  /** Discards the window if a further read proves it wrong. */
+  private <T> @Nullable T repeatRead(int start, int length, Function<byte[], @Nullable T> parser)
+      throws IOException {
+    T result = file.repeatRead(directory, start, length, parser);
+    if (result != null) {
+      window = new byte[0];
+    }
+    return result;
+  }
 
   /** Returns the index of {@code start} in a window that holds the next {@code length} bytes. */
   private int loadWindow(int start, int length) throws IOException {

@@ -35,7 +35,9 @@ public enum RecordType {
   /** Like {@link #MARKER}, for an epoch with the same head as the previous one. */
   CONTINUING_MARKER(12),
   /** A {@link #SKIP} to {@code offset} and a {@link #CONTINUING_MARKER} there, as one change. */
-  SKIPPING_MARKER(13);
+  SKIPPING_MARKER(13),
+  /** No entry that the next records skip has a later timestamp than {@code argument}. */
+  TIMESTAMP(14);
 
   private static final RecordType[] TYPES = values();
 

@@ -1,5 +1,4 @@
 package io.chainlog.storage.format;
-import java.util.function.Function;
 
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.storage.io.FileRange;
@@ -11,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +45,9 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
   private static final int SECTOR_BYTES = 4096;
 
   /** The reads that must all fail a check before the bytes count as damaged. */
-private static final int MAX_READ_COUNT = 16;
+  private static final int MAX_READ_COUNT = 16;
 
-private static final Pattern NAME_PATTERN =
+  private static final Pattern NAME_PATTERN =
       Pattern.compile("([0-9a-f]{16})-(\\d{10})(?:-([1-8]\\d{8}))?\\.(.+)");
 
   public static StoreFile createIdentity(long storageId, Kind kind, long number) {
@@ -111,42 +111,57 @@ private static final Pattern NAME_PATTERN =
    * @return false if a read error hides any of the bytes
    * @throws IOException only if the error is transient
    */
-public boolean readBytes(FileSource directory, long position, byte[] buffer) throws IOException { int count = 0; boolean isReadable = true;
+  public boolean readBytes(FileSource directory, long position, byte[] buffer) throws IOException {
+    int count = 0;
+    boolean isReadable = true;
     try {
       count = directory.readFile(name, position, buffer);
     } catch (IOException e) {
       IoErrors.rethrowIfTransient(e);
-isReadable = e instanceof NoSuchFileException;
-if (!isReadable && position % SECTOR_BYTES + buffer.length > SECTOR_BYTES) { return readSectors(directory, position, buffer); } }
-Arrays.fill(buffer, count, buffer.length, (byte) 0);
-return isReadable;
-}
+      isReadable = e instanceof NoSuchFileException;
+      if (!isReadable && position % SECTOR_BYTES + buffer.length > SECTOR_BYTES) {
+        return readSectors(directory, position, buffer);
+      }
+    }
+    Arrays.fill(buffer, count, buffer.length, (byte) 0);
+    return isReadable;
+  }
 
-/**
- * Reads bytes again that have failed a check, because a disk can return wrong bytes for intact ones.
- *
- * @param parser returns null for invalid bytes
- * @return the first valid result, or null if there is none or the bytes are unreadable
- */
-<T> @Nullable T repeatRead(FileSource directory, long position, int length, Function<byte[], @Nullable T> parser) throws IOException {
- var buffer = new byte[length];
- for (int readCount = 1; readCount < MAX_READ_COUNT; readCount++) {
-  directory.evictCachedPages(name);
-  if (!readBytes(directory, position, buffer)) { return null; }
-  T result = parser.apply(buffer);
-  if (result != null) { return result; }
- }
- return null;
-}
+  /**
+   * Reads bytes again that have failed a check, because a disk can return wrong bytes for intact
+   * ones.
+   *
+   * @param parser returns null for invalid bytes
+   * @return the first valid result, or null if there is none or the bytes are unreadable
+   */
+  <T> @Nullable T repeatRead(
+      FileSource directory, long position, int length, Function<byte[], @Nullable T> parser)
+      throws IOException {
+    var buffer = new byte[length];
+    for (int readCount = 1; readCount < MAX_READ_COUNT; readCount++) {
+      directory.evictCachedPages(name);
+      if (!readBytes(directory, position, buffer)) {
+        return null;
+      }
+      T result = parser.apply(buffer);
+      if (result != null) {
+        return result;
+      }
+    }
+    return null;
+  }
 
-private boolean readSectors(FileSource directory, long position, byte[] buffer) throws IOException {
-boolean isReadable = true;
+  private boolean readSectors(FileSource directory, long position, byte[] buffer)
+      throws IOException {
+    boolean isReadable = true;
     for (int index = 0; index < buffer.length; ) {
       int remainingSectorBytes = SECTOR_BYTES - (int) ((position + index) % SECTOR_BYTES);
       var sector = new byte[Math.min(remainingSectorBytes, buffer.length - index)];
       isReadable &= readBytes(directory, position + index, sector);
       System.arraycopy(sector, 0, buffer, index, sector.length);
-      index += sector.length; } return isReadable;
+      index += sector.length;
+    }
+    return isReadable;
   }
 
   /** Fills new {@code ranges} as {@link #readBytes} would. */

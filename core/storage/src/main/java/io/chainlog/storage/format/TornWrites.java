@@ -20,7 +20,11 @@ public final class TornWrites {
       throws IOException {
     var bytes = new byte[Frame.BYTES];
     file.readBytes(directory, position, bytes);
-    return hasZeroRun(bytes) || file.readSize(directory) < position + Frame.BYTES || file.repeatRead(directory, position, Frame.BYTES, other -> hasZeroRun(other) ? other : null) != null;
+    return hasZeroRun(bytes)
+        || file.readSize(directory) < position + Frame.BYTES
+        || file.repeatRead(
+                directory, position, Frame.BYTES, other -> hasZeroRun(other) ? other : null)
+            != null;
   }
 
   /** Returns whether a torn write explains the damaged batch of {@code record}. */

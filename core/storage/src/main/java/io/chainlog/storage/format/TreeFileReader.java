@@ -1,10 +1,10 @@
 package io.chainlog.storage.format;
-import java.nio.file.NoSuchFileException;
 
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,8 @@ public final class TreeFileReader {
   /** From the root to the leaf of the next row. */
   private final List<PathStep> path = new ArrayList<>();
 
-  private boolean atEnd = true; private boolean hasReadError;
+  private boolean atEnd = true;
+  private boolean hasReadError;
 
   /** Creates a reader of {@code copies}: a file and its mirror, or one of them to verify it. */
   TreeFileReader(StorageDirectory directory, List<StoreFile> copies) {
@@ -97,28 +98,44 @@ public final class TreeFileReader {
     return step;
   }
 
-/** Returns whether the last page that failed may be intact, because a copy was unreadable. */
-public boolean hasReadError() { return hasReadError; }
+  /** Returns whether the last page that failed may be intact, because a copy was unreadable. */
+  public boolean hasReadError() {
+    return hasReadError;
+  }
 
-private int readFile(String name, long position, byte[] buffer) throws IOException {
- try { return directory.readFile(name, position, buffer); }
- catch (IOException e) { hasReadError |= !(e instanceof NoSuchFileException); throw e; }
-}
+  private int readFile(String name, long position, byte[] buffer) throws IOException {
+    try {
+      return directory.readFile(name, position, buffer);
+    } catch (IOException e) {
+      hasReadError |= !(e instanceof NoSuchFileException);
+      throw e;
+    }
+  }
 
-private static boolean isIntact(StoreFile copy, long position, byte[] page) {
- return BigEndian.getInt(page, 0) == copy.computeChecksum(position, page, 4, page.length - 4);
-}
+  private static boolean isIntact(StoreFile copy, long position, byte[] page) {
+    return BigEndian.getInt(page, 0) == copy.computeChecksum(position, page, 4, page.length - 4);
+  }
 
-private void readPage(long position, byte[] page) throws IOException {
- hasReadError = false;
- for (StoreFile copy : copies) {
-  copy.readBytes(this::readFile, position, page);
-  if (isIntact(copy, position, page)) { return; }
- }
- for (StoreFile copy : copies) {
-  byte[] intactPage = copy.repeatRead(this::readFile, position, page.length, bytes -> isIntact(copy, position, bytes) ? bytes : null);
-  if (intactPage != null) { System.arraycopy(intactPage, 0, page, 0, page.length); return; }
- }
+  private void readPage(long position, byte[] page) throws IOException {
+    hasReadError = false;
+    for (StoreFile copy : copies) {
+      copy.readBytes(this::readFile, position, page);
+      if (isIntact(copy, position, page)) {
+        return;
+      }
+    }
+    for (StoreFile copy : copies) {
+      byte[] intactPage =
+          copy.repeatRead(
+              this::readFile,
+              position,
+              page.length,
+              bytes -> isIntact(copy, position, bytes) ? bytes : null);
+      if (intactPage != null) {
+        System.arraycopy(intactPage, 0, page, 0, page.length);
+        return;
+      }
+    }
     throw new MalformedDataException(
         "checksum mismatch in file=%s at position=%d".formatted(copies.get(0).name(), position));
   }

@@ -28,10 +28,10 @@ public final class BatchRun {
   long lastTimestampMs;
   int rowCount;
 
-/** The bytes of all batches, or 0 in a run that was read from a checkpoint. */
-int addedBytes;
+  /** The bytes of all batches, or 0 in a run that was read from a checkpoint. */
+  int addedBytes;
 
-/** The run's first row in the index file, or -1 until a checkpoint assigns it. */
+  /** The run's first row in the index file, or -1 until a checkpoint assigns it. */
   private int firstRow = -1;
 
   /** Empty once the index file is durable. */
@@ -116,7 +116,8 @@ int addedBytes;
       values = Arrays.copyOf(values, (rowCount + rowCount / 2 + 4) * COLUMN_COUNT);
     }
     long endBytes = (long) byteCount + (rowCount == 0 ? 0 : getEndBytes(values[index - 1]));
-    addedBytes = (int) endBytes; endOffset = rowEndOffset;
+    addedBytes = (int) endBytes;
+    endOffset = rowEndOffset;
     lastTimestampMs = Math.max(lastTimestampMs, timestampMs);
     values[index + END_OFFSET_COLUMN] = rowEndOffset;
     values[index + TIMESTAMP_COLUMN] = lastTimestampMs;

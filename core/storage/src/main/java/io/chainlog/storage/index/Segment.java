@@ -9,7 +9,8 @@ import java.nio.ByteBuffer;
  * @param byteCount positive
  * @param isEstimated whether {@code byteCount} awaits {@link SegmentMap#recordSize}
  */
-public record Segment(BatchRun run, long fromOffset, long toOffset, int byteCount, boolean isEstimated) {
+public record Segment(
+    BatchRun run, long fromOffset, long toOffset, int byteCount, boolean isEstimated) {
 
   public DataFile getDataFile() {
     return run.dataFile;
@@ -27,8 +28,9 @@ public record Segment(BatchRun run, long fromOffset, long toOffset, int byteCoun
 
   public static Segment decodeSegment(ByteBuffer buffer, DataFile dataFile) {
     BatchRun run = BatchRun.decodeRun(buffer, dataFile);
-    long fromOffset = buffer.getLong(); long toOffset = buffer.getLong();
-boolean isPartial = fromOffset > run.firstOffset || toOffset < run.endOffset;
-return new Segment(run, fromOffset, toOffset, buffer.getInt(), isPartial);
+    long fromOffset = buffer.getLong();
+    long toOffset = buffer.getLong();
+    boolean isPartial = fromOffset > run.firstOffset || toOffset < run.endOffset;
+    return new Segment(run, fromOffset, toOffset, buffer.getInt(), isPartial);
   }
 }

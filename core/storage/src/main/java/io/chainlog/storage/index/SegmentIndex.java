@@ -82,11 +82,11 @@ public final class SegmentIndex {
   }
 
   /** Returns the bytes of the run before a batch boundary. */
-public int countBytesBefore(long offset) throws IOException {
- return offset == segment.run().firstOffset ? 0 : getPrecedingBytes(findRow(offset - 1) + 1);
-}
+  public int countBytesBefore(long offset) throws IOException {
+    return offset == segment.run().firstOffset ? 0 : getPrecedingBytes(findRow(offset - 1) + 1);
+  }
 
-private long clampToSegment(long offset) {
+  private long clampToSegment(long offset) {
     return Math.clamp(offset, segment.fromOffset(), segment.toOffset());
   }
 

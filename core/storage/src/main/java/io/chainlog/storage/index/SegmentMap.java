@@ -17,7 +17,8 @@ public final class SegmentMap {
   /** The runs that no checkpoint has taken yet. */
   private final Set<BatchRun> newRuns = new LinkedHashSet<>();
 
-  private long byteCount; private int estimatedSegmentCount;
+  private long byteCount;
+  private int estimatedSegmentCount;
 
   public List<Segment> getSegments() {
     return Collections.unmodifiableList(segments);
@@ -35,23 +36,37 @@ public final class SegmentMap {
   }
 
   public @Nullable Segment findEstimatedSegment() {
- return estimatedSegmentCount == 0 ? null : segments.stream().filter(Segment::isEstimated).findFirst().orElseThrow();
-}
+    return estimatedSegmentCount == 0
+        ? null
+        : segments.stream().filter(Segment::isEstimated).findFirst().orElseThrow();
+  }
 
-/** Replaces an estimate, given the bytes of the run before both bounds of {@code measured}. It has no effect if anything but an append has changed that segment since. */
-public void recordSize(Segment measured, int fromBytes, int toBytes) {
- int index = findIndex(measured.fromOffset());
- Segment current = findSegment(measured.fromOffset());
- BatchRun run = measured.run();
- if (current == null || !current.run().equals(run) || current.fromOffset() != measured.fromOffset()) { return; }
- boolean hasSameEnd = current.toOffset() == measured.toOffset();
- if (hasSameEnd || current.toOffset() == run.endOffset) {
-  int bytes = (hasSameEnd ? toBytes : run.addedBytes) - fromBytes;
-  replaceSegments(index, index + 1, List.of(new Segment(run, current.fromOffset(), current.toOffset(), bytes, /* isEstimated= */ false)));
- }
-}
+  /**
+   * Replaces an estimate, given the bytes of the run before both bounds of {@code measured}. It has
+   * no effect if anything but an append has changed that segment since.
+   */
+  public void recordSize(Segment measured, int fromBytes, int toBytes) {
+    int index = findIndex(measured.fromOffset());
+    Segment current = findSegment(measured.fromOffset());
+    BatchRun run = measured.run();
+    if (current == null
+        || !current.run().equals(run)
+        || current.fromOffset() != measured.fromOffset()) {
+      return;
+    }
+    boolean hasSameEnd = current.toOffset() == measured.toOffset();
+    if (hasSameEnd || current.toOffset() == run.endOffset) {
+      int bytes = (hasSameEnd ? toBytes : run.addedBytes) - fromBytes;
+      replaceSegments(
+          index,
+          index + 1,
+          List.of(
+              new Segment(
+                  run, current.fromOffset(), current.toOffset(), bytes, /* isEstimated= */ false)));
+    }
+  }
 
-public boolean overlapsRange(long fromOffset, long toOffset) {
+  public boolean overlapsRange(long fromOffset, long toOffset) {
     return heldOffsets.overlapsRange(fromOffset, toOffset);
   }
 
@@ -115,11 +130,14 @@ public boolean overlapsRange(long fromOffset, long toOffset) {
     heldOffsets.addRange(fromOffset, toOffset);
     int index = findIndex(fromOffset);
     int endIndex = index;
-    boolean isEstimated = false; BatchRun run; if (index > 0 && canExtend(segments.get(index - 1), dataFile, fromOffset)) {
+    boolean isEstimated = false;
+    BatchRun run;
+    if (index > 0 && canExtend(segments.get(index - 1), dataFile, fromOffset)) {
       Segment previous = segments.get(--index);
       run = previous.run();
       fromOffset = previous.fromOffset();
-      bytes += previous.byteCount(); isEstimated = previous.isEstimated();
+      bytes += previous.byteCount();
+      isEstimated = previous.isEstimated();
     } else {
       run = new BatchRun(dataFile, fromOffset);
       newRuns.add(run);
@@ -132,9 +150,11 @@ public boolean overlapsRange(long fromOffset, long toOffset) {
       }
       run.addRun(next.run());
       toOffset = next.toOffset();
-      bytes += next.byteCount(); isEstimated |= next.isEstimated();
+      bytes += next.byteCount();
+      isEstimated |= next.isEstimated();
     }
-    replaceSegments(index, endIndex, List.of(new Segment(run, fromOffset, toOffset, bytes, isEstimated)));
+    replaceSegments(
+        index, endIndex, List.of(new Segment(run, fromOffset, toOffset, bytes, isEstimated)));
   }
 
   public void removeBatch(RecordBatch batch) {
@@ -155,6 +175,9 @@ public boolean overlapsRange(long fromOffset, long toOffset) {
   }
 
   private void removeOffsets(long fromOffset, long toOffset, int knownBytes) {
+    if (fromOffset >= toOffset) {
+      return;
+    }
     heldOffsets.removeRange(fromOffset, toOffset);
     int index = findIndex(fromOffset);
     int endIndex = index;
@@ -165,7 +188,9 @@ public boolean overlapsRange(long fromOffset, long toOffset) {
       long rightCount = Math.max(0, old.toOffset() - toOffset);
       long keptBytes = (long) old.byteCount() - knownBytes;
       long keptCount = knownBytes > 0 ? leftCount + rightCount : old.toOffset() - old.fromOffset();
-      boolean isEstimated = old.isEstimated() || knownBytes == 0 || (leftCount > 0 && rightCount > 0); if (leftCount > 0) {
+      boolean isEstimated =
+          old.isEstimated() || knownBytes == 0 || (leftCount > 0 && rightCount > 0);
+      if (leftCount > 0) {
         int bytes = (int) Math.max(1, keptBytes * leftCount / keptCount);
         remainders.add(new Segment(old.run(), old.fromOffset(), fromOffset, bytes, isEstimated));
       }
@@ -210,7 +235,8 @@ public boolean overlapsRange(long fromOffset, long toOffset) {
 
   private void addBytes(Segment segment, int sign) {
     int change = sign * segment.byteCount();
-    byteCount += change; estimatedSegmentCount += segment.isEstimated() ? sign : 0;
+    byteCount += change;
+    estimatedSegmentCount += segment.isEstimated() ? sign : 0;
     segment.getDataFile().liveBytes += change;
   }
 

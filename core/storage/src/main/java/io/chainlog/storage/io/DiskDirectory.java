@@ -1,5 +1,4 @@
 package io.chainlog.storage.io;
-import java.io.UncheckedIOException;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -9,6 +8,7 @@ import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -87,7 +87,10 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
-      return files.map(file -> file.getFileName().toString()).sorted().toList(); } catch (UncheckedIOException e) { throw e.getCause(); }
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   @Override
@@ -104,7 +107,12 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   public void resizeFile(String name, long size) throws IOException {
     long oldSize = getFileSize(name);
     if (size < oldSize) {
-      useFile(name, file -> { file.hasPartialPage = false; return file.channel.truncate(size); });
+      useFile(
+          name,
+          file -> {
+            file.hasPartialPage = false;
+            return file.channel.truncate(size);
+          });
     } else if (size > oldSize && IS_LINUX) {
       LinuxCalls.tryAllocate(path.resolve(name), oldSize, size - oldSize);
     }
@@ -131,9 +139,15 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
     rangeReader.readRanges(name, ranges);
   }
 
-  @Override public void evictCachedPages(String name) { if (IS_LINUX) { LinuxCalls.tryEvictPages(path.resolve(name)); } }
+  @Override
+  public void evictCachedPages(String name) {
+    if (IS_LINUX) {
+      LinuxCalls.tryEvictPages(path.resolve(name));
+    }
+  }
 
-@Override public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
+  @Override
+  public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
     try {
       useFile(
           name,

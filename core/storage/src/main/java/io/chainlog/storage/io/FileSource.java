@@ -15,7 +15,6 @@ public interface FileSource {
     }
   }
 
-
-/** Makes the next read of the synced bytes of a file reach the disk. */
-default void evictCachedPages(String name) {}
+  /** Makes the next read of the synced bytes of a file reach the disk. */
+  default void evictCachedPages(String name) {}
 }

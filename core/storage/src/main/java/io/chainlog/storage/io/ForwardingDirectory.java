@@ -66,6 +66,8 @@ public abstract class ForwardingDirectory implements StorageDirectory {
     return delegate.getFreeBytes();
   }
 
-
-@Override public void evictCachedPages(String name) { delegate.evictCachedPages(name); }
+  @Override
+  public void evictCachedPages(String name) {
+    delegate.evictCachedPages(name);
+  }
 }

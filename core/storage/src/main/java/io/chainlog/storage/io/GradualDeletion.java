@@ -1,10 +1,10 @@
 package io.chainlog.storage.io;
-import java.io.UncheckedIOException;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +25,12 @@ final class GradualDeletion {
       Files.deleteIfExists(file);
       if (channel != null) {
         // Otherwise a power loss could restore the name of a truncated file.
-        try { directory.force(true); } catch (IOException e) {
-// Unlike a failed deletion, a failed sync must stop the store.
-throw new UncheckedIOException("cannot sync the directory of file=" + file, e); }
+        try {
+          directory.force(true);
+        } catch (IOException e) {
+          // Unlike a failed deletion, a failed sync must stop the store.
+          throw new UncheckedIOException("cannot sync the directory of file=" + file, e);
+        }
         tryTruncateFile(channel);
       }
     }

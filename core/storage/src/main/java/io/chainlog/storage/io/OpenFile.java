@@ -42,9 +42,9 @@ final class OpenFile {
   volatile boolean unsynced;
 
   /** Whether the next append needs {@code tailBytes}, so that the file must stay open. */
-volatile boolean hasPartialPage;
+  volatile boolean hasPartialPage;
 
-private final int alignment;
+  private final int alignment;
   private final boolean fillsZeros;
   private final ZeroFillPolicy fillPolicy = new ZeroFillPolicy(System.nanoTime());
 
@@ -100,11 +100,13 @@ private final int alignment;
   synchronized void writeBytes(long position, List<byte[]> parts) throws IOException {
     unsynced = true;
     if (position != tailPosition) {
-if (position % alignment != 0) {
-// A read of the page could not be verified, and its result would replace synced records.
-throw new IllegalStateException("position=%d is inside a page, and the last write ended at tailPosition=%d".formatted(position, tailPosition));
-}
-tailBytes = new byte[0];
+      if (position % alignment != 0) {
+        // A read of the page could not be verified, and its result would replace synced records.
+        throw new IllegalStateException(
+            "position=%d is inside a page, and the last write ended at tailPosition=%d"
+                .formatted(position, tailPosition));
+      }
+      tailBytes = new byte[0];
       tailPosition = position;
     }
     long bufferPosition = position - tailBytes.length;
@@ -143,7 +145,8 @@ tailBytes = new byte[0];
     filledPosition = Math.max(filledPosition, bufferPosition + paddedLength);
     tailBytes = new byte[length % alignment];
     buffer.get(length - tailBytes.length, tailBytes);
-    tailPosition = bufferPosition + length; hasPartialPage = tailBytes.length > 0;
+    tailPosition = bufferPosition + length;
+    hasPartialPage = tailBytes.length > 0;
   }
 
   /** Only unwritten, preallocated pages of a direct file are filled. */

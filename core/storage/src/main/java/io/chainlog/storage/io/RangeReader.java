@@ -64,7 +64,11 @@ final class RangeReader implements AutoCloseable {
         result.get();
       }
     } catch (ExecutionException e) {
-      switch (e.getCause()) { case IOException cause -> throw cause; case Error cause -> throw cause; case null, default -> throw new IllegalStateException("cannot read file=" + name, e); }
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw new IllegalStateException("cannot read file=" + name, e);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while reading file=" + name, e);

@@ -25,7 +25,10 @@ public interface StorageDirectory extends FileSource {
 
   long getFileSize(String name) throws IOException;
 
-  /** Writes the concatenation of {@code parts} at {@code position}. A data file is only appended to, by the process that created it and until it is shortened. */
+  /**
+   * Writes the concatenation of {@code parts} at {@code position}. A data file is only appended to,
+   * by the process that created it and until it is shortened.
+   */
   void writeFile(String name, long position, List<byte[]> parts) throws IOException;
 
   void syncFile(String name) throws IOException;

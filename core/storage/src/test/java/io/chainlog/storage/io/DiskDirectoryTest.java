@@ -1,8 +1,8 @@
 package io.chainlog.storage.io;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,8 +30,14 @@ final class DiskDirectoryTest {
     var expected = new ByteArrayOutputStream();
     for (int opening = 0; opening < 3; opening++) {
       try (var directory = DiskDirectory.openDirectory(path)) {
-        if (opening > 0) { var stored = new byte[expected.size()]; directory.readFile(name, 0, stored); assertThat(Arrays.mismatch(stored, expected.toByteArray())).isEqualTo(-1); expected.reset(); }
-directory.createFile(name); directory.resizeFile(name, 1 << 20);
+        if (opening > 0) {
+          var stored = new byte[expected.size()];
+          directory.readFile(name, 0, stored);
+          assertThat(Arrays.mismatch(stored, expected.toByteArray())).isEqualTo(-1);
+          expected.reset();
+        }
+        directory.createFile(name);
+        directory.resizeFile(name, 1 << 20);
         for (int count = 0; count < 40; count++) {
           var part = new byte[random.nextInt(1 << random.nextInt(21))];
           random.nextBytes(part);
@@ -53,25 +59,27 @@ directory.createFile(name); directory.resizeFile(name, 1 << 20);
   }
 
   @Test
-void appendsWithoutReadingLastPageAfterUseOfManyFiles() throws IOException {
-  try (var directory = DiskDirectory.openDirectory(path)) {
-    directory.createFile("a.data");
-    directory.writeFile("a.data", 0, List.of(new byte[] {1, 2}));
-    directory.syncFile("a.data");
-    assumeTrue(directory.getFileSize("a.data") > 2, "the file system has direct I/O");
-    for (int index = 0; index < 100; index++) {
-      directory.createFile(index + ".index");
-      assertThat(directory.getFileSize(index + ".index")).isZero();
+  void appendsWithoutReadingLastPageAfterUseOfManyFiles() throws IOException {
+    try (var directory = DiskDirectory.openDirectory(path)) {
+      directory.createFile("a.data");
+      directory.writeFile("a.data", 0, List.of(new byte[] {1, 2}));
+      directory.syncFile("a.data");
+      assumeTrue(directory.getFileSize("a.data") > 2, "the file system has direct I/O");
+      for (int index = 0; index < 100; index++) {
+        directory.createFile(index + ".index");
+        assertThat(directory.getFileSize(index + ".index")).isZero();
+      }
+      // A read of the last page would now return wrong bytes.
+      Files.write(path.resolve("a.data"), new byte[OpenFile.PAGE_BYTES]);
+      directory.writeFile("a.data", 2, List.of(new byte[] {3}));
+
+      assertThat(Arrays.copyOf(Files.readAllBytes(path.resolve("a.data")), 3))
+          .containsExactly(1, 2, 3);
     }
-    // A read of the last page would now return wrong bytes.
-    Files.write(path.resolve("a.data"), new byte[OpenFile.PAGE_BYTES]);
-    directory.writeFile("a.data", 2, List.of(new byte[] {3}));
-
-    assertThat(Arrays.copyOf(Files.readAllBytes(path.resolve("a.data")), 3)).containsExactly(1, 2, 3);
   }
-}
 
-@Test void refusesDirectoryThatIsInUse() throws IOException {
+  @Test
+  void refusesDirectoryThatIsInUse() throws IOException {
     try (var _ = DiskDirectory.openDirectory(path)) {
       assertThatThrownBy(() -> DiskDirectory.openDirectory(path)).hasMessageContaining("in use");
     }

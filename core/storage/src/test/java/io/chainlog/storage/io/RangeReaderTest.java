@@ -101,11 +101,16 @@ final class RangeReaderTest {
     }
   }
 
-
-@Test
-void reportsExhaustedMemoryAsError() {
-  try (var reader = new RangeReader((_, _) -> { throw new OutOfMemoryError("direct memory"); })) {
-    assertThatThrownBy(() -> reader.readRanges("a", List.of(new FileRange(0, 1), new FileRange(1 << 20, 1)))).isInstanceOf(OutOfMemoryError.class);
+  @Test
+  void reportsExhaustedMemoryAsError() {
+    try (var reader =
+        new RangeReader(
+            (_, _) -> {
+              throw new OutOfMemoryError("direct memory");
+            })) {
+      assertThatThrownBy(
+              () -> reader.readRanges("a", List.of(new FileRange(0, 1), new FileRange(1 << 20, 1))))
+          .isInstanceOf(OutOfMemoryError.class);
+    }
   }
-}
 }

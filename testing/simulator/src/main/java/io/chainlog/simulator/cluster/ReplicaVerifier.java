@@ -88,7 +88,10 @@ public final class ReplicaVerifier {
     boolean valid =
         result instanceof LookupResult.Found found
             ? found.entry().offset() == entry.offset()
-            : result instanceof LookupResult.Expired && log.isRemoved(entry);
+            : log.isRemoved(entry)
+                && (result instanceof LookupResult.Expired
+                    || (result instanceof LookupResult.Undecidable
+                        && !log.getLostRanges().isEmpty()));
     if (!valid) {
       throw new PromiseViolationError("P2", this + " finds " + result + " for " + entry);
     }

@@ -28,6 +28,11 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
                   && sent.request() instanceof Request.FindRequest query ->
               RequestOccupiesOneOffset.mayBeExpired(
                   sent.log(), new RequestKey(query.clientId(), query.requestId()));
+          case Response.Refused refused
+              when refused.code() == ErrorCode.REQUEST_UNDECIDABLE
+                  && sent.request() instanceof Request.FindRequest query ->
+              RequestOccupiesOneOffset.mayBeUndecidable(
+                  sent.log(), new RequestKey(query.clientId(), query.requestId()));
           case Response.Refused refused ->
               refused.code() != ErrorCode.OFFSET_OUT_OF_RANGE || isPastEnd(sent);
           default -> true;

@@ -42,6 +42,13 @@ final class RequestOccupiesOneOffset extends Invariant {
           node,
           key,
           original);
+    } else if (refused.code() == ErrorCode.REQUEST_UNDECIDABLE) {
+      requireThat(
+          mayBeUndecidable(log, key),
+          "%s refused %s as undecidable with original=%s",
+          node,
+          key,
+          original);
     } else if (refused.code() == ErrorCode.REQUEST_EXPIRED) {
       requireThat(
           mayBeExpired(log, key),
@@ -67,13 +74,15 @@ final class RequestOccupiesOneOffset extends Invariant {
     }
   }
 
-  /** Without the ids of a lost range, any id below its client's highest may have been in it. */
   static boolean mayBeExpired(ReferenceLog log, RequestKey key) {
     CommittedEntry original = log.findEntry(key);
-    if (original != null) {
-      return log.isRemoved(original);
-    }
-    return !log.getLostRanges().isEmpty()
-        && key.requestId() < log.findHighestRequestId(key.clientId(), log.getCommitOffset());
+    return original != null && log.isRemoved(original);
+  }
+
+  /** Without the ids of a lost range, any id up to its client's highest may have been in it. */
+  static boolean mayBeUndecidable(ReferenceLog log, RequestKey key) {
+    return (log.findEntry(key) == null || mayBeExpired(log, key))
+        && !log.getLostRanges().isEmpty()
+        && key.requestId() <= log.findHighestRequestId(key.clientId(), log.getCommitOffset());
   }
 }

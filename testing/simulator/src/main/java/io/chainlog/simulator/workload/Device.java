@@ -63,7 +63,8 @@ public final class Device {
     submitAppend(
         result -> {
           if (result.status() == AppendResult.Status.UNKNOWN
-              && result.errorCode() == ErrorCode.REQUEST_EXPIRED) {
+              && (result.errorCode() == ErrorCode.REQUEST_EXPIRED
+                  || result.errorCode() == ErrorCode.REQUEST_UNDECIDABLE)) {
             cluster.getLoop().schedule(0, this::submitUnexpiredAppend);
           }
         });

@@ -8,6 +8,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.LostRangeMessage;
@@ -301,7 +302,8 @@ class DataLossScenarioTest extends Scenario {
             List.of(),
             List.of(),
             false,
-            position.offset());
+            position.offset(),
+            TrimBoundary.UNKNOWN);
     NodeProcess process = receiver.getProcess();
     loop.schedule(
         0,

@@ -1,0 +1,84 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.EntryFingerprints;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** What replicas know and do that have missed a trim or the entries before it. */
+class TrimScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void trimsFormerMemberWhoseDiskIsFull() {
+    startChain(3);
+    appendPastCache();
+    nodeC.fillDisk(100_000);
+    waitForMembers(nodeA, nodeB);
+    runFor(10_000);
+    trimLog(100);
+
+    waitUntil("the full node has trimmed", () -> getReplica(nodeC).getStartOffset() == 100);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void describesLastTrimmedEntryOnMemberThatJoinedAfterTrim() {
+    startChain(3);
+    appendPastCache();
+    RecordBatch batch = log.getEntry(19).batch();
+    trimLog(20);
+    nodeC.crashProcess();
+    nodeC.wipeDisk();
+    runFor(20_000);
+    // A restart empties the caches, so that the new member receives no trimmed entry.
+    cluster.getNodes().forEach(Scenario::restartNode);
+    assertRecovery();
+    runFor(20_000);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    assertRecovery();
+
+    for (SimulatedNode member : getMembers()) {
+      assertThat(
+              waitForResponse(
+                  client.sendRequest(
+                      member,
+                      id -> new Request.FindTimestamp(id, LOG_ID, batch.getTimestampMs() + 1))))
+          .isInstanceOf(Response.QueryResult.class);
+      var refusal =
+          (Response.Refused)
+              waitForResponse(
+                  client.sendRequest(member, id -> new Request.Read(id, LOG_ID, 19, 1, 1)));
+      assertThat(EntryFingerprints.findInMessage(refusal.message()))
+          .isEqualTo(EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(19)));
+    }
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void boundsTimestampsOnMemberThatHasCopiedNoEntry() {
+    startChain(3);
+    nodeC.crashProcess();
+    nodeC.wipeDisk();
+    runFor(3000);
+    dropMessagesTo(nodeC, PeerMessage.FetchReply.class);
+    cluster.getNodes().forEach(Scenario::restartNode);
+    waitUntil("the empty node has joined", () -> isListedAs(nodeC, ChainMember.State.SYNCING));
+    waitUntilDurable(nodeC, 3);
+    restartNode(nodeC);
+    runFor(3000);
+
+    assertThat(getReplica(nodeC).getLastTimestampMs())
+        .isEqualTo(log.getEntry(2).batch().getTimestampMs());
+  }
+
+  private void trimLog(long offset) {
+    runFor(1000);
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, offset, false));
+    waitUntil("the head has trimmed", () -> getReplica(nodeA).getStartOffset() == offset);
+  }
+}
