@@ -187,7 +187,7 @@ final class ClientIndexTest {
   }
 
   @Test
-  void expiresOnlyUndecidableIdsOfAbandonedRange() {
+  void reportsIdsOfAbandonedRangeAsUndecidable() {
     commitId(2);
     commitId(4);
     joinLog();
@@ -200,8 +200,7 @@ final class ClientIndexTest {
     joiner.runUntil(getLog(joiner)::hasDeduplicationState);
     joiner.losePowerAndRestart();
 
-    assertThat(findRequest(joiner, "c", 2)).isEqualTo(EXPIRED);
-    assertThat(findRequest(joiner, "c", 3)).isEqualTo(EXPIRED);
+    assertThat(findRequest(joiner, "c", 2)).isEqualTo(new LookupResult.Undecidable()); assertThat(findRequest(joiner, "c", 3)).isEqualTo(new LookupResult.Undecidable());
     assertThat(findRequest(joiner, "c", 5)).isEqualTo(ABSENT);
   }
 
