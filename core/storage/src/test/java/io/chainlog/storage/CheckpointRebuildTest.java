@@ -101,6 +101,22 @@ final class CheckpointRebuildTest {
   }
 
   @Test
+  void omitsBatchesThatEpochWithoutEntriesHasTruncated() throws IOException {
+    fixture.appendUpTo(getLog(), 5);
+    endStreamFile();
+    getLog().truncateAfter(new LogPosition(1, 4));
+    getLog().appendBatch(RecordBatch.createMarker(2, 4));
+    endStreamFile();
+    endStreamFile();
+    fixture.runFor(1000);
+
+    rebuildAndRestart(/* assumesComplete= */ false);
+
+    assertThat(getLog().getEndPosition()).isEqualTo(new LogPosition(2, 4));
+    assertThat(getLog().getMissingRanges()).isEmpty();
+  }
+
+  @Test
   void keepsNewStorageIdAndRebuiltFlagAcrossRestarts() throws IOException {
     fixture.appendUpTo(getLog(), 5);
     long sourceStorageId = fixture.store.getStorageId();

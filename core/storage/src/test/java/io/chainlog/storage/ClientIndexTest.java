@@ -200,7 +200,8 @@ final class ClientIndexTest {
     joiner.runUntil(getLog(joiner)::hasDeduplicationState);
     joiner.losePowerAndRestart();
 
-    assertThat(findRequest(joiner, "c", 2)).isEqualTo(new LookupResult.Undecidable()); assertThat(findRequest(joiner, "c", 3)).isEqualTo(new LookupResult.Undecidable());
+    assertThat(findRequest(joiner, "c", 2)).isEqualTo(new LookupResult.Undecidable());
+    assertThat(findRequest(joiner, "c", 3)).isEqualTo(new LookupResult.Undecidable());
     assertThat(findRequest(joiner, "c", 5)).isEqualTo(ABSENT);
   }
 

@@ -53,6 +53,7 @@ record Checkpoint(
   private static final int DAMAGED_SUFFIX_FLAG = 1;
   private static final int TORN_SUFFIX_FLAG = 2;
   private static final int REBUILT_FLAG = 4;
+  private static final int TRUNCATION_FLAG = 8;
 
   record LogSnapshot(
       int logId,
@@ -64,6 +65,7 @@ record Checkpoint(
       boolean damagedSuffix,
       boolean tornSuffix,
       boolean rebuilt,
+      boolean endsAtTruncation,
       LogClients.Snapshot clients,
       EpochHistory history,
       List<OffsetRange> uncoveredRanges,
@@ -82,6 +84,7 @@ record Checkpoint(
           log.damagedSuffix,
           log.tornSuffix,
           log.rebuilt,
+          log.endsAtTruncation,
           log.clients.takeSnapshot(),
           log.history,
           log.uncoveredOffsets.listRanges(),
@@ -180,6 +183,7 @@ record Checkpoint(
         (byte)
             ((log.damagedSuffix ? DAMAGED_SUFFIX_FLAG : 0)
                 | (log.tornSuffix ? TORN_SUFFIX_FLAG : 0)
+                | (log.endsAtTruncation ? TRUNCATION_FLAG : 0)
                 | (log.rebuilt ? REBUILT_FLAG : 0)));
     writeList(writer, log.history.listMarkersAfter(0), Checkpoint::encodeMarker);
     writeRanges(writer, log.uncoveredRanges);
@@ -266,6 +270,7 @@ record Checkpoint(
     log.damagedSuffix = (suffixFlags & DAMAGED_SUFFIX_FLAG) != 0;
     log.tornSuffix = (suffixFlags & TORN_SUFFIX_FLAG) != 0;
     log.rebuilt = (suffixFlags & REBUILT_FLAG) != 0;
+    log.endsAtTruncation = (suffixFlags & TRUNCATION_FLAG) != 0;
     log.history = EpochHistory.EMPTY.addMarkers(markers);
     uncoveredRanges.forEach(
         range -> log.uncoveredOffsets.addRange(range.fromOffset(), range.toOffset()));

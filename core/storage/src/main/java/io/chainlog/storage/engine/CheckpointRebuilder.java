@@ -99,8 +99,9 @@ public final class CheckpointRebuilder {
       }
       switch (frame.type()) {
         case CLUSTER -> state.clusterId = frame.argument();
-        case COMMIT, SKIP -> getEvidence(frame).addCommit(frame.argument(), frame.offset());
-        case MARKER, CONTINUING_MARKER, SKIPPING_MARKER ->
+        case COMMIT, SKIP, PREVIOUS_EPOCH ->
+            getEvidence(frame).addCommit(frame.argument(), frame.offset());
+        case MARKER, CONTINUING_MARKER, SKIPPING_MARKER, LAST_MARKER ->
             getEvidence(frame).addMarker(frame, previousFrame);
         default -> {}
       }

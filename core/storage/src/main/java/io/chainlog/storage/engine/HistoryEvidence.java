@@ -62,9 +62,13 @@ final class HistoryEvidence {
     Epoch epoch = epochs.computeIfAbsent(marker.argument(), Epoch::new);
     epoch.firstOffset = marker.offset();
     epoch.endOffset = Math.max(epoch.endOffset, marker.offset());
-    epoch.continuesTerm = marker.type() != RecordType.MARKER;
+    epoch.continuesTerm |=
+        marker.type() != RecordType.MARKER && marker.type() != RecordType.LAST_MARKER;
     if (previousFrame != null
-        && previousFrame.type() == RecordType.COMMIT
+        && previousFrame.type()
+            == (marker.type() == RecordType.LAST_MARKER
+                ? RecordType.PREVIOUS_EPOCH
+                : RecordType.COMMIT)
         && previousFrame.logId() == marker.logId()) {
       epoch.previousEpoch = Math.max(epoch.previousEpoch, previousFrame.argument());
       if (marker.type() == RecordType.SKIPPING_MARKER) {

@@ -48,6 +48,9 @@ final class LogState {
   boolean damagedSuffix;
   boolean tornSuffix;
 
+  /** Whether entries were truncated and no batch was appended since. */
+  boolean endsAtTruncation;
+
   /** Implies {@code damagedSuffix}, and is cleared with it. */
   boolean rebuilt;
 
@@ -120,6 +123,7 @@ final class LogState {
   void appendBatch(RecordBatch batch, DataFile dataFile, int position) {
     segments.addBatch(batch, dataFile, position);
     addUncommittedBatch(batch);
+    endsAtTruncation = false;
     endOffset = batch.getEndOffset();
     lastTimestampMs = Math.max(lastTimestampMs, batch.getTimestampMs());
   }
@@ -130,6 +134,7 @@ final class LogState {
   }
 
   void truncateAfter(LogPosition position) {
+    endsAtTruncation |= position.offset() < endOffset;
     while (batches.findNextBatch(position.offset()) != null) {
       RecordBatch batch = batches.removeLast();
       checkBoundary(batch, position.offset());

@@ -406,6 +406,19 @@ final class SharedFileLog implements LogStore {
     }
   }
 
+  /**
+   * Queues the last marker again if nothing else shows a rebuild that batches were truncated. A
+   * checkpoint may have made the file of the original obsolete.
+   */
+  void repeatLastMarker() {
+    LogPosition marker = state.history.getLastMarkerPosition();
+    if (state.endsAtTruncation && marker.epoch() > 0 && marker.offset() == state.endOffset) {
+      long previousEpoch = state.history.truncateAfter(marker.epoch() - 1).getLastEpoch();
+      queueRecord(RecordType.PREVIOUS_EPOCH, previousEpoch, state.commitOffset);
+      queueRecord(RecordType.LAST_MARKER, marker.epoch(), marker.offset());
+    }
+  }
+
   long getRetainedOffset() {
     return retainedOffset;
   }

@@ -253,6 +253,7 @@ public final class SharedFileStore implements NodeStore {
       stream.startWriting();
       getListener().handleSync();
     }
+    logs.values().forEach(SharedFileLog::repeatLastMarker);
     hintMerger.startMerges();
     services.clientMerger().startMerges();
     services.clientExporter().handleCheckpoint();

@@ -194,7 +194,7 @@ final class StreamReplay {
           replaysByLogId.values().forEach(LogReplay::confirmEndPosition);
         }
       }
-      case END, REPEAT -> {}
+      case END, REPEAT, PREVIOUS_EPOCH, LAST_MARKER -> {}
       default -> getReplay(frame.logId()).applyRecord(dataFile, record);
     }
   }

@@ -37,7 +37,11 @@ public enum RecordType {
   /** A {@link #SKIP} to {@code offset} and a {@link #CONTINUING_MARKER} there, as one change. */
   SKIPPING_MARKER(13),
   /** No entry that the next records skip has a later timestamp than {@code argument}. */
-  TIMESTAMP(14);
+  TIMESTAMP(14),
+  /** Repeats the {@link #COMMIT} before the log's last marker. Only a rebuild uses it. */
+  PREVIOUS_EPOCH(15),
+  /** Repeats the log's last marker. Only a rebuild uses it. */
+  LAST_MARKER(16);
 
   private static final RecordType[] TYPES = values();
 
