@@ -177,6 +177,12 @@ final class CommandContractIT {
   }
 
   @Test
+  void printsTheVersionOfTheNewestChangelogSection() throws IOException {
+    String heading = Files.readAllLines(cli.installation().resolve("CHANGELOG.md")).stream().filter(line -> line.startsWith("## ")).findFirst().orElseThrow();
+    assertThat(cli.runCommand("--version").getLines()).containsExactly(heading.replace("##", "chainlog"));
+  }
+
+  @Test
   void refusesAnEmptyBootstrapVariable() {
     cli.withVariable("CHAINLOG_BOOTSTRAP", "")
         .runCommand("append --log 0", "entry\n")

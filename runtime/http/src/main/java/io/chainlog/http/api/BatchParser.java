@@ -1,4 +1,5 @@
 package io.chainlog.http.api;
+import java.util.Objects;
 
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
@@ -26,21 +27,20 @@ final class BatchParser {
       byte[] body, String topic, @Nullable Destination defaultDestination) {
     var entries = new ArrayList<NewEntry>();
     try (JsonParser parser = Json.createParser(body)) {
-      try {
-        while (parser.nextToken() != null) {
+      // The parser notices a truncated entry only on a later line.
+ Integer entryLineNumber = null; try { while (parser.nextToken() != null) { entryLineNumber = parser.currentTokenLocation().getLineNr();
           if (entries.size() == MAX_ENTRY_COUNT) {
             throw HttpError.createInvalidArgument(
                 "a batch has at most " + MAX_ENTRY_COUNT + " entries");
           }
-          entries.add(parseEntry(parser, topic, defaultDestination));
-        }
+          entries.add(parseEntry(parser, topic, defaultDestination)); entryLineNumber = null; }
       } catch (JacksonException | HttpError error) {
         String reason =
             error instanceof JacksonException syntax
                 ? syntax.getOriginalMessage()
                 : error.getMessage();
         throw HttpError.createInvalidArgument(
-            "line " + parser.currentLocation().getLineNr() + ": " + reason);
+            "line " + Objects.requireNonNullElse(entryLineNumber, parser.currentLocation().getLineNr()) + ": " + reason);
       }
     } catch (JacksonException error) {
       throw HttpError.createInvalidArgument("the body is not JSON: " + error.getOriginalMessage());
