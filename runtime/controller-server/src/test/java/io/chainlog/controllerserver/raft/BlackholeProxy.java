@@ -12,7 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** A loopback TCP proxy that can make its connections half-open, as a peer's power loss does. */
 final class BlackholeProxy implements Closeable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-  private final HostPort target;
+  private volatile HostPort target;
+  private volatile boolean blackholesNewConnections;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Socket> blackholedSockets = ConcurrentHashMap.newKeySet();
 
@@ -23,6 +24,20 @@ final class BlackholeProxy implements Closeable {
 
   String getAddress() {
     return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  /** New connections go to {@code targetAddress}, as after a change of a DNS record. */
+  void setTarget(String targetAddress) {
+    target = HostPort.parseAddress(targetAddress);
+  }
+
+  /** Makes new connections half-open before their first byte, or stops doing so. */
+  void setBlackholesNewConnections(boolean isEnabled) {
+    blackholesNewConnections = isEnabled;
+  }
+
+  int getBlackholedSocketCount() {
+    return blackholedSockets.size();
   }
 
   /** The open connections pass neither bytes nor a close from now on. */
@@ -49,6 +64,11 @@ final class BlackholeProxy implements Closeable {
   }
 
   private void connectToTarget(Socket client) throws IOException {
+    if (blackholesNewConnections) {
+      sockets.add(client);
+      blackholedSockets.add(client);
+      return;
+    }
     try {
       var server = new Socket(target.host(), target.port());
       sockets.addAll(Set.of(client, server));

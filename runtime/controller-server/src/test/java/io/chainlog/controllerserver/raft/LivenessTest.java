@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +42,88 @@ class LivenessTest {
         group.startAll();
         group.assertNothingLost();
       }
+    }
+  }
+
+  /** Another restarting follower's fence term raises the term in the same way. */
+  @Test
+  void catchesUpFollowerThatRestartsWithHigherTermThanLeader() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      String follower = group.findFollowers().getFirst();
+      group.stopReplica(follower);
+      group.commitCommands(3);
+      long term = group.getReplica(group.waitForLeader()).replica.getStatus().term();
+      Files.writeString(
+          group.getLogDirectory(follower).resolve("raft-meta"),
+          "term=%d\nvotedFor=\n".formatted(term + 1));
+
+      group.startAll();
+
+      TestGroup.waitUntil(() -> group.getReplica(follower).replica.getStatus().caughtUp());
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void replacesConnectionOnWhichAnotherMemberAnswers() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startProxies();
+      group.getProxy("c2").setTarget(group.getPeer("c1").raftAddress());
+      group.startAll();
+      TestGroup.waitUntil(
+          () -> group.getReplica("c0").replica.getStatus().waitReason().endsWith("from [c2]"));
+
+      group.getProxy("c2").setTarget(group.getPeer("c2").raftAddress());
+
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void replacesConnectionThatIsHalfOpenBeforeItsHandshake() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startProxies();
+      group.startAll();
+      group.assertNothingLost();
+      String follower = group.findFollowers().getFirst();
+      RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
+      group.stopReplica(follower);
+      TestGroup.waitUntil(() -> leader.findSilentFollowerIds().contains(follower));
+      BlackholeProxy proxy = group.getProxy(follower);
+      proxy.setBlackholesNewConnections(true);
+      // Of two connections, at most one is the other follower's.
+      TestGroup.waitUntil(() -> proxy.getBlackholedSocketCount() >= 2);
+      proxy.setBlackholesNewConnections(false);
+
+      group.startAll();
+
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void electsNewMemberWithVoteOfFollowerThatMissedItsAddition() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      String leaderId = group.waitForLeader();
+      TestReplica lagging = group.getReplica(group.findFollowers().getFirst());
+      String removedId = group.findFollowers().getLast();
+      group.peers.replaceAll(
+          peer -> peer.id().equals(removedId) ? FreePorts.createPeer("new") : peer);
+      group.startReplica("new");
+      TestGroup.waitUntil(() -> group.getReplica("new").replica.getStatus().waitReason().isEmpty());
+      lagging.isolated = true;
+      group.getReplica(leaderId).replica.changeMembers(group.peers).get();
+      group.stopReplica(removedId);
+      group.commitCommands(1);
+      group.stopReplica(leaderId);
+
+      lagging.isolated = false;
+
+      group.assertNothingLost();
     }
   }
 

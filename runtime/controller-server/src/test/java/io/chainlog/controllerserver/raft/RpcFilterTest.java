@@ -1,5 +1,11 @@
 package io.chainlog.controllerserver.raft;
+import jdk.jfr.consumer.RecordedEvent;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,7 +145,162 @@ class RpcFilterTest {
 
   @Test
   void syncsReceivedSnapshotBeforeAcknowledging() throws Throwable {
-    Path source = root.resolve("snapshot.1_9");
+    InstallSnapshotRequestProto request = createSnapshotRequest(1);
+
+    assertSync("/sm/snapshot.1_9", () -> filter.handleSnapshot(request));
+  }
+
+  @Test
+  void discardsLogThatExtendsPastConflictingSnapshot() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 13)).get();
+
+    filter.handleSnapshot(createSnapshotRequest(2));
+
+    assertThat(voter.getDivision().getRaftLog().getTermIndex(9)).isNull();
+    TestGroup.waitUntil(() -> voter.getLastEntry().equals(new EntryId(2, 9)));
+  }
+
+  @Test
+  void keepsLogThatExtendsPastMatchingSnapshot() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 13)).get();
+
+    filter.handleSnapshot(createSnapshotRequest(1));
+
+    assertThat(voter.getLastEntry()).isEqualTo(new EntryId(1, 12));
+  }
+
+  @Test
+  void ignoresMemberListInSnapshotOfDeposedLeader() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(2)).get();
+    var request = createSnapshotRequest(1).toBuilder();
+    request
+        .getLastRaftConfigurationLogEntryProtoBuilder()
+        .setTerm(1)
+        .setIndex(5)
+        .getConfigurationEntryBuilder()
+        .addPeersBuilder()
+        .setId(PEER_ID.toByteString());
+
+    assertThat(filter.handleSnapshot(request.build()).getResult())
+        .isEqualTo(InstallSnapshotResult.NOT_LEADER);
+
+    assertThat(voter.getMembership().listIds()).hasSize(5);
+  }
+
+  @Test
+  void commitsNoEntryAtHeartbeatWithoutPreviousEntry() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 1)).get();
+
+    var heartbeat = createHeartbeat(2).toBuilder().setLeaderCommit(5).build();
+    filter.handleAppend(server::appendEntriesAsync, heartbeat).get();
+
+    assertThat(voter.getDivision().getRaftLog().getLastCommittedIndex()).isEqualTo(-1);
+  }
+
+  @Test
+void failsControllerAfterFailedWriteOfTerm() throws IOException {
+  Path temporaryFile = Files.createDirectory(getLogDirectory().resolve("raft-meta.tmp"));
+  assertThatThrownBy(() -> server.appendEntries(createHeartbeat(1))).isInstanceOf(IOException.class);
+  Files.delete(temporaryFile);
+
+  assertThatThrownBy(() -> filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get()).isInstanceOf(IOException.class);
+
+  assertThat(replica.failure).hasMessageContaining("the write of term=1");
+}
+
+@Test
+void acknowledgesNothingAfterFailedDirectorySync() throws IOException {
+  server.appendEntries(createHeartbeat(1));
+  Path movedDirectory = Files.move(getLogDirectory(), root.resolve("moved"));
+  assertThatThrownBy(voter::syncTerm).isInstanceOf(IOException.class);
+  Files.move(movedDirectory, getLogDirectory());
+
+  assertThat(replica.failure).isNotNull();
+  assertThatThrownBy(() -> filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get()).hasMessageContaining("an earlier sync has failed");
+}
+
+@Test
+void syncsNameOfNewSegmentBeforeAcknowledging() throws Throwable {
+  filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
+
+  assertThat(recordSyncs(() -> filter.handleAppend(server::appendEntriesAsync, createAppend(1, 1)).get()))
+      .anyMatch(event -> getLogDirectory().toString().equals(event.getString("path")));
+}
+
+private Path getLogDirectory() {
+  return voter.getFiles().getRoot().resolve(RaftFiles.RATIS_GROUP.getUuid() + "/current");
+}
+
+@Test void refusesRequestsForAnotherMember() throws IOException {
+    var header = LocalVoter.createHeader(PEER_ID, RaftPeerId.valueOf("c2"));
+
+    assertEachRequestIsRefused(header, "receiverId=c2");
+  }
+
+  /** Requests of earlier releases have the group id in field 1000, which is 0 in a new group. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 77})
+  void refusesRequestsOfEarlierRelease(long groupId) throws IOException {
+    var field = UnknownFieldSet.Field.newBuilder().addFixed64(groupId).build();
+    var header =
+        LocalVoter.createHeader(PEER_ID, LOCAL_ID).toBuilder()
+            .setUnknownFields(UnknownFieldSet.newBuilder().addField(1000, field).build())
+            .build();
+
+    assertEachRequestIsRefused(header, "another release");
+  }
+
+  @Test
+  void grantsOneVoteInEachTermToCandidatesOutsideItsMemberList() throws Exception {
+    assertThat(requestVoteWithLongerLog("c8", 1)).isTrue();
+
+    assertThat(requestVoteWithLongerLog("c8", 1)).isTrue();
+    assertThat(requestVoteWithLongerLog("c9", 1)).isFalse();
+    assertThat(requestVoteWithLongerLog("c1", 1)).isFalse();
+    assertThat(requestVoteWithLongerLog("c1", 2)).isTrue();
+    assertThat(requestVoteWithLongerLog("c8", 2)).isFalse();
+    voter.startElection(voter.getLastEntry());
+    assertThat(requestVoteWithLongerLog("c8", 3)).isFalse();
+  }
+
+  private boolean requestVoteWithLongerLog(String candidateId, long term) throws IOException {
+    var request =
+        createVoteRequest(RaftPeerId.valueOf(candidateId), LOCAL_ID, term).toBuilder()
+            .setCandidateLastEntry(TermIndex.valueOf(1, 5).toProto());
+    return filter.handleVoteRequest(request.build()).getServerReply().getSuccess();
+  }
+
+  private void assertEachRequestIsRefused(RaftRpcRequestProto header, String message)
+      throws IOException {
+    var append = createHeartbeat(1).toBuilder().setServerRequest(header).build();
+    var vote = createVoteRequest(PEER_ID, LOCAL_ID, 1).toBuilder().setServerRequest(header).build();
+    var snapshot = createSnapshotRequest(1).toBuilder().setServerRequest(header).build();
+    var handover = StartLeaderElectionRequestProto.newBuilder().setServerRequest(header).build();
+
+    assertThatThrownBy(() -> filter.handleAppend(server::appendEntriesAsync, append).get())
+        .hasMessageContaining(message);
+    assertThatThrownBy(() -> filter.handleVoteRequest(vote)).hasMessageContaining(message);
+    assertThatThrownBy(() -> filter.handleSnapshot(snapshot)).hasMessageContaining(message);
+    assertThatThrownBy(() -> filter.handleHandover(handover)).hasMessageContaining(message);
+  }
+
+  private static AppendEntriesRequestProto createAppend(long term, int entryCount) {
+    var request = createHeartbeat(term).toBuilder();
+    for (int index = 0; index < entryCount; index++) {
+      request
+          .addEntriesBuilder()
+          .setTerm(term)
+          .setIndex(index)
+          .getStateMachineLogEntryBuilder()
+          .setClientId(ClientId.randomId().toByteString())
+          .setLogData(ByteString.copyFromUtf8("command"));
+    }
+    return request.build();
+  }
+
+  /** Returns a snapshot at index 9 from the leader of {@code term}. */
+  private InstallSnapshotRequestProto createSnapshotRequest(long term) throws IOException {
+    Path source = root.resolve("snapshot.%d_9".formatted(term));
     var members =
         RaftConfigurationProto.newBuilder()
             .addAllPeers(
@@ -151,19 +312,18 @@ class RpcFilterTest {
     var request =
         InstallSnapshotRequestProto.newBuilder()
             .setServerRequest(LocalVoter.createHeader(PEER_ID, LOCAL_ID))
-            .setLeaderTerm(1);
+            .setLeaderTerm(term);
     request
         .getSnapshotChunkBuilder()
         .setRequestId("request")
         .setDone(true)
-        .setTermIndex(TermIndex.valueOf(1, 9).toProto())
+        .setTermIndex(TermIndex.valueOf(term, 9).toProto())
         .addFileChunksBuilder()
-        .setFilename("sm/snapshot.1_9")
+        .setFilename("sm/" + source.getFileName())
         .setDone(true)
         .setFileDigest(ByteString.copyFrom(digest.getDigest()))
         .setData(ByteString.copyFrom(Files.readAllBytes(source)));
-
-    assertSync("/sm/snapshot.1_9", () -> filter.handleSnapshot(request.build()));
+    return request.build();
   }
 
   @Test
@@ -243,7 +403,7 @@ class RpcFilterTest {
     assertThat(delegate.getMethods()).noneMatch(Method::isDefault);
   }
 
-  private void assertSync(String pathSuffix, Executable action) throws Throwable {
+  private List<RecordedEvent> recordSyncs(Executable action) throws Throwable {
     Path file = root.resolve("syncs.jfr");
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
@@ -251,7 +411,9 @@ class RpcFilterTest {
       action.execute();
       recording.dump(file);
     }
-    assertThat(RecordingFile.readAllEvents(file))
+    return RecordingFile.readAllEvents(file); }
+
+private void assertSync(String pathSuffix, Executable action) throws Throwable { assertThat(recordSyncs(action))
         .filteredOn(
             event -> event.getThread().getJavaThreadId() == Thread.currentThread().threadId())
         .anyMatch(event -> event.getString("path").endsWith(pathSuffix));

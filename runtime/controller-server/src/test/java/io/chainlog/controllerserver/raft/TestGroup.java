@@ -70,6 +70,19 @@ final class TestGroup implements AutoCloseable {
     proxies.get(id).blackholeConnections();
   }
 
+  BlackholeProxy getProxy(String id) {
+    return proxies.get(id);
+  }
+
+  ControllerPeer getPeer(String id) {
+    return peers.stream().filter(peer -> peer.id().equals(id)).findAny().orElseThrow();
+  }
+
+  /** Returns the directory with the replica's segments and its file raft-meta. */
+  Path getLogDirectory(String id) {
+    return getDirectory(id).resolve("raft/" + RaftFiles.RATIS_GROUP.getUuid() + "/current");
+  }
+
   void startAll() throws IOException {
     for (ControllerPeer peer : peers) {
       if (!running.containsKey(peer.id())) {
