@@ -29,7 +29,17 @@ final class ControllerProbe implements ProcessProbe {
 
   @Override
   public CompletableFuture<String> findWaitReason() {
-    return CompletableFuture.supplyAsync(() -> replica.getStatus().describeWait(), coreThread);
+    return CompletableFuture.supplyAsync(this::describeWait, coreThread);
+  }
+
+  /**
+   * A rolling restart waits for readiness, and must not look like a cold start to the next leader.
+   */
+  private String describeWait() {
+    String reason = replica.getStatus().describeWait();
+    return reason.isEmpty() && !replica.hasFollowedLeader()
+        ? "no command of the leader has been applied yet"
+        : reason;
   }
 
   @Override
@@ -49,7 +59,7 @@ final class ControllerProbe implements ProcessProbe {
   private MetricSet createMetrics(Optional<ClusterStatus> cluster) {
     RaftReplica.Status raft = replica.getStatus();
     var metrics = new MetricSet();
-    metrics.addFlag("controller_ready", "Whether /ready succeeds.", raft.describeWait().isEmpty());
+    metrics.addFlag("controller_ready", "Whether /ready succeeds.", describeWait().isEmpty());
     metrics.addFlag(
         "controller_leader", "Whether it leads with a confirmed majority.", cluster.isPresent());
     metrics.addGauge("controller_term", "Raft term.", raft.term());

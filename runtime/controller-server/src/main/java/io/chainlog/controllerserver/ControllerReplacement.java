@@ -31,7 +31,8 @@ final class ControllerReplacement {
           "the new id equals the old id '%s'; to keep an id, start it with an empty directory"
               .formatted(request.oldId()));
     }
-    var members = new ArrayList<>(replica.getMembers());
+    List<ControllerPeer> expectedMembers = replica.getMembers();
+    var members = new ArrayList<>(expectedMembers);
     boolean removed = members.removeIf(member -> member.id().equals(request.oldId()));
     // Repeating a replacement whose answer was lost changes nothing and succeeds.
     if (!removed && !members.contains(added)) {
@@ -49,6 +50,13 @@ final class ControllerReplacement {
         return createFailure(
             Code.INVALID_ARGUMENT, "a controller already has the id or an address of " + added);
       }
+      String knownAddress = replica.findRaftAddress(added.id()).orElse(added.raftAddress());
+      if (!knownAddress.equals(added.raftAddress())) {
+        return createFailure(
+            Code.INVALID_ARGUMENT,
+            "controller id '%s' has been used at %s; choose an unused id for %s"
+                .formatted(added.id(), knownAddress, added.raftAddress()));
+      }
       members.add(added);
     }
     List<String> effects =
@@ -60,7 +68,7 @@ final class ControllerReplacement {
       return CompletableFuture.completedFuture(new AdminResponse.Result(false, effects));
     }
     return replica
-        .changeMembers(members)
+        .changeMembers(expectedMembers, members)
         .handle(
             (_, failure) ->
                 failure == null

@@ -109,6 +109,7 @@ public final class ControllerServer implements AutoCloseable {
       var socketScheduler = new EventLoopScheduler((EventLoop) loop, this::handleFailure);
       batchers.put(loop, new PollBatcher(socketScheduler, scheduler));
     }
+    var dispatcher = new AdminDispatcher(driver);
     ChannelGroup channels = new DefaultChannelGroup(socketGroup.next(), true);
     resources.push(() -> channels.close().await());
     Channel listener =
@@ -119,7 +120,10 @@ public final class ControllerServer implements AutoCloseable {
                 channel -> {
                   channels.add(channel);
                   NodeConnection.initializeChannel(
-                      channel, driver, Objects.requireNonNull(batchers.get(channel.eventLoop())));
+                      channel,
+                      driver,
+                      dispatcher,
+                      Objects.requireNonNull(batchers.get(channel.eventLoop())));
                   instrumentation.initializeChannel(channel);
                 });
     channels.add(listener);

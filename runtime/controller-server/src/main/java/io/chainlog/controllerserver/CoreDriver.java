@@ -218,6 +218,10 @@ final class CoreDriver implements ReplicatedState {
       return getReplica().isDirectoryCopied();
     }
 
+    public boolean isLogCurrent() {
+      return getReplica().isMajorityCurrent();
+    }
+
     @Override
     public void runInBackground(Runnable task) {
       ForkJoinPool.commonPool().execute(() -> scheduler.runGuarded(task));

@@ -18,9 +18,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ForkJoinPool;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnection extends ChannelInboundHandlerAdapter implements PollConnection {
   private final Channel channel;
   private final CoreDriver driver;
+  private final AdminDispatcher dispatcher;
   private final PollBatcher batcher;
   private final PollDeltas deltas = new PollDeltas();
   private final AtomicLong answeredSequence = new AtomicLong();
@@ -40,17 +42,23 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   /** A poll holds a node's whole state, so of a backlog the core needs only the last one. */
   private final AtomicReference<@Nullable Poll> queuedPoll = new AtomicReference<>();
 
+  /** Responses share their JSON until they are written, which waits for a writable channel. */
+  private final Queue<ControlMessage> adminResponses = new ArrayDeque<>();
+
   private volatile @Nullable PollResponder currentResponder;
   private List<ReplicaReport> lastReports = List.of();
 
-  private NodeConnection(Channel channel, CoreDriver driver, PollBatcher batcher) {
+  private NodeConnection(
+      Channel channel, CoreDriver driver, AdminDispatcher dispatcher, PollBatcher batcher) {
     this.channel = channel;
     this.driver = driver;
+    this.dispatcher = dispatcher;
     this.batcher = batcher;
   }
 
-  static void initializeChannel(Channel channel, CoreDriver driver, PollBatcher batcher) {
-    var connection = new NodeConnection(channel, driver, batcher);
+  static void initializeChannel(
+      Channel channel, CoreDriver driver, AdminDispatcher dispatcher, PollBatcher batcher) {
+    var connection = new NodeConnection(channel, driver, dispatcher, batcher);
     channel
         .pipeline()
         .addLast(
@@ -81,6 +89,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     channel.config().setAutoRead(channel.isWritable());
+    executeTask(this::writeAdminResponses);
   }
 
   @Override
@@ -150,24 +159,25 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
               AdminJson.decodeRequest(json), AdminJson.decodeCondition(json), credentialId);
     } catch (MalformedDataException exception) {
       String reason = String.valueOf(exception.getMessage());
-      sendResponse(
-          correlationId, new AdminResponse.Failure(AdminResponse.Code.INVALID_ARGUMENT, reason));
+      var failure = new AdminResponse.Failure(AdminResponse.Code.INVALID_ARGUMENT, reason);
+      writeMessage(AdminDispatcher.encodeReply(failure).createMessage(correlationId));
       return;
     }
-    driver.handleAdmin(
-        call,
-        response -> sendResponse(correlationId, response),
-        leader -> writeMessage(new ControlMessage.AdminRedirect(correlationId, leader)));
+    var _ =
+        dispatcher
+            .dispatchCall(call)
+            .thenAcceptAsync(
+                reply -> {
+                  adminResponses.add(reply.createMessage(correlationId));
+                  writeAdminResponses();
+                },
+                channel.eventLoop());
   }
 
-  /** Encodes on another thread, because the status of a large cluster is a megabyte of JSON. */
-  private void sendResponse(long correlationId, AdminResponse response) {
-    ForkJoinPool.commonPool()
-        .execute(
-            () ->
-                writeMessage(
-                    new ControlMessage.AdminResponse(
-                        correlationId, AdminJson.encodeJson(response))));
+  private void writeAdminResponses() {
+    while (channel.isWritable() && !adminResponses.isEmpty()) {
+      writeMessage(adminResponses.remove());
+    }
   }
 
   private void writeMessage(ControlMessage message) {

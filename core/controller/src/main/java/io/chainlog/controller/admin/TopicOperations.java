@@ -44,6 +44,9 @@ final class TopicOperations {
                 request.retentionBytes(),
                 request.retentionMs())
             .withKeyHash(request.keyHash());
+    if (existing != null && existing.ageLimitSuspended()) {
+      topic = topic.suspendAgeLimit();
+    }
     if (topic.equals(existing)) {
       return AdminOutcome.createResult(false, List.of(), List.of(formatTopic(topic)));
     }

@@ -111,7 +111,7 @@ public final class StartupFilter {
 
   /** Returns the term to which a queried peer advances if it follows no leader, or 0. */
   public long getFenceTerm() {
-    return startupTerm + 1;
+    return (open ? Math.max(startupTerm, minimumTerm) : startupTerm) + 1;
   }
 
   /** Returns whether a vote or a pre-vote is allowed, for a peer or for this controller. */

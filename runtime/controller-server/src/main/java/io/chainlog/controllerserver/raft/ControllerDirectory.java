@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * lock            held while a process uses the directory
  * identity        see {@link DirectoryIdentity}
  * identity-stamp  see {@link CopyDetector}
+ * commit-history  see {@link CommitHistoryFile}
  * raft/           see {@link RaftFiles}
  * raft-backup/    see {@link RaftBackup}
  * refilling       exists while the log may lack entries that this controller acknowledged
@@ -72,9 +73,9 @@ public final class ControllerDirectory implements Closeable {
       var directory = new ControllerDirectory(root, lock, identity);
       directory.backup.restoreBackup();
       directory.recoverLog(stored.isPresent(), hasPeers);
-      if (stored.isEmpty()) {
-        directory.writeIdentity(identity);
-      }
+      // This also raises the format version, so that earlier releases refuse the directory.
+      directory.writeIdentity(identity);
+      directory.raftFiles.getTermFile().repairEmptyFile(directory.verifyLog().term());
       directory.verifiedState = directory.raftFiles.readState();
       directory.backup.createBackup();
       directory.raftFiles.prepareStart();
@@ -128,6 +129,10 @@ public final class ControllerDirectory implements Closeable {
     backup.deleteBackup();
   }
 
+  EntryId getVerifiedLastEntry() {
+    return Objects.requireNonNull(verifiedState).lastEntry();
+  }
+
   RaftFiles getRaftFiles() {
     return raftFiles;
   }
@@ -163,21 +168,21 @@ public final class ControllerDirectory implements Closeable {
       boolean empty = verifyLog().equals(EntryId.NONE);
       // Without its identity, the log of another cluster could pass for this cluster's.
       if (!empty && !hasIdentity && hasPeers) {
-        throw new IOException("the identity file is missing or damaged");
+        throw new DamagedLogException("the identity file is missing or damaged");
       }
       Optional<SegmentDamage> segmentDamage =
           hasPeers ? Optional.empty() : raftFiles.findDamagedSegment();
       if (segmentDamage.isPresent()) {
-        throw new IOException(
+        throw new DamagedLogException(
             segmentDamage.get()
                 + "; `chainlog controller restore` resumes from the entries before it");
       }
       if (empty && identity.groupId() != 0 && !hasPeers) {
-        throw new IOException("the Raft log is missing");
+        throw new DamagedLogException("the Raft log is missing");
       }
     } catch (AccessDeniedException exception) {
       throw new IOException("permission denied: " + exception.getMessage(), exception);
-    } catch (IOException damage) {
+    } catch (DamagedLogException damage) {
       if (!hasPeers) {
         throw new IOException(
             "data directory %s is damaged and no other controller has a copy: %s"
@@ -222,7 +227,7 @@ public final class ControllerDirectory implements Closeable {
               .filter(
                   name ->
                       !name.matches(
-                          "lock|raft|raft-backup.*|refilling.*|identity.*|damaged-.*|lost\\+found|\\..*"))
+                          "lock|commit-history.*|raft|raft-backup.*|refilling.*|identity.*|damaged-.*|lost\\+found|\\..*"))
               .findFirst();
       if (foreignName.isPresent()) {
         throw new IOException(

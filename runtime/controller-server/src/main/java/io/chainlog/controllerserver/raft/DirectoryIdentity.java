@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +18,7 @@ import java.util.zip.CRC32C;
  * @param restoredTerm the term of the last entry when an operator restored from this log, or 0
  */
 public record DirectoryIdentity(String controllerId, long groupId, long restoredTerm) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Pattern LINE =
       Pattern.compile("(chainlog-controller version=(\\d+) (.*)) crc32c=(\\p{XDigit}+)\\s*");
   private static final Pattern FIELDS =
@@ -33,7 +34,9 @@ public record DirectoryIdentity(String controllerId, long groupId, long restored
       return Optional.empty();
     }
     Matcher fields = FIELDS.matcher(line.group(3));
-    if (!line.group(2).equals(Integer.toString(FORMAT_VERSION)) || !fields.matches()) {
+    // Version 1 has the same fields.
+    if (!List.of("1", Integer.toString(FORMAT_VERSION)).contains(line.group(2))
+        || !fields.matches()) {
       throw new IOException(
           "%s has format version=%s, expected %d".formatted(file, line.group(2), FORMAT_VERSION));
     }

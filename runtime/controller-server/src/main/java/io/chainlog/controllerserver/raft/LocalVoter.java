@@ -5,10 +5,13 @@ import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -23,9 +26,13 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This controller's Raft state together with its {@link StartupFilter}. Thread-safe. */
 final class LocalVoter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalVoter.class);
+
   private final RaftServer.Division division;
   private final ControllerDirectory directory;
   private final CopyDetector copyDetector;
@@ -33,7 +40,7 @@ final class LocalVoter {
   /** Its own lock guards it. */
   private final StartupFilter filter;
 
-  private volatile long syncedTerm = -1;
+  private final Set<String> forkedPeerIds = new ConcurrentSkipListSet<>();
 
   LocalVoter(RaftServer.Division division, ControllerDirectory directory, CopyDetector copyDetector)
       throws IOException {
@@ -47,6 +54,10 @@ final class LocalVoter {
 
   RaftServer.Division getDivision() {
     return division;
+  }
+
+  RatisStateMachine getStateMachine() {
+    return (RatisStateMachine) division.getStateMachine();
   }
 
   RaftFiles getFiles() {
@@ -77,8 +88,28 @@ final class LocalVoter {
     synchronized (filter) {
       Optional<String> waitReason = filter.completeRound(self, replies);
       storeGroupId();
-      return waitReason;
+      return waitReason.map(
+          reason -> forkedPeerIds.isEmpty() ? reason : reason + "; " + describeFork());
     }
+  }
+
+  /** Throws if {@code peer} is of this group, and has committed other entries. */
+  void checkPeerHistory(PeerStatus peer, ByteBuffer encodedHistory) throws IOException {
+    if (peer.groupId() != getGroupId()
+        || !getStateMachine().getHistory().conflictsWith(encodedHistory)) {
+      forkedPeerIds.remove(peer.id());
+      return;
+    }
+    if (forkedPeerIds.add(peer.id())) {
+      LOGGER.warn("Refusing a peer: {}", describeFork());
+    }
+    throw new IOException(describeFork());
+  }
+
+  private String describeFork() {
+    return forkedPeerIds
+        + " committed other entries than this controller, so one side is a restored copy;"
+        + " start the copy's controllers on their original or empty directories";
   }
 
   void initializeGroupId(long groupId) throws IOException {
@@ -116,8 +147,7 @@ final class LocalVoter {
   boolean hasAppliedCurrentCommand() {
     // Without a leader, the current term may still be that of the copied log.
     return division.getInfo().getLeaderId() != null
-        && ((RatisStateMachine) division.getStateMachine()).getLastCommandTerm()
-            == division.getInfo().getCurrentTerm();
+        && getStateMachine().getLastCommandTerm() == division.getInfo().getCurrentTerm();
   }
 
   boolean isCaughtUp() {
@@ -151,13 +181,7 @@ final class LocalVoter {
 
   /** Makes the current term durable, unless it is already. */
   void syncTerm() throws IOException {
-    if (division.getInfo().getCurrentTerm() != syncedTerm) {
-      // Ratis changes the term and writes its file under this lock.
-      synchronized (division) {
-        getFiles().syncMetadata();
-        syncedTerm = division.getInfo().getCurrentTerm();
-      }
-    }
+    getStateMachine().getSyncer().syncTerm(division.getInfo().getCurrentTerm());
   }
 
   /** Campaigns at once, as if the leader of the term of {@code lastEntry} had handed over. */

@@ -3,6 +3,10 @@ package io.chainlog.controllerserver.raft;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -23,6 +27,7 @@ final class OutboundTransport implements RaftServerRpc {
   private final RaftServerRpc transport;
   private final RpcFilter filter;
   private final PeerChannels channels = new PeerChannels();
+  private final Map<String, String> addressesById = new ConcurrentHashMap<>();
 
   OutboundTransport(RaftServerRpc transport, RpcFilter filter) {
     this.transport = transport;
@@ -61,12 +66,18 @@ final class OutboundTransport implements RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.forEach(peer -> addressesById.putIfAbsent(peer.getId().toString(), peer.getAddress()));
     transport.addRaftPeers(peers);
   }
 
   @Override
   public void addRaftPeers(RaftPeer... peers) {
-    transport.addRaftPeers(peers);
+    addRaftPeers(List.of(peers));
+  }
+
+  /** Returns the address to which calls for {@code id} go. Ratis keeps the first one for good. */
+  Optional<String> findAddress(String id) {
+    return Optional.ofNullable(addressesById.get(id));
   }
 
   @Override

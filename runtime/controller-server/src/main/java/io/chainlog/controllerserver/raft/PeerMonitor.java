@@ -95,7 +95,7 @@ final class PeerMonitor implements AutoCloseable {
         probeChannels();
         checkRaftRunning();
       }
-    } catch (InterruptedException | IOException | RuntimeException exception) {
+    } catch (InterruptedException | IOException | RuntimeException | Error exception) {
       if (!closed) {
         // Any access to a stopped Ratis throws, with a message that would hide the cause.
         failureHandler.accept(isRaftRunning() ? exception : new IOException(STOP_MESSAGE));
@@ -127,6 +127,8 @@ final class PeerMonitor implements AutoCloseable {
     if (!isRaftRunning()) {
       throw new IOException(STOP_MESSAGE);
     }
+    // Ratis only logs a failed write of the term.
+    voter.syncTerm();
   }
 
   private boolean isRaftRunning() {

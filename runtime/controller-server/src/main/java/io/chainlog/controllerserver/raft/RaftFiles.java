@@ -3,14 +3,15 @@ package io.chainlog.controllerserver.raft;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,12 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentStartEnd;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
@@ -32,7 +28,7 @@ import org.apache.ratis.util.FileUtils;
  * The files of Ratis, with the verification and the syncs that it lacks.
  *
  * <pre>
- * GROUP/current/raft-meta        term and vote
+ * GROUP/current/raft-meta        see {@link TermFile}
  * GROUP/current/raft-meta.conf   member list; rebuilt from the snapshot at every start
  * GROUP/current/log_*            segments with a checksum on each entry
  * GROUP/sm/snapshot.TERM_INDEX   see {@link SnapshotFile}
@@ -64,15 +60,12 @@ final class RaftFiles {
     }
   }
 
-  private record Segment(Path path, long startIndex, boolean open) {
-    /** Ratis deletes an open segment whose size it cannot get, so it parses only closed names. */
-    LogSegmentStartEnd getStartEnd() {
-      return LogSegmentPath.matchLogSegment(
-              open ? Path.of("log_%s-%s".formatted(startIndex, Long.MAX_VALUE)) : path)
-          .getStartEnd();
-    }
-  }
+  private record Segment(Path path, long startIndex, boolean open) {}
 
+  /** Differs after a change of a directory. The time alone is too coarse, and a name can recur. */
+  record Listing(FileTime modificationTime, List<Path> files) {}
+
+  private final TermFile termFile;
   private final Path root;
   private final Path logDirectory;
   private final Path snapshotDirectory;
@@ -82,21 +75,33 @@ final class RaftFiles {
     Path groupDirectory = root.resolve(RATIS_GROUP.getUuid().toString());
     logDirectory = groupDirectory.resolve("current");
     snapshotDirectory = groupDirectory.resolve("sm");
+    termFile = new TermFile(logDirectory);
   }
 
   Path getRoot() {
     return root;
   }
 
-  /** Makes the latest term and vote durable: Ratis renames their file and syncs no directory. */
-  void syncMetadata() throws IOException {
+  TermFile getTermFile() {
+    return termFile;
+  }
+
+  Listing listLogDirectory() throws IOException {
+    return new Listing(Files.getLastModifiedTime(logDirectory), listFiles(logDirectory));
+  }
+
+  void syncLogDirectory() throws IOException {
     DurableFiles.syncPath(logDirectory);
   }
 
   /** Makes a received snapshot durable. Ratis does not sync it, and deletes the log before it. */
   void syncSnapshots() throws IOException {
     for (Path file : listFiles(snapshotDirectory)) {
-      DurableFiles.syncPath(file);
+      try {
+        DurableFiles.syncPath(file);
+      } catch (NoSuchFileException _) {
+        // The state machine's thread has deleted an older snapshot.
+      }
     }
     syncDirectories();
   }
@@ -121,35 +126,33 @@ final class RaftFiles {
    * it is more than a torn write.
    */
   EntryId verifyFiles() throws IOException {
-    try {
-      EntryId snapshotEntry = EntryId.NONE;
-      Optional<Path> snapshotFile = findLatestSnapshot();
-      if (snapshotFile.isPresent()) {
-        var _ = SnapshotFile.readSnapshot(snapshotFile.get());
-        snapshotEntry = getSnapshotEntry(snapshotFile.get());
-      }
-      List<EntryId> entries = readEntries();
-      if (!entries.isEmpty() && entries.getFirst().index() > snapshotEntry.index() + 1) {
-        throw new IOException(
-            "the log starts at index=%d and the snapshot ends at index=%d"
-                .formatted(entries.getFirst().index(), snapshotEntry.index()));
-      }
-      EntryId lastEntry = endsBefore(entries, snapshotEntry) ? snapshotEntry : entries.getLast();
-      if (snapshotFile.isPresent() || !listFiles(logDirectory).isEmpty()) {
-        verifyTerm(lastEntry);
-      }
-      return lastEntry;
-    } catch (RuntimeException exception) {
-      // Ratis reports several kinds of damage as failed preconditions.
-      throw new IOException(exception.toString(), exception);
+    EntryId snapshotEntry = EntryId.NONE;
+    Optional<Path> snapshotFile = findLatestSnapshot();
+    if (snapshotFile.isPresent()) {
+      var _ = SnapshotFile.readSnapshot(snapshotFile.get());
+      snapshotEntry = getSnapshotEntry(snapshotFile.get());
     }
+    List<EntryId> entries = readEntries();
+    if (!entries.isEmpty() && entries.getFirst().index() > snapshotEntry.index() + 1) {
+      throw new DamagedLogException(
+          "the log starts at index=%d and the snapshot ends at index=%d"
+              .formatted(entries.getFirst().index(), snapshotEntry.index()));
+    }
+    EntryId lastEntry = isSuperseded(entries, snapshotEntry) ? snapshotEntry : entries.getLast();
+    if ((snapshotFile.isPresent() || !listFiles(logDirectory).isEmpty())
+        && !termFile.isEmpty()
+        && termFile.readTerm() < lastEntry.term()) {
+      throw new DamagedLogException(
+          "raft-meta lacks a vote, or a term of at least " + lastEntry.term());
+    }
+    return lastEntry;
   }
 
   /** Verifies the files, and returns what Ratis must load. */
   State readState() throws IOException {
     EntryId lastEntry = verifyFiles();
     return new State(
-        DurableFiles.isPresent(logDirectory.resolve("raft-meta")) ? readTerm() : 0,
+        Math.max(termFile.readTerm(), 0),
         findLatestSnapshot().map(file -> getSnapshotEntry(file).index()).orElse(-1L),
         lastEntry);
   }
@@ -175,10 +178,9 @@ final class RaftFiles {
     Files.createDirectories(logDirectory);
     Files.createDirectories(snapshotDirectory);
     deletePartialSnapshots();
+    // Ratis truncates any segment that it misreads, so none may share an inode with the backup.
     for (Segment segment : listSegments()) {
-      if (segment.open()) {
-        SegmentDamage.truncateTornSuffix(segment.path());
-      }
+      SegmentDamage.truncateTornSuffix(segment.path());
     }
     Path membersFile = logDirectory.resolve("raft-meta.conf");
     Files.deleteIfExists(membersFile);
@@ -194,65 +196,57 @@ final class RaftFiles {
       Files.write(
           membersFile,
           SnapshotFile.readSnapshot(snapshotFile.get()).configurationEntry().toByteArray());
-      if (endsBefore(readEntries(), getSnapshotEntry(snapshotFile.get()))) {
-        for (Segment segment : listSegments()) {
+      List<EntryId> entries = readEntries();
+      EntryId snapshotEntry = getSnapshotEntry(snapshotFile.get());
+      boolean isSuperseded = isSuperseded(entries, snapshotEntry);
+      boolean hasConflict = findConflict(entries, snapshotEntry).isPresent();
+      for (Segment segment : listSegments()) {
+        if (isSuperseded || (hasConflict && segment.startIndex() <= snapshotEntry.index())) {
           Files.delete(segment.path());
         }
       }
     }
   }
 
-  private static boolean endsBefore(List<EntryId> entries, EntryId snapshotEntry) {
+  /** Returns whether no entry of {@code entries} continues the snapshot. */
+  private static boolean isSuperseded(List<EntryId> entries, EntryId snapshotEntry) {
     return entries.isEmpty()
         || entries.getLast().index() < snapshotEntry.index()
-        || entries.getLast().isBefore(snapshotEntry);
+        || entries.getLast().isBefore(snapshotEntry)
+        || findConflict(entries, snapshotEntry)
+            .filter(
+                entry ->
+                    entry.equals(entries.getLast())
+                        || entries.contains(new EntryId(entry.term(), entry.index() + 1)))
+            .isPresent();
   }
 
-  private void verifyTerm(EntryId lastEntry) throws IOException {
-    if (readTerm() < lastEntry.term()) {
-      throw new IOException(
-          logDirectory.resolve("raft-meta") + " lacks a term of at least " + lastEntry.term());
-    }
+  private static Optional<EntryId> findConflict(List<EntryId> entries, EntryId snapshotEntry) {
+    return entries.stream()
+        .filter(
+            entry -> entry.index() == snapshotEntry.index() && entry.term() != snapshotEntry.term())
+        .findAny();
   }
 
-  private long readTerm() throws IOException {
-    Path file = logDirectory.resolve("raft-meta");
-    var metadata = new Properties();
-    try (InputStream input = Files.newInputStream(file)) {
-      metadata.load(input);
-    }
-    if (!metadata.containsKey("votedFor")) {
-      throw new IOException(file + " lacks a vote");
-    }
-    return Long.parseLong(metadata.getProperty("term", "-1"));
-  }
-
+  /** The reader of Ratis is not used, because it reports an I/O error like damage. */
   private List<EntryId> readEntries() throws IOException {
     var entries = new ArrayList<EntryId>();
     for (Segment segment : listSegments()) {
       String name = segment.path().getFileName().toString();
-      boolean open = segment.open();
-      int firstPosition = entries.size();
-      LogSegment.readSegmentFile(
-          segment.path().toFile(),
-          segment.getStartEnd(),
-          RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
-          open ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
-          null,
-          entry -> entries.add(new EntryId(entry.getTerm(), entry.getIndex())));
-      // Ratis also ends an open segment at a read error.
-      if (open
-          && entries.size() - firstPosition != SegmentDamage.countIntactEntries(segment.path())) {
-        throw new IOException("cannot read all intact entries of segment " + name);
+      List<EntryId> intactEntries = SegmentDamage.readIntactEntries(segment.path());
+      if (!segment.open()
+          && (intactEntries.isEmpty() || !name.endsWith("-" + intactEntries.getLast().index()))) {
+        throw new DamagedLogException("segment " + name + " is truncated or damaged");
       }
-      if (!open
-          && (entries.size() == firstPosition || !name.endsWith("-" + entries.getLast().index()))) {
-        throw new IOException("segment " + name + " is truncated");
+      long expectedIndex = segment.startIndex();
+      for (EntryId entry : intactEntries) {
+        if (entry.index() != expectedIndex++
+            || (!entries.isEmpty() && entry.index() != entries.getLast().index() + 1)) {
+          throw new DamagedLogException(
+              "the log is not contiguous at index=%d of segment %s".formatted(entry.index(), name));
+        }
+        entries.add(entry);
       }
-    }
-    if (!entries.isEmpty()
-        && entries.getLast().index() - entries.getFirst().index() + 1 != entries.size()) {
-      throw new IOException("a segment is missing before index=" + entries.getLast().index());
     }
     return entries;
   }
@@ -294,6 +288,8 @@ final class RaftFiles {
     }
     try (Stream<Path> files = Files.list(directory)) {
       return files.toList();
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     }
   }
 }

@@ -63,6 +63,7 @@ public final class RaftReplica implements Closeable {
   private final LocalVoter voter;
   private final PeerMonitor monitor;
   private final CopyDetector copyDetector;
+  private final CommitHistoryFile historyFile;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
 
@@ -109,8 +110,10 @@ public final class RaftReplica implements Closeable {
       ControllerDirectory directory,
       RpcFilter filter,
       RaftServer server,
+      CommitHistoryFile historyFile,
       ReplicatedState state)
       throws IOException {
+    this.historyFile = historyFile;
     this.config = config;
     this.directory = directory;
     this.filter = filter;
@@ -147,12 +150,16 @@ public final class RaftReplica implements Closeable {
     var filter = new RpcFilter(options.instrumentation());
     RaftServer server = null;
     try {
+      var historyFile =
+          new CommitHistoryFile(
+              config.dataDirectory(), directory.getVerifiedLastEntry(), state::handleFailure);
+      var syncer = new RaftSyncer(directory.getRaftFiles(), state::handleFailure);
       server =
           RaftServer.newBuilder()
               .setServerId(RaftPeerId.valueOf(config.id()))
               .setGroup(RaftGroup.valueOf(RaftFiles.RATIS_GROUP, toRaftPeers(config.peers())))
               .setOption(RaftStorage.StartupOption.RECOVER)
-              .setStateMachine(new RatisStateMachine(state))
+              .setStateMachine(new RatisStateMachine(state, syncer, historyFile.getHistory()))
               .setProperties(
                   RaftSettings.createProperties(
                       directory.getRaftFiles().getRoot(),
@@ -162,7 +169,7 @@ public final class RaftReplica implements Closeable {
               .build();
       server.start();
       directory.completeStart(server.getDivision(RaftFiles.RATIS_GROUP));
-      return new RaftReplica(config, directory, filter, server, state);
+      return new RaftReplica(config, directory, filter, server, historyFile, state);
     } catch (IOException | RuntimeException exception) {
       try (directory) {
         if (server != null) {
@@ -182,12 +189,31 @@ public final class RaftReplica implements Closeable {
   public void joinGroup() {
     filter.attachVoter(voter);
     monitor.startThread();
+    historyFile.startWrites();
     copyDetector.startRenewals(voter::hasAppliedCurrentCommand);
   }
 
   /** See {@link io.chainlog.controller.ControllerEnvironment#isDirectoryCopied}. */
   public boolean isDirectoryCopied() {
     return voter.isDirectoryCopied();
+  }
+
+  /**
+   * Returns whether a majority voted for this leader after following another one in the same
+   * process. Otherwise every log of the election may be from a snapshot of the disks.
+   */
+  public boolean isMajorityCurrent() {
+    return filter.isMajorityCurrent(voter);
+  }
+
+  /** Returns whether this replica's vote counts for {@link #isMajorityCurrent}. */
+  public boolean hasFollowedLeader() {
+    return voter.getStateMachine().hasFollowedLeader();
+  }
+
+  /** Returns the Raft address that this process uses for a present or former member. */
+  public Optional<String> findRaftAddress(String id) {
+    return ((OutboundTransport) server.getServerRpc()).findAddress(id);
   }
 
   /** Appends a command if this replica leads. Only its application shows that it committed. */
@@ -281,9 +307,11 @@ public final class RaftReplica implements Closeable {
   /**
    * Changes the voters by joint consensus, once each new one has caught up. They are added as
    * voters: a promoted listener cannot vote until the leader changes. It fails with {@link
-   * TimeoutException} if a new voter does not answer.
+   * TimeoutException} if a new voter does not answer, and also fails unless the voters are still
+   * {@code expectedMembers}.
    */
-  public CompletableFuture<Void> changeMembers(List<ControllerPeer> members) {
+  public CompletableFuture<Void> changeMembers(
+      List<ControllerPeer> expectedMembers, List<ControllerPeer> members) {
     var probes = new ArrayList<CompletableFuture<?>>();
     try {
       for (ControllerPeer member : members) {
@@ -299,7 +327,7 @@ public final class RaftReplica implements Closeable {
             failure -> CompletableFuture.failedFuture(new TimeoutException(failure.getMessage())))
         .thenCompose(
             _ ->
-                setConfiguration(members)
+                setConfiguration(expectedMembers, members)
                     .orTimeout(MEMBER_CHANGE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                     .whenComplete((_, failure) -> abortMemberChange(failure)));
   }
@@ -315,7 +343,8 @@ public final class RaftReplica implements Closeable {
     }
   }
 
-  private CompletableFuture<Void> setConfiguration(List<ControllerPeer> members) {
+  private CompletableFuture<Void> setConfiguration(
+      List<ControllerPeer> expectedMembers, List<ControllerPeer> members) {
     try {
       return server
           .setConfigurationAsync(
@@ -324,7 +353,11 @@ public final class RaftReplica implements Closeable {
                   server.getId(),
                   RaftFiles.RATIS_GROUP,
                   nextCallId.getAndIncrement(),
-                  toRaftPeers(members)))
+                  SetConfigurationRequest.Arguments.newBuilder()
+                      .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                      .setServersInCurrentConf(toRaftPeers(expectedMembers))
+                      .setServersInNewConf(toRaftPeers(members))
+                      .build()))
           .thenCompose(RaftReplica::checkReply);
     } catch (IOException exception) {
       return CompletableFuture.failedFuture(exception);
@@ -378,7 +411,8 @@ public final class RaftReplica implements Closeable {
   public void close() throws IOException {
     monitor.close();
     copyDetector.close();
-    try (directory) {
+    try (directory;
+        historyFile) {
       server.close();
     }
   }

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.controllerserver.filter.EntryId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -31,6 +32,8 @@ final class RatisStateMachine extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
 
   private final ReplicatedState state;
+  private final RaftSyncer syncer;
+  private final CommitHistory history;
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
 
   /** The last applied member list. Every term starts with one. */
@@ -38,14 +41,36 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private volatile boolean hasSnapshot;
   private volatile long lastCommandTerm = -1;
+  private volatile boolean hasFollowedLeader;
 
   /** The content of the latest snapshot file, from which damage to that file is repaired. */
   private volatile @Nullable CachedSnapshot cachedSnapshot;
 
   private record CachedSnapshot(Path file, SnapshotFile content) {}
 
-  RatisStateMachine(ReplicatedState state) {
+  RatisStateMachine(ReplicatedState state, RaftSyncer syncer, CommitHistory history) {
     this.state = state;
+    this.syncer = syncer;
+    this.history = history;
+  }
+
+  RaftSyncer getSyncer() {
+    return syncer;
+  }
+
+  CommitHistory getHistory() {
+    return history;
+  }
+
+  /** Ratis calls this before each sync of the log, and syncs no directory itself. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      syncer.syncSegmentNames();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
   }
 
   @Override
@@ -84,6 +109,12 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    history.recordCommand(
+        new EntryId(entry.getTerm(), entry.getIndex()),
+        entry.getStateMachineLogEntry().getClientId().asReadOnlyByteBuffer().getLong());
+    if (!hasFollowedLeader && entry.getTerm() == getCurrentTerm()) {
+      hasFollowedLeader = true;
+    }
     state.applyCommand(entry.getStateMachineLogEntry().getLogData().toByteArray());
     lastCommandTerm = entry.getTerm();
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -110,7 +141,7 @@ final class RatisStateMachine extends BaseStateMachine {
     var snapshot =
         new SnapshotFile(configurationEntry, ByteString.copyFrom(state.createSnapshot().join()));
     Path file = snapshots.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex()).toPath();
-    MD5Hash digest = snapshot.writeSnapshot(file);
+    MD5Hash digest = writeSnapshotOrFail(snapshot, file);
     cachedSnapshot = new CachedSnapshot(file, snapshot);
     SnapshotFile.deleteDamagedSiblings(file);
     snapshots.updateLatestSnapshot(
@@ -121,12 +152,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
-    try {
-      RaftServer.Division division = getServer().join().getDivision(getGroupId());
-      state.handleLeadershipGain(division.getInfo().getCurrentTerm());
-    } catch (IOException exception) {
-      state.handleFailure(exception);
-    }
+    state.handleLeadershipGain(getCurrentTerm());
   }
 
   @Override
@@ -150,10 +176,24 @@ final class RatisStateMachine extends BaseStateMachine {
     if (cached != null && !SnapshotFile.isIntact(cached.file())) {
       LOGGER.warn("Rewriting the damaged snapshot {}", cached.file());
       try {
-        var _ = cached.content().writeSnapshot(cached.file());
+        var _ = writeSnapshotOrFail(cached.content(), cached.file());
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
+    }
+  }
+
+  /** Returns whether this process has applied a command during the term of that command. */
+  boolean hasFollowedLeader() {
+    return hasFollowedLeader;
+  }
+
+  private long getCurrentTerm() {
+    try {
+      return getServer().join().getDivision(getGroupId()).getInfo().getCurrentTerm();
+    } catch (IOException exception) {
+      state.handleFailure(exception);
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -166,6 +206,16 @@ final class RatisStateMachine extends BaseStateMachine {
       configurationEntry = snapshot.configurationEntry();
       state.restoreSnapshot(snapshot.coreState().toByteArray());
       setLastAppliedTermIndex(latest.getTermIndex());
+    }
+  }
+
+  /** Ratis would only log the exception. */
+  private MD5Hash writeSnapshotOrFail(SnapshotFile snapshot, Path file) throws IOException {
+    try {
+      return snapshot.writeSnapshot(file);
+    } catch (IOException exception) {
+      state.handleFailure(new IOException("cannot write " + file + ": " + exception, exception));
+      throw exception;
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.filter.PeerStatus;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -15,10 +16,17 @@ import tools.jackson.databind.json.JsonMapper;
  * request and its reply, so they use the connections, and the TLS, that an election will need.
  */
 final class RpcExtensions {
-  private static final int GROUP_ID_FIELD = 1000;
-  private static final int STATUS_FIELD = 1001;
+  private static final long PROTOCOL_VERSION = 3;
+
+  /** Earlier releases read the group id from this field, and so refuse the request. */
+  private static final int VERSION_FIELD = 1000;
+
   private static final int INCARNATION_FIELD = 1002;
   private static final int COPIED_FIELD = 1003;
+  private static final int GROUP_ID_FIELD = 1004;
+  private static final int STATUS_FIELD = 1005;
+  private static final int CURRENT_FIELD = 1006;
+  private static final int HISTORY_FIELD = 1007;
   private static final JsonMapper MAPPER = new JsonMapper();
 
   /**
@@ -32,7 +40,34 @@ final class RpcExtensions {
   private RpcExtensions() {}
 
   static RaftRpcRequestProto addGroupId(RaftRpcRequestProto header, long groupId) {
-    return header.toBuilder().setUnknownFields(encodeLongField(GROUP_ID_FIELD, groupId)).build();
+    return header.toBuilder()
+        .setUnknownFields(encodeLongField(VERSION_FIELD, PROTOCOL_VERSION))
+        .mergeUnknownFields(encodeLongField(GROUP_ID_FIELD, groupId))
+        .build();
+  }
+
+  static boolean hasSameVersion(RaftRpcRequestProto header) {
+    return getLongField(header, VERSION_FIELD) == PROTOCOL_VERSION;
+  }
+
+  static UnknownFieldSet encodeCurrent(boolean hasFollowedLeader) {
+    return encodeLongField(CURRENT_FIELD, hasFollowedLeader ? 1 : 0);
+  }
+
+  /** See {@link RatisStateMachine#hasFollowedLeader}. */
+  static boolean isFromCurrentVoter(Message reply) {
+    return getLongField(reply, CURRENT_FIELD) != 0;
+  }
+
+  static UnknownFieldSet encodeHistory(CommitHistory history) {
+    return encodeBytesField(HISTORY_FIELD, history.encodeHistory());
+  }
+
+  /** Returns the encoded {@link CommitHistory} of a status reply. */
+  static ByteBuffer getHistory(Message reply) {
+    return ByteString.copyFrom(
+            reply.getUnknownFields().getField(HISTORY_FIELD).getLengthDelimitedList())
+        .asReadOnlyByteBuffer();
   }
 
   static long getGroupId(RaftRpcRequestProto header) {
@@ -43,7 +78,7 @@ final class RpcExtensions {
     return encodeLongField(INCARNATION_FIELD, incarnation);
   }
 
-  /** Returns the incarnation in a request's header or a status reply. Release 1.0.0 sends 0. */
+  /** Returns the incarnation in a request's header or a status reply, or 0. */
   static long getIncarnation(Message message) {
     return getLongField(message, INCARNATION_FIELD);
   }
@@ -69,9 +104,13 @@ final class RpcExtensions {
 
   /** Encodes a {@link StatusQuery} or a {@link PeerStatus}. */
   static UnknownFieldSet encodeStatus(Object value) {
-    ByteString json = ByteString.copyFrom(MAPPER.writeValueAsBytes(value));
-    var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(json).build();
-    return UnknownFieldSet.newBuilder().addField(STATUS_FIELD, field).build();
+    return encodeBytesField(STATUS_FIELD, MAPPER.writeValueAsBytes(value));
+  }
+
+  private static UnknownFieldSet encodeBytesField(int fieldNumber, byte[] value) {
+    var field =
+        UnknownFieldSet.Field.newBuilder().addLengthDelimited(ByteString.copyFrom(value)).build();
+    return UnknownFieldSet.newBuilder().addField(fieldNumber, field).build();
   }
 
   static <T> Optional<T> decodeStatus(Message message, Class<T> type) {

@@ -2,6 +2,7 @@ package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
+import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import io.chainlog.controllerserver.filter.VoteTally;
@@ -32,6 +33,8 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */
@@ -40,6 +43,10 @@ final class RpcFilter {
   private final LeaderWatch leaderWatch = new LeaderWatch();
   private final SenderVerifier verifier = new SenderVerifier();
   private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
+  private final NonMemberVotes nonMemberVotes = new NonMemberVotes();
+
+  /** By peer id, the last term in which it voted for this controller after following a leader. */
+  private final Map<String, Long> currentVoteTerms = new ConcurrentHashMap<>();
 
   /** The Raft log takes one writer, and a replaced stream may still deliver requests. */
   private final Object appendLock = new Object();
@@ -94,6 +101,21 @@ final class RpcFilter {
         .toList();
   }
 
+  /** See {@link RaftReplica#isMajorityCurrent}. */
+  boolean isMajorityCurrent(LocalVoter voter) {
+    long term = voter.getDivision().getInfo().getCurrentTerm();
+    String ownId = voter.getDivision().getId().toString();
+    Membership members = voter.getMembership();
+    return members.hasMajority(
+        members.listIds().stream()
+            .filter(
+                id ->
+                    id.equals(ownId)
+                        ? voter.getStateMachine().hasFollowedLeader()
+                        : currentVoteTerms.getOrDefault(id, -1L) == term)
+            .toList());
+  }
+
   /** Completes the header of an outgoing request. */
   RaftRpcRequestProto prepareHeader(RaftRpcRequestProto header) {
     try {
@@ -135,8 +157,11 @@ final class RpcFilter {
   }
 
   RequestVoteReplyProto handleVoteRequest(RequestVoteRequestProto request) throws IOException {
+    // Read before the vote, so that the candidate has the command that made this voter current.
+    boolean isCurrent = getVoter().getStateMachine().hasFollowedLeader();
     return answerVoteRequest(request).toBuilder()
         .mergeUnknownFields(RpcExtensions.encodeCopied(getVoter().isDirectoryCopied()))
+        .mergeUnknownFields(RpcExtensions.encodeCurrent(isCurrent))
         .build();
   }
 
@@ -145,22 +170,33 @@ final class RpcFilter {
     instrumentation.interceptRaftRequest();
     LocalVoter voter = getVoter();
     Optional<StatusQuery> query = RpcExtensions.decodeStatus(request, StatusQuery.class);
-    // Any other query changes nothing, and is how a sender is verified.
-    if (query.isEmpty() || query.get().catchingUp()) {
-      verifier.checkSender(voter, request.getServerRequest());
-    }
+    RaftRpcRequestProto header = request.getServerRequest();
+    verifier.checkVersion(header);
     if (query.isPresent()) {
+      // Any other query changes nothing, and its reply shows which process has this address.
+      if (query.get().catchingUp() && isReceiver(voter, header)) {
+        checkEndpoints(voter, header);
+        handleCatchUp(voter, query.get());
+      }
       return createRefusal(request).toBuilder()
-          .setUnknownFields(RpcExtensions.encodeStatus(answerQuery(voter, query.get())))
+          .setUnknownFields(RpcExtensions.encodeStatus(voter.createStatus()))
           .mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
+          .mergeUnknownFields(RpcExtensions.encodeHistory(voter.getStateMachine().getHistory()))
           .build();
     }
-    if (!voter.testFilter(allowsSender(request.getServerRequest()).and(allowsVote(request)))) {
+    checkEndpoints(voter, header);
+    if (!voter.testFilter(allowsSender(header).and(allowsVote(request)))) {
       return createRefusal(request);
     }
-    RequestVoteReplyProto reply = getServer(voter).requestVote(request);
+    boolean isFromNewMember =
+        !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8())
+            && voter.getLastEntry().isBefore(getCandidateLastEntry(request));
+    RequestVoteReplyProto reply =
+        isFromNewMember
+            ? nonMemberVotes.requestVote(voter.getDivision(), request)
+            : getServer(voter).requestVote(request);
     if (!request.getPreVote()) {
-      voter.getFiles().syncMetadata();
+      voter.getStateMachine().getSyncer().syncVote(reply.getTerm());
     }
     // Ratis ignores the vote of an empty log. The filter has the stricter rule, which still elects
     // a leader when one controller is empty and another is down.
@@ -174,7 +210,10 @@ final class RpcFilter {
     LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
     CompletableFuture<AppendEntriesReplyProto> appended;
     synchronized (appendLock) {
-      appended = server.sendRequest(request);
+      // Ratis takes an absent previous entry for a match at index 0, and would commit that entry.
+      appended =
+          server.sendRequest(
+              request.hasPreviousLog() ? request : request.toBuilder().setLeaderCommit(-1).build());
     }
     voter.syncTerm();
     return appended.thenApply(
@@ -196,15 +235,45 @@ final class RpcFilter {
     LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
     InstallSnapshotReplyProto reply;
     try {
-      reply = getServer(voter).installSnapshot(request);
+      synchronized (appendLock) {
+        reply = installSnapshot(voter, request);
+      }
     } catch (CorruptedFileException exception) {
       voter.getFiles().deletePartialSnapshots();
       throw exception;
     }
+    voter.syncTerm();
     if (request.getSnapshotChunk().getDone()) {
-      voter.getFiles().syncSnapshots();
+      voter.getStateMachine().getSyncer().syncSnapshots();
     }
     return reply;
+  }
+
+  private static InstallSnapshotReplyProto installSnapshot(
+      LocalVoter voter, InstallSnapshotRequestProto request) throws IOException {
+    // The heartbeat makes this controller a follower, so that no other thread writes its log.
+    var heartbeat =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(request.getServerRequest())
+            .setLeaderTerm(request.getLeaderTerm())
+            .setLeaderCommit(-1)
+            .setInitializing(true)
+            .build();
+    if (getServer(voter).appendEntries(heartbeat).getResult() == AppendResult.NOT_LEADER) {
+      // Ratis adopts the member list even of a snapshot that it refuses.
+      return getServer(voter)
+          .installSnapshot(request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    }
+    // Ratis keeps a segment that extends past the snapshot, even if the two conflict.
+    RaftLog log = voter.getDivision().getRaftLog();
+    TermIndexProto snapshotEntry = request.getSnapshotChunk().getTermIndex();
+    TermIndex localEntry = log.getTermIndex(snapshotEntry.getIndex());
+    if (request.getSnapshotChunk().getDone()
+        && localEntry != null
+        && localEntry.getTerm() != snapshotEntry.getTerm()) {
+      var _ = log.truncate(snapshotEntry.getIndex()).join();
+    }
+    return getServer(voter).installSnapshot(request);
   }
 
   StartLeaderElectionReplyProto handleHandover(StartLeaderElectionRequestProto request)
@@ -217,7 +286,8 @@ final class RpcFilter {
   private LocalVoter admitLeader(RaftRpcRequestProto header, long term) throws IOException {
     instrumentation.interceptRaftRequest();
     LocalVoter voter = getVoter();
-    verifier.checkSender(voter, header);
+    verifier.checkVersion(header);
+    checkEndpoints(voter, header);
     if (!voter.testFilter(allowsSender(header).and(filter -> filter.allowsAppend(term)))) {
       throw new IOException(
           "the startup filter refuses term=%d from group=%d"
@@ -230,18 +300,34 @@ final class RpcFilter {
     return voter;
   }
 
-  private PeerStatus answerQuery(LocalVoter voter, StatusQuery query) throws IOException {
+  /** Ratis answers a request for any id, and the sender counts the reply for that id. */
+  private void checkEndpoints(LocalVoter voter, RaftRpcRequestProto header) throws IOException {
+    if (!isReceiver(voter, header)) {
+      throw new IOException(
+          "controller id=%s got a request for receiverId=%s"
+              .formatted(voter.getDivision().getId(), header.getReplyId().toStringUtf8()));
+    }
+    verifier.checkSender(voter, header);
+  }
+
+  private static boolean isReceiver(LocalVoter voter, RaftRpcRequestProto header) {
+    return voter.getDivision().getId().toByteString().equals(header.getReplyId());
+  }
+
+  private void handleCatchUp(LocalVoter voter, StatusQuery query) throws IOException {
     PeerStatus sender = query.sender();
-    if (query.catchingUp() && voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
+    if (voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
       DivisionInfo info = voter.getDivision().getInfo();
       FilteredLogAppender appender = appenders.get(RaftPeerId.valueOf(sender.id()));
-      if (info.isLeader() && appender != null) {
+      if (info.isLeader() && info.getCurrentTerm() < query.fenceTerm() - 1) {
+        // The sender has seen a later term, so its filter refuses this leader.
+        advanceTerm(voter, RaftPeerId.valueOf(sender.id()), query.fenceTerm());
+      } else if (info.isLeader() && appender != null) {
         appender.rewindFollower(sender.lastEntry());
       } else if (info.getLeaderId() == null && info.getCurrentTerm() < query.fenceTerm()) {
         advanceTerm(voter, RaftPeerId.valueOf(sender.id()), query.fenceTerm());
       }
     }
-    return voter.createStatus();
   }
 
   /**
@@ -296,6 +382,17 @@ final class RpcFilter {
     RaftRpcRequestProto header = prepareHeader(request.getServerRequest());
     RequestVoteReplyProto reply =
         rpc.sendRequest(request.toBuilder().setServerRequest(header).build());
+    Optional<PeerStatus> status = RpcExtensions.decodeStatus(reply, PeerStatus.class);
+    if (status.isPresent()) {
+      // A peer whose status is refused stays unverified, so its requests are refused too.
+      getVoter().checkPeerHistory(status.get(), RpcExtensions.getHistory(reply));
+    }
+    if (!request.getPreVote()
+        && reply.getServerReply().getSuccess()
+        && RpcExtensions.isFromCurrentVoter(reply)) {
+      currentVoteTerms.merge(
+          header.getReplyId().toStringUtf8(), request.getCandidateTerm(), Math::max);
+    }
     if (RpcExtensions.isFromCopy(reply)) {
       getVoter().recordCopiedPeer();
     }
@@ -323,9 +420,7 @@ final class RpcFilter {
   }
 
   private static Predicate<StartupFilter> allowsVote(RequestVoteRequestProto request) {
-    TermIndexProto last = request.getCandidateLastEntry();
-    EntryId lastEntry =
-        last.getTerm() == 0 ? EntryId.NONE : new EntryId(last.getTerm(), last.getIndex());
+    EntryId lastEntry = getCandidateLastEntry(request);
     return filter -> filter.allowsVote(lastEntry, request.getCandidateTerm(), request.getPreVote());
   }
 
@@ -338,5 +433,10 @@ final class RpcFilter {
                 .setReplyId(header.getReplyId())
                 .setRaftGroupId(header.getRaftGroupId()))
         .build();
+  }
+
+  private static EntryId getCandidateLastEntry(RequestVoteRequestProto request) {
+    TermIndexProto last = request.getCandidateLastEntry();
+    return last.getTerm() == 0 ? EntryId.NONE : new EntryId(last.getTerm(), last.getIndex());
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,9 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
@@ -24,10 +28,18 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 record SegmentDamage(Path segment, int intactLength) {
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
-  private record IntactPrefix(int length, int entryCount) {}
-
-  static int countIntactEntries(Path segment) throws IOException {
-    return findIntactPrefix(Files.readAllBytes(segment)).entryCount();
+  static List<EntryId> readIntactEntries(Path segment) throws IOException {
+    byte[] content = Files.readAllBytes(segment);
+    int length = findIntactLength(content);
+    var entries = new ArrayList<EntryId>();
+    var input = CodedInputStream.newInstance(content, 0, length);
+    input.skipRawBytes(Math.min(HEADER.length, length));
+    while (!input.isAtEnd()) {
+      var entry = LogEntryProto.parseFrom(input.readBytes());
+      entries.add(new EntryId(entry.getTerm(), entry.getIndex()));
+      input.skipRawBytes(Integer.BYTES);
+    }
+    return entries;
   }
 
   /**
@@ -36,12 +48,12 @@ record SegmentDamage(Path segment, int intactLength) {
    */
   static void truncateTornSuffix(Path segment) throws IOException {
     byte[] content = Files.readAllBytes(segment);
-    DurableFiles.writeFile(segment, Arrays.copyOf(content, findIntactPrefix(content).length()));
+    DurableFiles.writeFile(segment, Arrays.copyOf(content, findIntactLength(content)));
   }
 
   static Optional<SegmentDamage> findDamage(Path segment) throws IOException {
     byte[] content = Files.readAllBytes(segment);
-    int position = findIntactPrefix(content).length();
+    int position = findIntactLength(content);
     int checksumPosition = findChecksumPosition(content, position);
     boolean isDamaged =
         checksumPosition >= 0 && ByteBuffer.wrap(content).getInt(checksumPosition) != 0;
@@ -65,16 +77,15 @@ record SegmentDamage(Path segment, int intactLength) {
     return "segment %s is damaged at position=%d".formatted(segment.getFileName(), intactLength);
   }
 
-  private static IntactPrefix findIntactPrefix(byte[] content) {
+  private static int findIntactLength(byte[] content) {
     if (!Arrays.equals(Arrays.copyOf(content, HEADER.length), HEADER)) {
-      return new IntactPrefix(0, 0);
+      return 0;
     }
     int position = HEADER.length;
-    int entryCount = 0;
-    for (; isIntactEntry(content, position); entryCount++) {
+    while (isIntactEntry(content, position)) {
       position = findChecksumPosition(content, position) + Integer.BYTES;
     }
-    return new IntactPrefix(position, entryCount);
+    return position;
   }
 
   private static boolean isIntactEntry(byte[] content, int position) {

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ final class SenderVerifier {
 
   private final Map<String, Long> loggedIncarnations = new ConcurrentHashMap<>();
   private final Set<String> queriedIds = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean hasLoggedOtherVersion = new AtomicBoolean();
 
   long getOwnIncarnation() {
     return ownIncarnation;
@@ -33,6 +35,16 @@ final class SenderVerifier {
 
   void recordReply(String peerId, long incarnation) {
     incarnations.put(peerId, incarnation);
+  }
+
+  /** Refuses a controller of another release, which could not apply this one's commands. */
+  void checkVersion(RaftRpcRequestProto header) throws IOException {
+    if (!RpcExtensions.hasSameVersion(header)) {
+      if (!hasLoggedOtherVersion.getAndSet(true)) {
+        LOGGER.warn("Refusing a controller of another release; stop all servers for an upgrade");
+      }
+      throw new IOException("the sender runs another release");
+    }
   }
 
   /** Refuses an unknown process and queries the address, so that a retry by the member passes. */

@@ -4,6 +4,7 @@ import io.chainlog.platform.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.io.MD5Hash;
@@ -24,8 +25,13 @@ record SnapshotFile(LogEntryProto configurationEntry, ByteString coreState) {
   /** Reads and verifies {@code file}. */
   static SnapshotFile readSnapshot(Path file) throws IOException {
     byte[] content = Files.readAllBytes(file);
-    if (!computeDigest(content).equals(MD5FileUtil.readStoredMd5ForFile(file.toFile()))) {
-      throw new IOException("snapshot " + file + " does not match its checksum");
+    Path checksumFile = MD5FileUtil.getDigestFileForFile(file.toFile()).toPath();
+    // The format is that of md5sum(1). The parser of Ratis takes an I/O error for an absent file.
+    if (!DurableFiles.isPresent(checksumFile)
+        || !new String(Files.readAllBytes(checksumFile), StandardCharsets.ISO_8859_1)
+            .strip()
+            .equals(computeDigest(content) + " *" + file.getFileName())) {
+      throw new DamagedLogException("snapshot " + file + " does not match its checksum");
     }
     var input = new ByteArrayInputStream(content);
     return new SnapshotFile(LogEntryProto.parseDelimitedFrom(input), ByteString.readFrom(input));

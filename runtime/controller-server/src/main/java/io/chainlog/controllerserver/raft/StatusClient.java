@@ -23,6 +23,7 @@ import org.apache.ratis.server.RaftServer;
 
 /** Sends a status query to several controllers at once. */
 final class StatusClient implements AutoCloseable {
+  static final String PROBE_ID_PREFIX = "probe@";
   private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -65,7 +66,7 @@ final class StatusClient implements AutoCloseable {
   /** Queries a controller that is no member yet, and may still be starting. */
   CompletableFuture<PeerStatus> queryAddress(StatusQuery query, ControllerPeer peer) {
     // Ratis keeps the first address of an id, so an unverified address gets an id of its own.
-    var channelId = RaftPeerId.valueOf("probe@" + peer.raftAddress());
+    var channelId = RaftPeerId.valueOf(PROBE_ID_PREFIX + peer.raftAddress());
     server
         .getServerRpc()
         .addRaftPeers(

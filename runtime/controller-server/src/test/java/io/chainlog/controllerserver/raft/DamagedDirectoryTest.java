@@ -340,67 +340,71 @@ class DamagedDirectoryTest {
   }
 
   /** Ratis leaves this state after a write to a full disk. */
-@Test
-void keepsLogsAndTermsAfterFailedWriteOfTermOnEveryController() throws IOException {
-  try (var group = new TestGroup(root, 3)) {
-    group.startAll();
-    group.assertNothingLost();
-    long term = group.getReplica("c0").replica.getStatus().term();
-    group.stopAll();
-    for (String id : List.of("c0", "c1", "c2")) {
-      Path file = group.getLogDirectory(id).resolve("raft-meta");
-      Files.delete(file);
-      Files.createFile(file);
-    }
-
-    group.startReplica("c0");
-    assertThat(group.getReplica("c0").replica.getStatus().term()).isGreaterThanOrEqualTo(term);
-    group.startAll();
-    group.assertNothingLost();
-  }
-}
-
-/** A link to itself fails every call on the path, like a read error in the inode. */
-@ParameterizedTest
-@ValueSource(strings = {"log_inprogress_\\d+", "raft-meta", "snapshot\\.\\d+_\\d+", "snapshot.*md5"})
-void keepsLogWithPeersAfterReadErrorAtStart(String pattern) throws IOException {
-  try (var group = new TestGroup(root, 1)) {
-    group.startAll();
-    group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5);
-    group.stopAll();
-    Path file = findFile(root, pattern);
-    Path savedFile = Files.move(file, root.resolve("saved"));
-    Files.createSymbolicLink(file, file);
-
-    assertThatThrownBy(() -> ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", true).close())
-        .hasMessageContaining("Too many levels of symbolic links");
-
-    Files.delete(file);
-    Files.move(savedFile, file);
-    group.startAll();
-    group.assertNothingLost();
-  }
-}
-
-/** Ratis truncates a closed segment in place if it reads its end as zeros. */
-@Test
-void restoresClosedSegmentThatIsTruncatedDuringStart() throws IOException {
-  try (var group = new TestGroup(root, 1)) {
-    for (int term = 1; term <= 2; term++) {
+  @Test
+  void keepsLogsAndTermsAfterFailedWriteOfTermOnEveryController() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
       group.startAll();
-      group.commitCommands(3);
+      group.assertNothingLost();
+      long term = group.getReplica("c0").replica.getStatus().term();
       group.stopAll();
-    }
-    try (var directory = ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", false)) {
-      damageFile(findFile(directory.getRaftFiles().getRoot(), "log_0-\\d+"), Damage.TRUNCATE);
-    }
+      for (String id : List.of("c0", "c1", "c2")) {
+        Path file = group.getLogDirectory(id).resolve("raft-meta");
+        Files.delete(file);
+        Files.createFile(file);
+      }
 
-    group.startAll();
-    group.assertNothingLost();
+      group.startReplica("c0");
+      assertThat(group.getReplica("c0").replica.getStatus().term()).isGreaterThanOrEqualTo(term);
+      group.startAll();
+      group.assertNothingLost();
+    }
   }
-}
 
-@Test void refusesDirectoryThatIsInUseOrForeign() throws IOException {
+  /** A link to itself fails every call on the path, like a read error in the inode. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"log_inprogress_\\d+", "raft-meta", "snapshot\\.\\d+_\\d+", "snapshot.*md5"})
+  void keepsLogWithPeersAfterReadErrorAtStart(String pattern) throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5);
+      group.stopAll();
+      Path file = findFile(root, pattern);
+      Path savedFile = Files.move(file, root.resolve("saved"));
+      Files.createSymbolicLink(file, file);
+
+      assertThatThrownBy(
+              () -> ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", true).close())
+          .hasMessageContaining("Too many levels of symbolic links");
+
+      Files.delete(file);
+      Files.move(savedFile, file);
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  /** Ratis truncates a closed segment in place if it reads its end as zeros. */
+  @Test
+  void restoresClosedSegmentThatIsTruncatedDuringStart() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      for (int term = 1; term <= 2; term++) {
+        group.startAll();
+        group.commitCommands(3);
+        group.stopAll();
+      }
+      try (var directory =
+          ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", false)) {
+        damageFile(findFile(directory.getRaftFiles().getRoot(), "log_0-\\d+"), Damage.TRUNCATE);
+      }
+
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void refusesDirectoryThatIsInUseOrForeign() throws IOException {
     try (var _ = ControllerDirectory.openDirectory(root.resolve("a"), "c0", true)) {
       assertThatThrownBy(() -> ControllerDirectory.openDirectory(root.resolve("a"), "c0", true))
           .hasMessageContaining("in use");

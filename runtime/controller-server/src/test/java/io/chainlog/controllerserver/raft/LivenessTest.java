@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainlog.controllerserver.FreePorts;
 import io.chainlog.controllerserver.config.ControllerPeer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,7 +116,8 @@ class LivenessTest {
       group.startReplica("new");
       TestGroup.waitUntil(() -> group.getReplica("new").replica.getStatus().waitReason().isEmpty());
       lagging.isolated = true;
-      group.getReplica(leaderId).replica.changeMembers(group.peers).get();
+      RaftReplica leader = group.getReplica(leaderId).replica;
+      leader.changeMembers(leader.getMembers(), group.peers).get();
       group.stopReplica(removedId);
       group.commitCommands(1);
       group.stopReplica(leaderId);
@@ -234,9 +235,9 @@ class LivenessTest {
       group.startAll();
       RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
 
-      assertThatThrownBy(leader.changeMembers(wrongMembers)::get)
+      assertThatThrownBy(leader.changeMembers(leader.getMembers(), wrongMembers)::get)
           .hasCauseInstanceOf(TimeoutException.class);
-      leader.changeMembers(group.peers).get();
+      leader.changeMembers(leader.getMembers(), group.peers).get();
 
       group.assertNothingLost();
     }

@@ -60,7 +60,8 @@ class RaftReplicaTest {
       group.stopReplica(dead);
       group.peers.replaceAll(peer -> peer.id().equals(dead) ? FreePorts.createPeer("new") : peer);
       group.startReplica("new");
-      group.getReplica(group.waitForLeader()).replica.changeMembers(group.peers).get();
+      RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
+      leader.changeMembers(leader.getMembers(), group.peers).get();
       group.assertNothingLost();
       group.stopReplica(group.waitForLeader());
       group.assertNothingLost();
@@ -151,6 +152,38 @@ class RaftReplicaTest {
       first.stopAll();
       second.startAll();
       second.assertNothingLost();
+    }
+  }
+
+  @Test
+  void refusesMemberChangeThatWouldUndoCompletedOne() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
+      List<ControllerPeer> formerMembers = leader.getMembers();
+      String removedId = group.findFollowers().getFirst(); group.stopReplica(removedId); group.peers.replaceAll(peer -> peer.id().equals(removedId) ? FreePorts.createPeer("new") : peer);
+      group.startReplica("new");
+      leader.changeMembers(formerMembers, group.peers).get();
+
+      List<ControllerPeer> staleMembers = formerMembers.stream().filter(group.peers::contains).toList(); assertThatThrownBy(leader.changeMembers(formerMembers, staleMembers)::get)
+          .hasMessageContaining("SetConfigurationException");
+
+      assertThat(leader.getMembers()).containsExactlyInAnyOrderElementsOf(group.peers);
+    }
+  }
+
+  @Test
+  void reportsCurrentMajorityAfterFailoverButNotAfterColdStart() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      group.stopReplica(group.waitForLeader());
+      assertThat(group.getReplica(group.waitForLeader()).replica.isMajorityCurrent()).isTrue();
+
+      group.stopAll();
+      group.startAll();
+      assertThat(group.getReplica(group.waitForLeader()).replica.isMajorityCurrent()).isFalse();
     }
   }
 }

@@ -116,37 +116,45 @@ class RestoredCopyTest {
     }
   }
 
-@Test
-void refusesDirectoryOfCopyThatHasCommittedOtherEntries(@TempDir Path root) throws IOException {
-  try (var original = new TestGroup(root.resolve("original"), 3)) {
-    original.startAll();
-    original.assertNothingLost();
-    original.stopAll();
-    TestGroup.copyDirectory(root.resolve("original"), root.resolve("copy"));
-    original.startAll();
-    original.commitCommands(3);
-    original.assertNothingLost();
-    original.stopAll();
-    var copy = new TestGroup(root.resolve("copy"), 3);
-    String copiedId;
-    try (copy) {
-      copy.startAll();
-      copy.commitCommands(10);
-      copiedId = copy.waitForLeader();
-    }
-    original.wipeDirectory(copiedId);
-    Files.move(copy.getDirectory(copiedId), original.getDirectory(copiedId));
+  @Test
+  void refusesDirectoryOfCopyThatHasCommittedOtherEntries(@TempDir Path root) throws IOException {
+    try (var original = new TestGroup(root.resolve("original"), 3)) {
+      original.startAll();
+      original.assertNothingLost();
+      original.stopAll();
+      TestGroup.copyDirectory(root.resolve("original"), root.resolve("copy"));
+      original.startAll();
+      original.commitCommands(3);
+      original.assertNothingLost();
+      original.stopAll();
+      var copy = new TestGroup(root.resolve("copy"), 3);
+      String copiedId;
+      try (copy) {
+        copy.startAll();
+        copy.commitCommands(10);
+        copiedId = copy.waitForLeader();
+      }
+      original.wipeDirectory(copiedId);
+      Files.move(copy.getDirectory(copiedId), original.getDirectory(copiedId));
 
-    original.startAll();
+      original.startAll();
 
-    for (ControllerPeer peer : original.peers) {
-      TestGroup.createWait().failFast(() -> original.findLeader().isPresent())
-        .until(() -> original.getReplica(peer.id()).replica.getStatus().waitReason().contains("committed other entries"));
+      for (ControllerPeer peer : original.peers) {
+        TestGroup.createWait()
+            .failFast(() -> original.findLeader().isPresent())
+            .until(
+                () ->
+                    original
+                        .getReplica(peer.id())
+                        .replica
+                        .getStatus()
+                        .waitReason()
+                        .contains("committed other entries"));
+      }
+      original.stopReplica(copiedId);
+      original.wipeDirectory(copiedId);
+      original.startAll();
+      original.assertNothingLost();
     }
-    original.stopReplica(copiedId);
-    original.wipeDirectory(copiedId);
-    original.startAll();
-    original.assertNothingLost();
   }
-}
 }

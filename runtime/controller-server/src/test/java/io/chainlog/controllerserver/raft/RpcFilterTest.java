@@ -1,11 +1,5 @@
 package io.chainlog.controllerserver.raft;
-import jdk.jfr.consumer.RecordedEvent;
 
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,20 +20,26 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -198,41 +198,49 @@ class RpcFilterTest {
   }
 
   @Test
-void failsControllerAfterFailedWriteOfTerm() throws IOException {
-  Path temporaryFile = Files.createDirectory(getLogDirectory().resolve("raft-meta.tmp"));
-  assertThatThrownBy(() -> server.appendEntries(createHeartbeat(1))).isInstanceOf(IOException.class);
-  Files.delete(temporaryFile);
+  void failsControllerAfterFailedWriteOfTerm() throws IOException {
+    Path temporaryFile = Files.createDirectory(getLogDirectory().resolve("raft-meta.tmp"));
+    assertThatThrownBy(() -> server.appendEntries(createHeartbeat(1)))
+        .isInstanceOf(IOException.class);
+    Files.delete(temporaryFile);
 
-  assertThatThrownBy(() -> filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get()).isInstanceOf(IOException.class);
+    assertThatThrownBy(
+            () -> filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get())
+        .isInstanceOf(IOException.class);
 
-  assertThat(replica.failure).hasMessageContaining("the write of term=1");
-}
+    assertThat(replica.failure).hasMessageContaining("the write of term=1");
+  }
 
-@Test
-void acknowledgesNothingAfterFailedDirectorySync() throws IOException {
-  server.appendEntries(createHeartbeat(1));
-  Path movedDirectory = Files.move(getLogDirectory(), root.resolve("moved"));
-  assertThatThrownBy(voter::syncTerm).isInstanceOf(IOException.class);
-  Files.move(movedDirectory, getLogDirectory());
+  @Test
+  void acknowledgesNothingAfterFailedDirectorySync() throws IOException {
+    server.appendEntries(createHeartbeat(1));
+    Path movedDirectory = Files.move(getLogDirectory(), root.resolve("moved"));
+    assertThatThrownBy(voter::syncTerm).isInstanceOf(IOException.class);
+    Files.move(movedDirectory, getLogDirectory());
 
-  assertThat(replica.failure).isNotNull();
-  assertThatThrownBy(() -> filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get()).hasMessageContaining("an earlier sync has failed");
-}
+    assertThat(replica.failure).isNotNull();
+    assertThatThrownBy(
+            () -> filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get())
+        .hasMessageContaining("an earlier sync has failed");
+  }
 
-@Test
-void syncsNameOfNewSegmentBeforeAcknowledging() throws Throwable {
-  filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
+  @Test
+  void syncsNameOfNewSegmentBeforeAcknowledging() throws Throwable {
+    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
 
-  assertThat(recordSyncs(() -> filter.handleAppend(server::appendEntriesAsync, createAppend(1, 1)).get()))
-      .anyMatch(event -> getLogDirectory().toString().equals(event.getString("path")));
-}
+    assertThat(
+            recordSyncs(
+                () -> filter.handleAppend(server::appendEntriesAsync, createAppend(1, 1)).get()))
+        .anyMatch(event -> getLogDirectory().toString().equals(event.getString("path")));
+  }
 
-private Path getLogDirectory() {
-  return voter.getFiles().getRoot().resolve(RaftFiles.RATIS_GROUP.getUuid() + "/current");
-}
+  private Path getLogDirectory() {
+    return voter.getFiles().getRoot().resolve(RaftFiles.RATIS_GROUP.getUuid() + "/current");
+  }
 
-@Test void refusesRequestsForAnotherMember() throws IOException {
-    var header = LocalVoter.createHeader(PEER_ID, RaftPeerId.valueOf("c2"));
+  @Test
+  void refusesRequestsForAnotherMember() throws IOException {
+    var header = createHeader(PEER_ID, RaftPeerId.valueOf("c2"));
 
     assertEachRequestIsRefused(header, "receiverId=c2");
   }
@@ -243,7 +251,7 @@ private Path getLogDirectory() {
   void refusesRequestsOfEarlierRelease(long groupId) throws IOException {
     var field = UnknownFieldSet.Field.newBuilder().addFixed64(groupId).build();
     var header =
-        LocalVoter.createHeader(PEER_ID, LOCAL_ID).toBuilder()
+        createHeader(PEER_ID, LOCAL_ID).toBuilder()
             .setUnknownFields(UnknownFieldSet.newBuilder().addField(1000, field).build())
             .build();
 
@@ -259,14 +267,16 @@ private Path getLogDirectory() {
     assertThat(requestVoteWithLongerLog("c1", 1)).isFalse();
     assertThat(requestVoteWithLongerLog("c1", 2)).isTrue();
     assertThat(requestVoteWithLongerLog("c8", 2)).isFalse();
+    filter.handleAppend(server::appendEntriesAsync, createAppend(2, 1)).get();
     voter.startElection(voter.getLastEntry());
+    TestGroup.waitUntil(() -> voter.getDivision().getInfo().getCurrentTerm() >= 3);
     assertThat(requestVoteWithLongerLog("c8", 3)).isFalse();
   }
 
   private boolean requestVoteWithLongerLog(String candidateId, long term) throws IOException {
     var request =
         createVoteRequest(RaftPeerId.valueOf(candidateId), LOCAL_ID, term).toBuilder()
-            .setCandidateLastEntry(TermIndex.valueOf(1, 5).toProto());
+            .setCandidateLastEntry(TermIndex.valueOf(term, 5).toProto());
     return filter.handleVoteRequest(request.build()).getServerReply().getSuccess();
   }
 
@@ -311,7 +321,7 @@ private Path getLogDirectory() {
         new SnapshotFile(configuration, ByteString.copyFromUtf8("command")).writeSnapshot(source);
     var request =
         InstallSnapshotRequestProto.newBuilder()
-            .setServerRequest(LocalVoter.createHeader(PEER_ID, LOCAL_ID))
+            .setServerRequest(createHeader(PEER_ID, LOCAL_ID))
             .setLeaderTerm(term);
     request
         .getSnapshotChunkBuilder()
@@ -385,8 +395,7 @@ private Path getLogDirectory() {
     voter.initializeGroupId(7);
     var request =
         createHeartbeat(1).toBuilder()
-            .setServerRequest(
-                RpcExtensions.addGroupId(LocalVoter.createHeader(PEER_ID, LOCAL_ID), 8))
+            .setServerRequest(RpcExtensions.addGroupId(createHeader(PEER_ID, LOCAL_ID), 8))
             .build();
 
     // The group id is an unknown field, which must survive serialization.
@@ -411,9 +420,11 @@ private Path getLogDirectory() {
       action.execute();
       recording.dump(file);
     }
-    return RecordingFile.readAllEvents(file); }
+    return RecordingFile.readAllEvents(file);
+  }
 
-private void assertSync(String pathSuffix, Executable action) throws Throwable { assertThat(recordSyncs(action))
+  private void assertSync(String pathSuffix, Executable action) throws Throwable {
+    assertThat(recordSyncs(action))
         .filteredOn(
             event -> event.getThread().getJavaThreadId() == Thread.currentThread().threadId())
         .anyMatch(event -> event.getString("path").endsWith(pathSuffix));
@@ -422,14 +433,14 @@ private void assertSync(String pathSuffix, Executable action) throws Throwable {
   private static RequestVoteRequestProto createVoteRequest(
       RaftPeerId senderId, RaftPeerId receiverId, long term) {
     return RequestVoteRequestProto.newBuilder()
-        .setServerRequest(LocalVoter.createHeader(senderId, receiverId))
+        .setServerRequest(createHeader(senderId, receiverId))
         .setCandidateTerm(term)
         .build();
   }
 
   private static AppendEntriesRequestProto createHeartbeat(long term) {
     return AppendEntriesRequestProto.newBuilder()
-        .setServerRequest(LocalVoter.createHeader(PEER_ID, LOCAL_ID))
+        .setServerRequest(createHeader(PEER_ID, LOCAL_ID))
         .setLeaderTerm(term)
         .setLeaderCommit(-1)
         .build();
@@ -441,5 +452,9 @@ private void assertSync(String pathSuffix, Executable action) throws Throwable {
         .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
         .setMatchIndex(matchIndex)
         .build();
+  }
+
+  private static RaftRpcRequestProto createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
+    return RpcExtensions.addGroupId(LocalVoter.createHeader(senderId, receiverId), 0);
   }
 }

@@ -1,0 +1,37 @@
+package io.chainlog.controllerserver.raft;
+
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/**
+ * Votes for a candidate whose addition this controller has missed. Raft requires that vote, and
+ * Ratis refuses it. The request therefore reaches Ratis under this controller's own id: Ratis
+ * applies its other rules, ends its own candidacy, and stores the vote of the term as cast.
+ */
+final class NonMemberVotes {
+  private long votedTerm = -1;
+  private ByteString votedId = ByteString.EMPTY;
+
+  synchronized RequestVoteReplyProto requestVote(
+      RaftServer.Division division, RequestVoteRequestProto request) throws IOException {
+    ByteString candidateId = request.getServerRequest().getRequestorId();
+    long term = request.getCandidateTerm();
+    var forwarded = request.toBuilder();
+    // The stored vote does not name the candidate, so only the first one of a term may use it.
+    if (request.getPreVote()
+        || term > division.getInfo().getCurrentTerm()
+        || (term == votedTerm && candidateId.equals(votedId))) {
+      forwarded.getServerRequestBuilder().setRequestorId(division.getId().toByteString());
+    }
+    var reply = division.getRaftServer().requestVote(forwarded.build()).toBuilder();
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      votedTerm = term;
+      votedId = candidateId;
+    }
+    reply.getServerReplyBuilder().setRequestorId(candidateId);
+    return reply.build();
+  }
+}
