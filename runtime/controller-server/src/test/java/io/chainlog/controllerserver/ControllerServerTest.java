@@ -107,6 +107,7 @@ class ControllerServerTest {
         .contains("new")
         .doesNotContain(old.id());
     assertThat(getStatus().nodes()).hasSize(1);
+assertThat(askLeader(createReplacement("new", FreePorts.createPeer(old.id()), true)).toString()).contains("choose an unused id");
   }
 
   @Test
