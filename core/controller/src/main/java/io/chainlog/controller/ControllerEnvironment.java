@@ -38,6 +38,15 @@ public interface ControllerEnvironment {
     return false;
   }
 
+  /**
+   * Returns whether most voters of the election that this controller has won had applied a running
+   * leader's command since their processes started. Otherwise the consensus log may be an old
+   * snapshot.
+   */
+  default boolean isLogCurrent() {
+    return true;
+  }
+
   /** Runs a task that reads no mutable state of the core, on another thread if there is one. */
   default void runInBackground(Runnable task) {
     task.run();

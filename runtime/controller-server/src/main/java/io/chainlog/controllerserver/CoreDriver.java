@@ -218,6 +218,7 @@ final class CoreDriver implements ReplicatedState {
       return getReplica().isDirectoryCopied();
     }
 
+    @Override
     public boolean isLogCurrent() {
       return getReplica().isMajorityCurrent();
     }

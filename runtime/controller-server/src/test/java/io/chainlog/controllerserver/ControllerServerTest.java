@@ -107,7 +107,8 @@ class ControllerServerTest {
         .contains("new")
         .doesNotContain(old.id());
     assertThat(getStatus().nodes()).hasSize(1);
-assertThat(askLeader(createReplacement("new", FreePorts.createPeer(old.id()), true)).toString()).contains("choose an unused id");
+    assertThat(askLeader(createReplacement("new", FreePorts.createPeer(old.id()), true)).toString())
+        .contains("choose an unused id");
   }
 
   @Test

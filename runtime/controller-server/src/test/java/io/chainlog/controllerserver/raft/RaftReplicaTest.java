@@ -162,11 +162,16 @@ class RaftReplicaTest {
       group.assertNothingLost();
       RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
       List<ControllerPeer> formerMembers = leader.getMembers();
-      String removedId = group.findFollowers().getFirst(); group.stopReplica(removedId); group.peers.replaceAll(peer -> peer.id().equals(removedId) ? FreePorts.createPeer("new") : peer);
+      String removedId = group.findFollowers().getFirst();
+      group.stopReplica(removedId);
+      group.peers.replaceAll(
+          peer -> peer.id().equals(removedId) ? FreePorts.createPeer("new") : peer);
       group.startReplica("new");
       leader.changeMembers(formerMembers, group.peers).get();
 
-      List<ControllerPeer> staleMembers = formerMembers.stream().filter(group.peers::contains).toList(); assertThatThrownBy(leader.changeMembers(formerMembers, staleMembers)::get)
+      List<ControllerPeer> staleMembers =
+          formerMembers.stream().filter(group.peers::contains).toList();
+      assertThatThrownBy(leader.changeMembers(formerMembers, staleMembers)::get)
           .hasMessageContaining("SetConfigurationException");
 
       assertThat(leader.getMembers()).containsExactlyInAnyOrderElementsOf(group.peers);
