@@ -1,9 +1,11 @@
 package io.chainlog.controller;
+import io.chainlog.testkit.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.retention.ClockEstimator;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +90,61 @@ class ClusterTimeTest {
     cluster.replaceLeader(snapshot.getBytes(StandardCharsets.UTF_8));
     cluster.runFor(2000);
 
+    assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-4000, 1", "4000, 1", "-50, 400", "50, 400"})
+  void ignoresStepOrDriftOfOneOfTwoHosts(long stepMs, int stepCount) {
+    var cluster = new ModelCluster(2);
+    cluster.runFor(3000);
+    ModelNode node = cluster.nodes.getFirst();
+
+    for (int step = 0; step < stepCount; step++) {
+      node.clockSkewMs += stepMs;
+      cluster.runFor(200);
+    }
+    cluster.runFor(3000);
+
+    assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
+        .isBetween(0L, 500L);
+    assertThat(cluster.getStatus().warnings()).singleElement().asString().contains("node n0");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "history-1", message = "time after a leader change") void ignoresHostThatIsSlowByLessThanAgeOfRecordedTime() {
+    var cluster = new ModelCluster(2);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    cluster.nodes.getFirst().clockSkewMs = -4000;
+    var clock = new ClockEstimator(() -> trueTimeMs, () -> trueTimeMs - 10_000);
+
+    cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
+
+    assertThat(clock.getTimeMs(0)).as("time after a leader change").isEqualTo(trueTimeMs);
+  }
+
+  @Test
+  void acceptsRepeatedTopicCreationAndKeepsAgeLimitSuspended() {
+    var cluster = ModelCluster.startCluster(3, 1, 0);
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 10 * DAY_MS, false));
+    byte[] backup = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.scheduler.skipTime(11 * DAY_MS);
+    cluster.replaceLeader(backup);
+    cluster.runFor(5000);
+    var topic = cluster.listTopics().getFirst();
+
+    var response =
+        cluster.sendAdmin(
+            new AdminRequest.CreateTopic(
+                ModelCluster.TOPIC,
+                1,
+                topic.chainLength(),
+                topic.minChainLength(),
+                0,
+                10 * DAY_MS));
+
+    assertThat(response).isInstanceOf(AdminResponse.Result.class);
     assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
   }
 }

@@ -1,11 +1,11 @@
 package io.chainlog.controller.retention;
+import java.util.Comparator;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.DurationFormat;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +33,7 @@ public final class ClockEstimator {
   /** Every running node polls within this time. */
   private static final long SETTLING_DELAY_MS = 1000;
 
-  /** Two votes that differ by more leave the time unknown. */
+  /** Of more than two votes, two medians that differ by more leave the time unknown. */
   private static final long MAX_DISAGREEMENT_MS = 5 * ClusterTime.MAX_SKEW_MS;
 
   /** {@code offsetMs} is the cluster time minus the leader's monotonic time. */
@@ -63,6 +64,9 @@ public final class ClockEstimator {
   private long updateTimeMs;
   private long firstSampleTimeMs;
   private Set<String> skewedProcesses = Set.of();
+
+  /** The last offset that several hosts have established. A correct clock stays close to it. */
+  private @Nullable Long referenceOffsetMs;
 
   /** {@code recordedTime} returns the last cluster time in the replicated state. */
   public ClockEstimator(LongSupplier wallClock, LongSupplier recordedTime) {
@@ -135,6 +139,9 @@ public final class ClockEstimator {
     addWarning(warnings, "the controller ", "leader", wallClock.getAsLong() - getTimeMs(nowMs));
     measureSkewsMs(nowMs)
         .forEach((nodeId, skewMs) -> addWarning(warnings, "node ", nodeId, skewMs));
+    if (warnings.isEmpty() && !samples.isEmpty() && estimate.hostCount() == 0) {
+      warnings.put("hosts", "the wall clocks of the hosts disagree, so retention by age waits");
+    }
     return warnings;
   }
 
@@ -171,21 +178,51 @@ public final class ClockEstimator {
       votes.add(wallClock.getAsLong() - nowMs);
     }
     long medianMs = findMedian(votes);
-    boolean isTied = votes.get(votes.size() / 2) - medianMs > MAX_DISAGREEMENT_MS;
-    if (isTied && offsetsByHost.size() == 2) {
-      // The leader may share the wrong host's clock, so it can only second the recorded time.
-      long recordedOffsetMs = recordedTime.getAsLong() - nowMs;
-      medianMs =
-          Collections.min(
-              votes, Comparator.comparingLong(vote -> Math.abs(vote - recordedOffsetMs)));
-      isTied =
-          Math.abs(medianMs - recordedOffsetMs) > SAMPLE_EXPIRY_MS
-              && Math.abs(medianMs + nowMs - wallClock.getAsLong()) > MAX_DISAGREEMENT_MS;
+    long disagreementMs = votes.get(votes.size() / 2) - medianMs;
+    int hostCount = Math.min(offsetsByHost.size(), ClusterTime.QUORUM);
+    if (disagreementMs <= (hostCount == 2 ? ClusterTime.MAX_SKEW_MS : MAX_DISAGREEMENT_MS)) {
+      estimate = new Estimate(medianMs, hostCount);
+      // The reference must not follow a drifting clock up to the limit of the disagreement.
+      if (hostCount > 1
+          && (votes.size() > 2
+              || referenceOffsetMs == null
+              || disagreementMs <= ClusterTime.MAX_SKEW_MS / 4)) {
+        referenceOffsetMs = medianMs + disagreementMs / 2;
+      }
+      return;
     }
-    estimate =
-        isTied
-            ? Estimate.UNKNOWN
-            : new Estimate(medianMs, Math.min(offsetsByHost.size(), ClusterTime.QUORUM));
+    Long selectedMs = hostCount == 2 ? selectOneOfTwoVotes(votes, nowMs) : null;
+    if (selectedMs == null) {
+      estimate = Estimate.UNKNOWN;
+    } else {
+      estimate = new Estimate(selectedMs, hostCount);
+      referenceOffsetMs = selectedMs;
+    }
+  }
+
+  /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
+  private @Nullable Long selectOneOfTwoVotes(List<Long> votes, long nowMs) {
+    if (referenceOffsetMs != null) {
+      List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
+      if (!steadyVotes.isEmpty()) { long referenceMs = referenceOffsetMs; return Collections.min(steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs))); }
+    }
+    // A vote before the recorded time is slow, however close it is.
+    List<Long> plausibleVotes =
+        filterVotes(votes, recordedTime.getAsLong() - nowMs, SAMPLE_EXPIRY_MS);
+    if (!plausibleVotes.isEmpty()) {
+      return plausibleVotes.getFirst(); }
+// A tie would be worse, because a node that restarts during one uses its own clock unchecked.
+if (votes.getLast() - votes.getFirst() <= MAX_DISAGREEMENT_MS) { return votes.getFirst(); }
+    // The leader may share a fast host's clock, so it can only confirm the lower vote.
+    return Math.abs(votes.getFirst() + nowMs - wallClock.getAsLong()) <= ClusterTime.MAX_SKEW_MS
+        ? votes.getFirst()
+        : null;
+  }
+
+  private static List<Long> filterVotes(List<Long> votes, long offsetMs, long maxLeadMs) {
+    return votes.stream()
+        .filter(vote -> vote >= offsetMs - ClusterTime.MAX_SKEW_MS && vote <= offsetMs + maxLeadMs)
+        .toList();
   }
 
   /** Sorts {@code values}, and returns the lower median. */
