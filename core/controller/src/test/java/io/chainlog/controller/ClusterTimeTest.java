@@ -1,5 +1,4 @@
 package io.chainlog.controller;
-import io.chainlog.testkit.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.retention.ClockEstimator;
+import io.chainlog.testkit.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -112,7 +112,8 @@ class ClusterTimeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "history-1", message = "time after a leader change") void ignoresHostThatIsSlowByLessThanAgeOfRecordedTime() {
+  @ExpectedFailure(bug = "history-1", message = "time after a leader change")
+  void ignoresHostThatIsSlowByLessThanAgeOfRecordedTime() {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
     cluster.nodes.getFirst().clockSkewMs = -4000;

@@ -1,11 +1,11 @@
 package io.chainlog.controller.retention;
-import java.util.Comparator;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.DurationFormat;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -204,15 +204,22 @@ public final class ClockEstimator {
   private @Nullable Long selectOneOfTwoVotes(List<Long> votes, long nowMs) {
     if (referenceOffsetMs != null) {
       List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
-      if (!steadyVotes.isEmpty()) { long referenceMs = referenceOffsetMs; return Collections.min(steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs))); }
+      if (!steadyVotes.isEmpty()) {
+        long referenceMs = referenceOffsetMs;
+        return Collections.min(
+            steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
+      }
     }
     // A vote before the recorded time is slow, however close it is.
     List<Long> plausibleVotes =
         filterVotes(votes, recordedTime.getAsLong() - nowMs, SAMPLE_EXPIRY_MS);
     if (!plausibleVotes.isEmpty()) {
-      return plausibleVotes.getFirst(); }
-// A tie would be worse, because a node that restarts during one uses its own clock unchecked.
-if (votes.getLast() - votes.getFirst() <= MAX_DISAGREEMENT_MS) { return votes.getFirst(); }
+      return plausibleVotes.getFirst();
+    }
+    // A tie would be worse, because a node that restarts during one uses its own clock unchecked.
+    if (votes.getLast() - votes.getFirst() <= MAX_DISAGREEMENT_MS) {
+      return votes.getFirst();
+    }
     // The leader may share a fast host's clock, so it can only confirm the lower vote.
     return Math.abs(votes.getFirst() + nowMs - wallClock.getAsLong()) <= ClusterTime.MAX_SKEW_MS
         ? votes.getFirst()
