@@ -154,8 +154,6 @@ final class AppendStream extends PendingOperation {
       window.recordAcknowledgement(
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
       append.offset = acknowledged.offset();
-      // If an earlier append fails and ends this one, it must not count as refused.
-      append.hasUnresolvedAttempt = true;
       reportAcknowledgements(nowNanos);
       return;
     }
@@ -420,6 +418,9 @@ final class AppendStream extends PendingOperation {
   private AppendResult endAppend(PendingAppend append, ChainlogException cause) {
     cancelAttempt(append);
     removeAppend(append);
+    if (append.offset >= 0) {
+      return createResult(append, Status.ACKNOWLEDGED, append.offset, null);
+    }
     Status status = append.hasUnresolvedAttempt ? Status.UNKNOWN : Status.REFUSED;
     return createResult(append, status, -1, Objects.requireNonNullElse(append.finalRefusal, cause));
   }
