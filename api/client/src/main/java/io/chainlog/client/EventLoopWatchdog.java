@@ -140,8 +140,7 @@ final class EventLoopWatchdog {
     failure.setStackTrace(loopThread.getStackTrace());
     // A listener that waits for its output harms nothing while no operation is unfinished.
     if (!hasLoggedBlock
-        && (!queries.isEmpty()
-            || buffers.stream().anyMatch(AppendBuffer::hasAppends))) {
+        && (!queries.isEmpty() || buffers.stream().anyMatch(AppendBuffer::hasAppends))) {
       hasLoggedBlock = true;
       LOGGER.error("the clients of an event loop cannot run", failure);
     }

@@ -178,8 +178,13 @@ final class CommandContractIT {
 
   @Test
   void printsTheVersionOfTheNewestChangelogSection() throws IOException {
-    String heading = Files.readAllLines(cli.installation().resolve("CHANGELOG.md")).stream().filter(line -> line.startsWith("## ")).findFirst().orElseThrow();
-    assertThat(cli.runCommand("--version").getLines()).containsExactly(heading.replace("##", "chainlog"));
+    String heading =
+        Files.readAllLines(cli.installation().resolve("CHANGELOG.md")).stream()
+            .filter(line -> line.startsWith("## "))
+            .findFirst()
+            .orElseThrow();
+    assertThat(cli.runCommand("--version").getLines())
+        .containsExactly(heading.replace("##", "chainlog"));
   }
 
   @Test

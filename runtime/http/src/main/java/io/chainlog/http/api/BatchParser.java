@@ -1,5 +1,4 @@
 package io.chainlog.http.api;
-import java.util.Objects;
 
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
@@ -11,6 +10,7 @@ import io.chainlog.protocol.Header;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -28,19 +28,27 @@ final class BatchParser {
     var entries = new ArrayList<NewEntry>();
     try (JsonParser parser = Json.createParser(body)) {
       // The parser notices a truncated entry only on a later line.
- Integer entryLineNumber = null; try { while (parser.nextToken() != null) { entryLineNumber = parser.currentTokenLocation().getLineNr();
+      Integer entryLineNumber = null;
+      try {
+        while (parser.nextToken() != null) {
+          entryLineNumber = parser.currentTokenLocation().getLineNr();
           if (entries.size() == MAX_ENTRY_COUNT) {
             throw HttpError.createInvalidArgument(
                 "a batch has at most " + MAX_ENTRY_COUNT + " entries");
           }
-          entries.add(parseEntry(parser, topic, defaultDestination)); entryLineNumber = null; }
+          entries.add(parseEntry(parser, topic, defaultDestination));
+          entryLineNumber = null;
+        }
       } catch (JacksonException | HttpError error) {
         String reason =
             error instanceof JacksonException syntax
                 ? syntax.getOriginalMessage()
                 : error.getMessage();
         throw HttpError.createInvalidArgument(
-            "line " + Objects.requireNonNullElse(entryLineNumber, parser.currentLocation().getLineNr()) + ": " + reason);
+            "line "
+                + Objects.requireNonNullElse(entryLineNumber, parser.currentLocation().getLineNr())
+                + ": "
+                + reason);
       }
     } catch (JacksonException error) {
       throw HttpError.createInvalidArgument("the body is not JSON: " + error.getOriginalMessage());
