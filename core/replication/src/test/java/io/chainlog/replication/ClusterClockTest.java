@@ -3,6 +3,7 @@ package io.chainlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
+import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.testkit.ManualScheduler;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -54,5 +55,11 @@ class ClusterClockTest {
     clock.recordTime(new ClusterTime(ORIGIN_MS, 3), 20_000);
 
     assertThat(measureErrorMs()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "leads-9", message = "the error of a timestamp")
+  void ignoresFastWallClockWithoutClusterTime() {
+    assertThat(measureErrorMs()).as("the error of a timestamp").isLessThan(STEP_MS);
   }
 }

@@ -1,13 +1,19 @@
 package io.chainlog.storage;
 
+import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.storage.format.RecordScanner;
+import io.chainlog.storage.format.RowFileReader;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.index.BatchRun;
+import io.chainlog.storage.io.FileSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -20,9 +26,10 @@ public final class DataFileDump {
    * Passes each record of a data file, or of all data files in a directory, to {@code consumer}
    * with its file's name. Records that were later truncated, trimmed or moved are included.
    *
+   * @return the files that end with invalid bytes, or before the last batch of their index
    * @throws IOException if {@code path} is neither a data file nor a directory that has one
    */
-  public static void dumpRecords(Path path, BiConsumer<String, ScannedRecord> consumer)
+  public static List<String> dumpRecords(Path path, BiConsumer<String, ScannedRecord> consumer)
       throws IOException {
     Path realPath = path.toRealPath();
     List<Path> candidates;
@@ -30,20 +37,21 @@ public final class DataFileDump {
         Files.isDirectory(realPath) ? Files.list(realPath) : Stream.of(realPath)) {
       candidates = paths.sorted().toList();
     }
+    var incompleteFiles = new ArrayList<String>();
     boolean foundFile = false;
     for (Path candidate : candidates) {
       StoreFile file = StoreFile.parseName(candidate.getFileName().toString());
       if (file != null && file.name().endsWith(".data")) {
         foundFile = true;
         try (var channel = FileChannel.open(candidate)) {
-          var scanner =
-              new RecordScanner(
-                  (_, position, buffer) ->
-                      Math.max(0, channel.read(ByteBuffer.wrap(buffer), position)),
-                  file,
-                  channel.size());
+          var scanner = new RecordScanner(createSource(channel), file, channel.size());
           for (ScannedRecord record; (record = scanner.readRecord()) != null; ) {
             consumer.accept(file.name(), record);
+          }
+          if (scanner.hasSkippedContent()
+              || scanner.hasReadError()
+              || scanner.getPosition() < findLastBatchPosition(candidate, file)) {
+            incompleteFiles.add(file.name());
           }
         }
       }
@@ -51,6 +59,26 @@ public final class DataFileDump {
     if (!foundFile) {
       throw new IOException(
           "path=" + path + " is not a data file under its original name, and contains none");
+    }
+    return incompleteFiles;
+  }
+
+  private static FileSource createSource(FileChannel channel) {
+    return (_, position, buffer) -> Math.max(0, channel.read(ByteBuffer.wrap(buffer), position));
+  }
+
+  /** Returns the highest position in the intact pages that begin the file's index, or 0. */
+  private static int findLastBatchPosition(Path dataPath, StoreFile file) throws IOException {
+    int lastPosition = 0;
+    try (var channel = FileChannel.open(dataPath.resolveSibling(file.getCompanion().name()))) {
+      var rows =
+          new RowFileReader(createSource(channel), file.getCompanion(), BatchRun.COLUMN_COUNT);
+      for (long row = 0; ; row++) {
+        lastPosition = Math.max(lastPosition, (int) rows.getValue(row, BatchRun.LOCATION_COLUMN));
+      }
+    } catch (NoSuchFileException | MalformedDataException _) {
+      // Only the checkpoint has the row count, so the first invalid page ends the index.
+      return lastPosition;
     }
   }
 }

@@ -31,6 +31,9 @@ public interface NodeStore {
   /** Binds a new directory to a cluster. The binding is durable before any later change. */
   void setClusterId(long clusterId);
 
+  /** Binds a converted or rebuilt directory to this node, once the controllers have accepted it. */
+  void confirmNodeId();
+
   /** Returns the stored replicas in ascending order of log id. */
   List<LogStore> getLogs();
 

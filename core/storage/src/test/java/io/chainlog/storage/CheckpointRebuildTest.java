@@ -16,6 +16,7 @@ import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.RangeSet;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +115,31 @@ final class CheckpointRebuildTest {
 
     assertThat(getLog().getEndPosition()).isEqualTo(new LogPosition(2, 4));
     assertThat(getLog().getMissingRanges()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K10", message = "the id of a trimmed entry")
+  void keepsIdsOfTrimmedEntries(@TempDir Path directory) throws IOException {
+    fixture.appendUpTo(getLog(), 5);
+    endStreamFile();
+    fixture.appendUpTo(getLog(), 10);
+    getLog().commitTo(10);
+    getLog().trimTo(5);
+    fixture.runFor(10_000);
+    for (String name : fixture.disk.listFiles()) {
+      Files.write(directory.resolve(name), fixture.disk.copyWrittenBytes(name));
+      fixture.disk.deleteFile(name);
+    }
+    Path output = directory.resolve("output");
+    DirectoryRebuilder.rebuildDirectory(directory, null, Set.of(1), false, output);
+    loadDirectoryAndRestart(output);
+    getLog().abandonRequestIds(0, 5);
+    getLog().trimTo(5);
+    fixture.runFor(10_000);
+
+    assertThat(fixture.findRequest(getLog(), "c", 2))
+        .as("the id of a trimmed entry")
+        .isNotEqualTo(new LookupResult.Absent());
   }
 
   @Test
@@ -224,8 +250,17 @@ final class CheckpointRebuildTest {
       assertThat(catalogFile).doesNotExist();
       return;
     }
+    loadDirectoryAndRestart(output);
+    assertThat(getLog().getEndOffset()).isEqualTo(10);
+    assertThat(fixture.store.getClusterId()).isEqualTo(9);
+    assertThat(CatalogRecord.decodeRecord(Files.readAllBytes(catalogFile)))
+        .isEqualTo(
+            new CatalogRecord.Stored(fixture.store.getStorageId(), 5, Lineage.EMPTY, 6, catalog));
+  }
+
+  private void loadDirectoryAndRestart(Path directory) throws IOException {
     fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
-    try (Stream<Path> files = Files.list(output)) {
+    try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         String name = file.getFileName().toString();
         fixture.disk.createFile(name);
@@ -235,11 +270,6 @@ final class CheckpointRebuildTest {
     }
     fixture.disk.syncDirectory();
     fixture.losePowerAndRestart();
-    assertThat(getLog().getEndOffset()).isEqualTo(10);
-    assertThat(fixture.store.getClusterId()).isEqualTo(9);
-    assertThat(CatalogRecord.decodeRecord(Files.readAllBytes(catalogFile)))
-        .isEqualTo(
-            new CatalogRecord.Stored(fixture.store.getStorageId(), 5, Lineage.EMPTY, 6, catalog));
   }
 
   private void assertHeldBatches(List<Long> expectedEpochs) {

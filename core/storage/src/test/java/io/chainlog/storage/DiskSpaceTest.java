@@ -2,6 +2,7 @@ package io.chainlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.protocol.RecordBatch;
 import java.io.IOException;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
@@ -70,5 +71,20 @@ final class DiskSpaceTest {
         .isBetween(reservedBytes * 5L / 4, 2L * reservedBytes);
     assertThat(fileSizes.values().stream().mapToLong(Long::longValue).sum())
         .isLessThan(2 * log.getStoredBytes());
+  }
+
+  @Test
+  void startsNewEpochOfSmallStoreAfterRestartWithoutFreeSpace() {
+    fixture.options = TestOptions.createOptions(32 << 10, 2000, 16 << 20);
+    fixture.restartProcess();
+    fixture.appendUpTo(fixture.store.openLog(0), 3);
+    fixture.runFor(30_000);
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+    fixture.restartProcess();
+    LogStore log = fixture.store.openLog(0);
+    log.appendBatch(RecordBatch.createMarker(2, 3));
+    fixture.runFor(5000);
+
+    assertThat(log.getDurablePosition().epoch()).isEqualTo(2);
   }
 }

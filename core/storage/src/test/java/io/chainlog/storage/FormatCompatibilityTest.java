@@ -1,8 +1,10 @@
 package io.chainlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.protocol.RecordBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Every later release must open this directory of format version 1 whole. Never regenerate it. */
+/**
+ * Every later release must open the directories of earlier formats whole. Never regenerate them.
+ */
 final class FormatCompatibilityTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/format-1");
 
@@ -20,8 +24,12 @@ final class FormatCompatibilityTest {
 
   @BeforeEach
   void copyDirectory() throws IOException {
+    loadDirectory(FIXTURE_DIRECTORY);
+  }
+
+  private void loadDirectory(Path directory) throws IOException {
     fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
-    try (Stream<Path> paths = Files.list(FIXTURE_DIRECTORY)) {
+    try (Stream<Path> paths = Files.list(directory)) {
       for (Path path : paths.toList()) {
         String name = path.getFileName().toString();
         fixture.disk.createFile(name);
@@ -71,6 +79,36 @@ final class FormatCompatibilityTest {
     fixture.restartProcess();
 
     assertThat(fixture.findRequest(fixture.store.openLog(1), "c", 3)).hasToString("Undecidable[]");
+  }
+
+  @Test
+  void bindsVersion1DirectoryOnlyToConfirmedNodeId() {
+    fixture.nodeId = "wrong-node";
+    fixture.restartProcess();
+    fixture.runFor(5000);
+    fixture.nodeId = "test-node";
+    fixture.restartProcess();
+    fixture.store.confirmNodeId();
+    fixture.runFor(5000);
+    fixture.nodeId = "wrong-node";
+
+    assertThatThrownBy(fixture::restartProcess).hasMessageContaining("belongs to nodeId=test-node");
+  }
+
+  @Test
+  void opensDirectoryOfFormatVersion2AndCorrectsItsEstimatedSize() throws IOException {
+    loadDirectory(Path.of("src/test/resources/format-2"));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      fixture.restartProcess();
+      fixture.runFor(5000);
+      LogStore log = fixture.store.getLogs().getFirst();
+      List<RecordBatch> batches = fixture.readFrom(log, log.getStartOffset());
+
+      assertThat(batches.getLast().getEndOffset()).isEqualTo(log.getEndOffset());
+      assertThat(log.getStoredBytes()).isEqualTo(RecordBatch.countBytes(batches));
+      assertThat(log.getTrimmedTimestampMs()).isEqualTo(10 * (log.getStartOffset() - 1));
+      assertThat(log.hasDamagedSuffix()).isFalse();
+    }
   }
 
   @Test

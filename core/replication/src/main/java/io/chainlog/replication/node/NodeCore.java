@@ -378,6 +378,7 @@ public final class NodeCore {
     if (store.getClusterId() != clusterId) {
       store.setClusterId(clusterId);
     }
+    store.confirmNodeId();
     if (getTable().applyUpdate(update)) {
       catalogKeeper.recordUpdate(update);
       rejoinTracker.handleTableUpdate();

@@ -65,7 +65,6 @@ final class Recovery {
                   + " own directory, or with an empty one")
               .formatted(state.nodeId, nodeId));
     }
-    state.nodeId = nodeId;
     checkFilesExist(state);
     for (LogState log : state.logs.values()) {
       loadUncommittedBatches(log);

@@ -35,6 +35,7 @@ public final class SharedFileStore implements NodeStore {
 
   private static final int RESERVE_STEP_COUNT = 64;
 
+  private final String nodeId;
   private final ReadRetryDirectory directory;
   private final StoreRuntime runtime;
   private final StoreState state;
@@ -61,6 +62,7 @@ public final class SharedFileStore implements NodeStore {
       StorageOptions options,
       RandomGenerator random)
       throws IOException {
+    this.nodeId = nodeId;
     var reservedSpace =
         new ReservedSpaceDirectory(
             directory, Math.max(1, options.reservedDiskBytes() / RESERVE_STEP_COUNT));
@@ -155,6 +157,14 @@ public final class SharedFileStore implements NodeStore {
     stream.appendRepeatedRecord(RecordType.CLUSTER, 0, clusterId, 0);
     state.clusterId = clusterId;
     checkpoints.requestCheckpoint(Priority.SOON);
+  }
+
+  @Override
+  public void confirmNodeId() {
+    if (state.nodeId.isEmpty()) {
+      state.nodeId = nodeId;
+      checkpoints.requestCheckpoint(Priority.NOW);
+    }
   }
 
   @Override

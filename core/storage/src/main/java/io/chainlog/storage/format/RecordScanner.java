@@ -20,6 +20,7 @@ public final class RecordScanner {
   private int windowPosition;
   private int position;
   private boolean skippedContent;
+  private boolean hasReadError;
 
   /** Creates a scanner of the records that start below {@code endPosition}. */
   public RecordScanner(FileSource directory, StoreFile file, long endPosition) {
@@ -58,6 +59,11 @@ public final class RecordScanner {
   /** Returns whether the last {@link #readRecord} skipped bytes that are not zero. */
   public boolean hasSkippedContent() {
     return skippedContent;
+  }
+
+  /** Returns whether unreadable bytes were scanned as zeros. */
+  public boolean hasReadError() {
+    return hasReadError;
   }
 
   /** Reads the remaining records, and returns the frames that they repeat, by original position. */
@@ -99,7 +105,7 @@ public final class RecordScanner {
       int windowLength = Math.max(length, Math.min(WINDOW_BYTES, endPosition - start));
       byte[] buffer = windowLength == window.length ? window : new byte[windowLength];
       window = new byte[0];
-      file.readBytes(directory, start, buffer);
+      hasReadError |= !file.readBytes(directory, start, buffer);
       window = buffer;
       windowPosition = start;
     }

@@ -5,20 +5,20 @@ import static io.chainlog.storage.format.RowFileWriter.PAGE_BYTES;
 
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.MalformedDataException;
-import io.chainlog.storage.io.StorageDirectory;
+import io.chainlog.storage.io.FileSource;
 import java.io.IOException;
 import java.util.Arrays;
 
 /** Reads a file of {@link RowFileWriter}, and keeps its last even page and its last odd page. */
 public final class RowFileReader implements RowTable {
-  private final StorageDirectory directory;
+  private final FileSource directory;
   private final StoreFile file;
   private final int columnCount;
   private final int rowsPerPage;
   private final byte[][] pages = new byte[2][PAGE_BYTES];
   private final long[] pageNumbers = {-1, -1};
 
-  public RowFileReader(StorageDirectory directory, StoreFile file, int columnCount) {
+  public RowFileReader(FileSource directory, StoreFile file, int columnCount) {
     this.directory = directory;
     this.file = file;
     this.columnCount = columnCount;

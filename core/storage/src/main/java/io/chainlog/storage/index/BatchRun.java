@@ -19,7 +19,7 @@ public final class BatchRun {
   public static final int COLUMN_COUNT = 3;
   static final int END_OFFSET_COLUMN = 0;
   static final int TIMESTAMP_COLUMN = 1;
-  static final int LOCATION_COLUMN = 2;
+  public static final int LOCATION_COLUMN = 2;
   private static final long[] NO_ROWS = new long[0];
 
   final DataFile dataFile;

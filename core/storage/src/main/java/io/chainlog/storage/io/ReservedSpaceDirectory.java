@@ -33,6 +33,10 @@ public final class ReservedSpaceDirectory extends ForwardingDirectory {
     }
   }
 
+  public long getStepBytes() {
+    return stepBytes;
+  }
+
   /** Resizes the reserve to {@code targetBytes}, rounded down to a multiple of the step. */
   public synchronized void adjustReserve(long targetBytes) {
     long byteCount = Math.max(0, targetBytes) / stepBytes * stepBytes;

@@ -11,6 +11,7 @@ import io.chainlog.storage.format.ScannedRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -48,10 +49,15 @@ public final class DumpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    DataFileDump.dumpRecords(path, this::handleRecord);
+    List<String> incompleteFiles = DataFileDump.dumpRecords(path, this::handleRecord);
+    damageCount += incompleteFiles.size();
     output.flushOutput();
     if (damageCount > 0) {
-      throw new CommandException("%s has damage at %d positions".formatted(path, damageCount));
+      throw new CommandException(
+          "%s has damage at %d positions".formatted(path, damageCount)
+              + (incompleteFiles.isEmpty()
+                  ? ""
+                  : ", including the ends of files=" + incompleteFiles));
     }
     return 0;
   }
@@ -66,7 +72,7 @@ public final class DumpCommand implements Callable<Integer> {
     RecordBatch batch = record.batch();
     if (!printsEntries) {
       printRecord(fileName, record);
-    } else if (batch != null) {
+    } else if (batch != null && !batch.isGap()) {
       printEntries(record.frame().logId(), batch);
     }
   }
