@@ -3,6 +3,7 @@ package io.chainlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
@@ -75,16 +76,26 @@ final class DiskSpaceTest {
 
   @Test
   void startsNewEpochOfSmallStoreAfterRestartWithoutFreeSpace() {
+    assertStartsEpochWithoutFreeSpace(30_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "regression-3", message = "the durable epoch")
+  void startsNewEpochIfDiskFillsBeforeFirstReserve() {
+    assertStartsEpochWithoutFreeSpace(4000);
+  }
+
+  private void assertStartsEpochWithoutFreeSpace(long uptimeMs) {
     fixture.options = TestOptions.createOptions(32 << 10, 2000, 16 << 20);
     fixture.restartProcess();
     fixture.appendUpTo(fixture.store.openLog(0), 3);
-    fixture.runFor(30_000);
+    fixture.runFor(uptimeMs);
     fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
     fixture.restartProcess();
     LogStore log = fixture.store.openLog(0);
     log.appendBatch(RecordBatch.createMarker(2, 3));
     fixture.runFor(5000);
 
-    assertThat(log.getDurablePosition().epoch()).isEqualTo(2);
+    assertThat(log.getDurablePosition().epoch()).as("the durable epoch").isEqualTo(2);
   }
 }

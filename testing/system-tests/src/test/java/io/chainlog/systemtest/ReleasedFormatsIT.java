@@ -56,8 +56,7 @@ final class ReleasedFormatsIT {
                   .asLong())
           .isEqualTo(7);
       cli.runCommand(append + "--log 1 --request-id 7", "event-7\n")
-          .assertFailure(
-              fixture.endsWith("1.0.0.tar.gz") ? "REQUEST_UNDECIDABLE" : "REQUEST_EXPIRED");
+          .assertFailure("REQUEST_EXPIRED");
       JsonNode highest =
           cli.runCommand("log find-request --log 0 --client-id truck --json").parseJson();
       assertThat(highest.get("request_id").asLong()).isEqualTo(999);

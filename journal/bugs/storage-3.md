@@ -1,0 +1,8 @@
+# storage-3
+
+- Found by: a model tester.
+- Symptom: Retention by size trimmed acknowledged entries for ones that never committed.
+- Cause: It counted uncommitted bytes.
+- Fix: Only committed bytes count.
+- Test: SizeAccountingTest.excludesUncommittedBytesFromSizeBoundary.
+- Script: It passes.
