@@ -467,6 +467,29 @@ class HttpApiTest {
     }
   }
 
+  @Test
+  void answersEveryRequestOfAClientThatHalfCloses() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String append = "POST " + APPEND + "%d HTTP/1.1\r\nContent-Length: 1\r\n\r\nx";
+    try (Socket socket = startRawRequest(append.formatted(1) + append.formatted(2))) {
+      socket.shutdownOutput();
+      socket.setSoTimeout(30_000);
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("\"offset\":0", "\"offset\":1");
+    }
+  }
+
+  @Test
+  void refusesADeclaredBodyOutsideTheApiAtOnce() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    for (String path : List.of("/health", "/metrics")) {
+      for (String header : List.of("Content-Length: 1", "Transfer-Encoding: chunked")) {
+        assertThat(sendRaw("GET " + path + " HTTP/1.1\r\n" + header + "\r\n\r\n"))
+            .contains(" 400 ", "takes no body");
+      }
+    }
+  }
+
   /** Starts a chain, with the HTTP client on its head. */
   private void startCluster(SecurityConfig security, String... nodeIds) throws Exception {
     cluster = new TestCluster(directory, security, nodeIds);

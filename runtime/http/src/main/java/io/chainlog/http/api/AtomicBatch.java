@@ -40,9 +40,22 @@ final class AtomicBatch {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
+    String topic = entries.getFirst().destination().topic();
     return client
-        .getTopicLayout(entries.getFirst().destination().topic())
-        .thenCompose(layout -> appendGroup(client, selectLog(layout, entries), entries));
+        .getTopicLayout(topic)
+        .thenCompose(
+            layout -> {
+              try {
+                return CompletableFuture.completedFuture(selectLog(layout, entries));
+              } catch (HttpError | ChainlogException refusal) {
+                // The cached layout may be that of a deleted topic, which getRoutes discards.
+                return client
+                    .getRoutes(topic)
+                    .thenCompose(_ -> client.getTopicLayout(topic))
+                    .thenApply(currentLayout -> selectLog(currentLayout, entries));
+              }
+            })
+        .thenCompose(log -> appendGroup(client, log, entries));
   }
 
   private static CompletableFuture<List<AppendResult>> appendGroup(

@@ -1,4 +1,5 @@
 package io.chainlog.http.api;
+import io.chainlog.cluster.memory.MemoryBudget;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClientGateway implements AutoCloseable {
   /** Longer than any failover, and shorter than the timeouts of common HTTP clients and proxies. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Request bodies take the other half. */
+  private static final long SUBSCRIPTION_BYTES =
+      MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HTTP) / 2;
 
   private final String nodeAddress;
   private final SecurityContext security;
@@ -43,7 +48,7 @@ public final class ClientGateway implements AutoCloseable {
             .setTrustedAuthorities(security.findTrustedAuthorities())
             .setAppendTimeout(TIMEOUT)
             .setRequestTimeout(TIMEOUT)
-            .setBlockWhenFull(false)
+            .setBlockWhenFull(false).setTotalSubscriptionBytes(SUBSCRIPTION_BYTES)
             .build();
     client = ChainlogClient.connect(options, "http-gateway");
     clientToken = token;

@@ -1,4 +1,6 @@
 package io.chainlog.http.api;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
@@ -41,8 +43,10 @@ final class FollowStream implements SubscriptionListener {
   private final ChainlogClient client;
   private final LogName log;
   private final PayloadEncoding encoding;
-  private final StartPosition start;
   private final Channel channel;
+
+  /** Follows the last encoded entry. */
+  private StartPosition start;
   private @Nullable Subscription subscription;
   private @Nullable Chunk pendingChunk;
   private boolean flushScheduled;
@@ -77,13 +81,33 @@ final class FollowStream implements SubscriptionListener {
                 KEEPALIVE_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> keepalive.cancel(false));
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelWritabilityChanged(ChannelHandlerContext context) {
+                if (channel.isWritable()) {
+                  updateSubscription(Subscription::resumeDelivery);
+                }
+                context.fireChannelWritabilityChanged();
+              }
+            });
     client.getEventLoop().execute(this::subscribeToLog);
+    channel.closeFuture().addListener(_ -> updateSubscription(Subscription::close));
   }
 
   @Override
   public void handleEntry(LogEntry entry) {
-    if (pendingChunk == null) {
-      ByteBuf buffer = exchange.allocateBuffer();
+    if (!exchange.getOutputAccount().requestSpace(ReadResponse.estimateEncodedBytes(entry))) {
+      // A paused subscription would retain the entry's batch.
+      Objects.requireNonNull(subscription).close();
+      flushChunk();
+      scheduleSubscription();
+      return;
+    }
+    start = StartPosition.atPosition(entry.getNextPosition());
+    if (pendingChunk == null) { ByteBuf buffer = exchange.allocateBuffer();
       pendingChunk = new Chunk(buffer, Json.createGenerator(buffer));
     }
     Json.writeLine(pendingChunk.generator, json -> encoding.writeEntryFields(json, entry));
@@ -102,21 +126,34 @@ final class FollowStream implements SubscriptionListener {
   }
 
   private void subscribeToLog() {
-    Subscription started = client.subscribe(log, start, this);
-    subscription = started;
-    channel
-        .pipeline()
-        .addFirst(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void channelWritabilityChanged(ChannelHandlerContext context) {
-                if (channel.isWritable()) {
-                  started.resumeDelivery();
-                }
-                context.fireChannelWritabilityChanged();
-              }
-            });
-    channel.closeFuture().addListener(_ -> started.close());
+    if (channel.isOpen()) {
+      subscription = client.subscribe(log, start, this);
+    }
+  }
+
+  private void updateSubscription(Consumer<Subscription> update) {
+    try {
+      client.getEventLoop().execute(() -> { if (subscription != null) { update.accept(subscription); } });
+    } catch (RejectedExecutionException _) {
+      // The closed client has ended its subscriptions.
+    }
+  }
+
+  /** Subscribes again once there is space for output. */
+  private void scheduleSubscription() {
+    Runnable poll = () -> {
+      if (!channel.isOpen()) {
+        return;
+      }
+      if (client.getEventLoop().isShuttingDown()) {
+        endStream(ErrorCode.UNAVAILABLE, "the node's client is closed");
+      } else if (channel.isWritable() && exchange.getOutputAccount().requestSpace(Integer.MAX_VALUE)) {
+        updateSubscription(_ -> subscribeToLog());
+      } else {
+        scheduleSubscription();
+      }
+    };
+    var _ = channel.eventLoop().schedule(poll, ReadResponse.SPACE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   private void runScheduledFlush() {
@@ -127,7 +164,10 @@ final class FollowStream implements SubscriptionListener {
   private void flushChunk() {
     if (pendingChunk != null) {
       pendingChunk.generator.close();
-      var _ = channel.writeAndFlush(new DefaultHttpContent(pendingChunk.buffer));
+      int byteCount = pendingChunk.buffer.capacity();
+      exchange.getOutputAccount().chargeBytes(byteCount);
+      channel.writeAndFlush(new DefaultHttpContent(pendingChunk.buffer))
+          .addListener(_ -> exchange.getOutputAccount().releaseBytes(byteCount));
       pendingChunk = null;
       if (!channel.isWritable()) {
         Objects.requireNonNull(subscription).pauseDelivery();

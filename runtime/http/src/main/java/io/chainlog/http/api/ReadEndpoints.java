@@ -1,4 +1,8 @@
 package io.chainlog.http.api;
+import io.chainlog.client.ReadResult;
+import io.chainlog.http.server.Json;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
@@ -57,29 +61,32 @@ public final class ReadEndpoints {
             : DEFAULT_ENTRY_COUNT;
     ChainlogClient client = gateway.getClient();
     StartPosition start = parseStart(parameters);
-    exchange.respondWhenDone(
-        TopicRetries.runQuery(() -> Page.readPage(client, log, start, count)),
-        page -> exchange.sendJson(HttpResponseStatus.OK, json -> writePage(json, page, encoding)));
+    var response = new ReadResponse(exchange);
+    response.sendResult(
+        HttpExchange.JSON_TYPE,
+        () -> Page.readPage(client, log, start, count,
+            entries -> response.encodeEntries(entries, output -> beginPage(entries, encoding, output))),
+        ReadEndpoints::endPage);
   }
 
   private void readPayload(HttpExchange exchange) {
     LogName log = authorizeLog(exchange);
     long offset = exchange.getParameters().getNumber("offset", 0, Long.MAX_VALUE);
-    exchange.respondWhenDone(
-        TopicRetries.runQuery(() -> gateway.getClient().read(log, offset, 1)),
+    var response = new ReadResponse(exchange);
+    Consumer<ReadResult> encoder =
         result -> {
-          if (result.entries().isEmpty()) {
+          List<LogEntry> entries = result.entries();
+          if (entries.isEmpty()) {
             throw new HttpError(
                 ErrorCode.OFFSET_OUT_OF_RANGE,
                 "log %s ends before offset %d".formatted(log, offset));
           }
-          byte[] payload = result.entries().getFirst().getPayload();
-          exchange.sendResponse(
-              HttpExchange.createResponse(
-                  HttpResponseStatus.OK,
-                  "application/octet-stream",
-                  Unpooled.wrappedBuffer(payload)));
-        });
+          response.encodeEntries(entries, output -> output.writeBytes(entries.getFirst().getPayloadBuffer()));
+        };
+    response.sendResult(
+        "application/octet-stream",
+        () -> gateway.getClient().read(log, offset, 1).thenAccept(encoder),
+        (_, _) -> {});
   }
 
   private void getLatestOffset(HttpExchange exchange) {
@@ -102,7 +109,7 @@ public final class ReadEndpoints {
     ChainlogClient client = gateway.getClient();
     StartPosition start = parseStart(exchange.getParameters());
     exchange.respondWhenDone(
-        TopicRetries.runQuery(() -> Page.readPage(client, log, start, 1)),
+        TopicRetries.runQuery(() -> Page.readPage(client, log, start, 1, _ -> {})),
         page -> {
           if (exchange.isHeadRequest()) {
             exchange.sendResponse(
@@ -112,7 +119,7 @@ public final class ReadEndpoints {
             // A time may lie in the future, and a trim may remove the oldest entry at any moment.
             boolean isResolvedAgain =
                 start instanceof StartPosition.Time
-                    || (start.equals(StartPosition.atStart()) && !page.entries().isEmpty());
+                    || (start.equals(StartPosition.atStart()) && page.entryCount() > 0);
             new FollowStream(
                     exchange,
                     client,
@@ -157,20 +164,25 @@ public final class ReadEndpoints {
     return value;
   }
 
-  private static void writePage(JsonGenerator json, Page page, PayloadEncoding encoding) {
-    json.writeArrayPropertyStart("entries");
-    for (LogEntry entry : page.entries()) {
-      json.writeStartObject();
-      encoding.writeEntryFields(json, entry);
-      json.writeEndObject();
+  private static void beginPage(List<LogEntry> entries, PayloadEncoding encoding, ByteBuf output) {
+    ByteBufUtil.writeAscii(output, "{\"entries\":");
+    try (JsonGenerator json = Json.createGenerator(output)) {
+      json.writeStartArray();
+      for (LogEntry entry : entries) {
+        json.writeStartObject();
+        encoding.writeEntryFields(json, entry);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
     }
-    json.writeEndArray();
-    ReadPosition next = page.next();
-    json.writeStringProperty("next_position", next.toString());
-    json.writeNumberProperty("next_offset", next.offset());
-    if (page.latestOffset() >= 0) {
-      json.writeNumberProperty("latest_offset", page.latestOffset());
-    }
+  }
+
+  /** A position has only digits, letters and a hyphen, so nothing needs escaping. */
+  private static void endPage(Page page, ByteBuf output) {
+    String latestField = page.latestOffset() < 0 ? "" : ",\"latest_offset\":" + page.latestOffset();
+    ByteBufUtil.writeAscii(
+        output,
+        ",\"next_position\":\"%s\",\"next_offset\":%s%s}\n".formatted(page.next(), page.next().offset(), latestField));
   }
 
   private static LogName authorizeLog(HttpExchange exchange) {

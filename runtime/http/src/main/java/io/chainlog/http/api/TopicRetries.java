@@ -1,4 +1,5 @@
 package io.chainlog.http.api;
+import java.util.stream.IntStream;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
@@ -31,16 +32,26 @@ final class TopicRetries {
         .thenCompose(
             results ->
                 results.stream().anyMatch(TopicRetries::isOfDeletedTopic)
-                        && results.stream().allMatch(TopicRetries::isAbsentFromCurrentTopic)
-                    ? appends.get()
+                    ? appends.get().thenApply(repeated -> mergeResults(results, repeated))
                     : CompletableFuture.completedFuture(results));
+  }
+
+  private static List<AppendResult> mergeResults(List<AppendResult> first, List<AppendResult> second) {
+    return IntStream.range(0, first.size())
+        .mapToObj(index -> selectResult(first.get(index), second.get(index)))
+        .toList();
+  }
+
+  /** A failure of the second attempt does not undo what the first stored, or may have stored. */
+  private static AppendResult selectResult(AppendResult first, AppendResult second) {
+    return second.isAcknowledged() || isAbsentFromCurrentTopic(first) ? second : first;
   }
 
   private static boolean isOfDeletedTopic(AppendResult result) {
     return result.errorCode() == ErrorCode.UNKNOWN_TOPIC;
   }
 
-  /** Otherwise, a refusal of the second attempt could be false. */
+  
   private static boolean isAbsentFromCurrentTopic(AppendResult result) {
     return result.status() == AppendResult.Status.REFUSED || isOfDeletedTopic(result);
   }

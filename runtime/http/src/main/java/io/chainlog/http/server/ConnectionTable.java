@@ -34,7 +34,10 @@ final class ConnectionTable {
     }
   }
 
-  /** Marks the connection as busy, or throws {@link HttpError}. */
+  /**
+   * Marks the connection as busy, or throws {@link HttpError}. Outside the API it only becomes the
+   * last to be replaced, because a caller without a credential may never read its responses.
+   */
   void beginRequest(Channel channel, Route route) {
     if (route.isApi()) {
       if (apiChannels.size() >= maxRequestCount) {
@@ -43,9 +46,7 @@ final class ConnectionTable {
             "the node has maxRequestCount=%d requests and streams in progress"
                 .formatted(maxRequestCount));
       }
-      apiChannels.add(channel);
-    }
-    idleChannels.remove(channel);
+      apiChannels.add(channel); idleChannels.remove(channel); } else { idleChannels.addLast(channel); }
   }
 
   void finishRequest(Channel channel) {

@@ -1,6 +1,9 @@
 package io.chainlog.http.server;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-import io.chainlog.cluster.memory.ByteBudget;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.InputBudget;
 import io.netty.buffer.ByteBuf;
@@ -36,13 +39,15 @@ import org.jspecify.annotations.Nullable;
  * stream, or an error before the end of a body, goes to DISCARDING until the connection closes.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
-    implements InputBudget.Receiver, ByteBudget.Requester {
+    implements InputBudget.Receiver {
   static final int MAX_BODY_BYTES = 8 << 20;
 
   /** Closing a socket with unread input resets it, and the client may lose the response. */
   private static final long LINGER_SECONDS = 2;
 
-  private enum State {
+  private static final long MEMORY_TIMEOUT_SECONDS = 10;
+
+ private enum State {
     READING,
     HANDLING,
     DISCARDING
@@ -57,7 +62,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final InputBudget.Account inputAccount;
 
   /** Bounds the bodies that handlers hold on the heap. */
-  private final ByteBudget handlerBudget;
+  private final BodyBudget handlerBudget;
+
+ private final OutputBudget.Account outputAccount;
 
   private final Consumer<ErrorCode> errorRecorder;
 
@@ -65,7 +72,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private Router.@Nullable Match match;
   private @Nullable ByteBuf body;
   private int maxBodyBytes;
-  private int handlerBytes;
+  private BodyBudget.@Nullable Reservation reservation;
+ private boolean isInputClosed;
   private boolean keepAlive;
   private boolean supportsChunks;
   private boolean headRequest;
@@ -75,13 +83,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       Router router,
       ConnectionTable connections,
       InputBudget inputBudget,
-      ByteBudget handlerBudget,
+      BodyBudget handlerBudget, OutputBudget outputBudget,
       Consumer<ErrorCode> errorRecorder) {
     this.channel = channel;
     this.router = router;
     this.connections = connections;
     this.inputAccount = inputBudget.openAccount(this);
-    this.handlerBudget = handlerBudget;
+    this.handlerBudget = handlerBudget; this.outputAccount = outputBudget.openAccount(channel);
     this.errorRecorder = errorRecorder;
   }
 
@@ -91,7 +99,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void resumeReading() {
-    // A later task, because pipelined requests would otherwise recurse.
     channel.eventLoop().execute(this::updateReadInterest);
   }
 
@@ -103,10 +110,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
   }
 
-  @Override
-  public void handleReservation(int byteCount) {
-    handlerBytes = byteCount;
-    channel.eventLoop().execute(this::dispatchRequest);
+  OutputBudget.Account getOutputAccount() {
+    return outputAccount;
   }
 
   Channel getChannel() {
@@ -141,8 +146,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) {
-      closeChannel();
+    if (event instanceof IdleStateEvent) { closeChannel(); } else if (event instanceof ChannelInputShutdownEvent) {
+      isInputClosed = true;
+      if (state == State.DISCARDING) { closeChannel(); } else { resumeReading(); }
     }
   }
 
@@ -186,7 +192,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (headRequest) {
       response.content().clear();
     }
-    channel.writeAndFlush(response).addListener(_ -> finishRequest());
+    // The handler has finished, and a client that does not read must not hold its memory.
+    releaseBody();
+    int byteCount = response.content().capacity();
+    outputAccount.chargeBytes(byteCount);
+    channel.writeAndFlush(response).addListener(write -> {
+      outputAccount.releaseBytes(byteCount);
+      keepAlive &= write.isSuccess();
+      finishRequest();
+    });
+  }
+
+  /** Ends a request for which no response can be built. Must run on the channel's thread. */
+  void abortRequest() {
+    releaseBody();
+    closeChannel();
   }
 
   /** Must run on the channel's thread. */
@@ -212,6 +232,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     match = router.matchRequest(request);
     BodyEncodings.checkEncodings(request);
     checkBodySize(HttpUtil.getContentLength(request, 0L));
+    // No request limit covers these routes, so a wait for their bodies could take every connection.
+    if (!match.route().isApi()
+        && (HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request))) {
+      throw HttpError.createInvalidArgument(match.route().pathPattern() + " takes no body");
+    }
     maxBodyBytes = HttpUtil.getContentLength(request, MAX_BODY_BYTES);
     connections.beginRequest(channel, match.route());
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -223,9 +248,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private void addContent(ByteBuf content) {
     int byteCount = content.readableBytes();
-    if (byteCount > 0 && match != null && match.permissions() == null) {
-      throw HttpError.createInvalidArgument(match.route().pathPattern() + " takes no body");
-    }
     if (byteCount == 0) {
       return;
     }
@@ -240,6 +262,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private void updateReadInterest() {
     channel.config().setAutoRead(state != State.HANDLING && !inputAccount.isWaiting());
+    // That call has delivered any pipelined request, so no complete one remains in this state.
+    if (isInputClosed && state == State.READING && !inputAccount.isWaiting()) {
+      closeChannel();
+    }
   }
 
   private void refuseRequest(HttpError error) {
@@ -254,7 +280,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (body == null) {
       dispatchRequest();
     } else {
-      handlerBudget.requestReservation(this, body.readableBytes());
+      reserveMemory(body.readableBytes());
+    }
+  }
+
+  private void reserveMemory(int byteCount) {
+    Parameters parameters = Objects.requireNonNull(match).parameters();
+    String destination =
+        Stream.of("topic", "log")
+            .filter(parameters::hasParameter)
+            .map(name -> new String(parameters.getBytes(name), StandardCharsets.UTF_8))
+            .collect(Collectors.joining("/"));
+    BodyBudget.Reservation requested =
+        handlerBudget.requestReservation(
+            destination, byteCount, () -> channel.eventLoop().execute(this::dispatchRequest));
+    reservation = requested;
+    if (requested.isWaiting()) {
+      var _ = channel.eventLoop().schedule(() -> refuseIfWaiting(requested), MEMORY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void refuseIfWaiting(BodyBudget.Reservation requested) {
+    if (requested.isWaiting()) {
+      releaseBody();
+      sendError(new HttpError(ErrorCode.OVERLOADED,
+          "timed out after %d s waiting for the memory of earlier appends".formatted(MEMORY_TIMEOUT_SECONDS)));
     }
   }
 
@@ -265,21 +315,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     releaseInput();
     try {
       matched.route().handler().accept(exchange);
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | OutOfMemoryError failure) {
       exchange.sendFailure(failure);
     }
   }
 
   private void finishRequest() {
     connections.finishRequest(channel);
-    releaseBody();
     if (state == State.DISCARDING) {
       var _ = ((DuplexChannel) channel).shutdownOutput();
       channel.config().setAutoRead(true);
       var _ = channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
     } else if (keepAlive) {
-      state = State.READING;
-      resumeReading();
+      // A later task, because pipelined requests would otherwise recurse.
+      channel.eventLoop().execute(() -> { state = State.READING; updateReadInterest(); });
     } else {
       closeChannel();
     }
@@ -291,9 +340,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private void releaseBody() {
     releaseInput();
-    int grantedBytes = handlerBytes;
-    handlerBytes = 0;
-    handlerBudget.releaseReservation(this, grantedBytes);
+    if (reservation != null) {
+      reservation.releaseBytes();
+      reservation = null;
+    }
   }
 
   private void releaseInput() {

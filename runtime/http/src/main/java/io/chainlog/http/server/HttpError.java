@@ -57,7 +57,7 @@ public final class HttpError extends RuntimeException {
     return HttpResponseStatus.valueOf(status);
   }
 
-  ErrorCode getCode() {
+  public ErrorCode getCode() {
     return code;
   }
 

@@ -1,4 +1,6 @@
 package io.chainlog.http.server;
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.EventLoop;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
@@ -23,6 +25,9 @@ import tools.jackson.core.JsonGenerator;
 public final class HttpExchange {
   public static final String JSON_TYPE = "application/json";
   public static final String JSON_LINES_TYPE = "application/x-ndjson";
+
+  /** Exceeds the timeouts of every handler, so it ends only a request whose result was lost. */
+  private static final long HANDLER_TIMEOUT_SECONDS = 45;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpExchange.class);
 
@@ -68,14 +73,26 @@ public final class HttpExchange {
 
   /** Runs {@code responder} on the connection's thread, or sends the future's failure. */
   public <T> void respondWhenDone(CompletableFuture<T> future, Consumer<T> responder) {
+    respondWhenDone(future, responder, () -> {});
+  }
+
+  /** Also runs {@code cleanup} afterwards, whatever the outcome. */
+  public <T> void respondWhenDone(CompletableFuture<T> future, Consumer<T> responder, Runnable cleanup) {
+    EventLoop loop = connection.getChannel().eventLoop();
     var _ =
         future
-            .thenAcceptAsync(responder, connection.getChannel().eventLoop())
-            .exceptionally(
+            .copy()
+            .orTimeout(HANDLER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .thenAcceptAsync(responder, loop).whenComplete((_, _) -> cleanup.run())
+            .exceptionallyAsync(
                 failure -> {
                   sendFailure(failure);
                   return null;
-                });
+                }, loop);
+  }
+
+  public OutputBudget.Account getOutputAccount() {
+    return connection.getOutputAccount();
   }
 
   /** Sends the head of a chunked response. The caller writes to the channel, and closes it. */
@@ -91,10 +108,20 @@ public final class HttpExchange {
     return response;
   }
 
+  /** Must run on the connection's thread. */
   void sendFailure(Throwable failure) {
+    try {
+      sendFailureResponse(failure);
+    } catch (RuntimeException | OutOfMemoryError secondFailure) {
+      connection.abortRequest();
+      LOGGER.error("Cannot send an error for {}", match.route().pathPattern(), secondFailure);
+    }
+  }
+
+  private void sendFailureResponse(Throwable failure) {
     switch (failure) {
       case CompletionException wrapper when wrapper.getCause() != null ->
-          sendFailure(wrapper.getCause());
+          sendFailureResponse(wrapper.getCause());
       case HttpError error -> connection.sendError(error);
       case ChainlogException error ->
           connection.sendError(

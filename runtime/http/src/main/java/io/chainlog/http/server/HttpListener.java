@@ -1,6 +1,6 @@
 package io.chainlog.http.server;
 
-import io.chainlog.cluster.memory.ByteBudget;
+import io.netty.channel.ChannelOption;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.platform.EventLoops;
@@ -30,12 +30,12 @@ public final class HttpListener implements AutoCloseable {
       MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HTTP);
 
   /** A body is on the heap up to four times while it is handled, so these take half the budget. */
-  private static final long MAX_HANDLER_BYTES =
-      Math.min(HEAP_BYTES / 8, 2 * HttpConnection.MAX_BODY_BYTES);
+  private static final long MAX_HANDLER_BYTES = HEAP_BYTES / 8;
 
-  /** A paused stream holds its subscription's credit of 4 MiB, so these take the other half. */
-  private static final long MAX_UNWRITABLE_COUNT = Math.max(1, HEAP_BYTES / (8 << 20));
+  /** Unsent responses get as much direct memory as partly received requests. */
+  private static final long DIRECT_BYTES = MemoryBudget.getProcessBudget().getPartialInputBytes();
 
+  private static final int MAX_REQUEST_LINE_BYTES = 4096;
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
@@ -43,10 +43,9 @@ public final class HttpListener implements AutoCloseable {
   private final ConnectionTable connections =
       new ConnectionTable(
           ConnectionLimits.computeLimits(DescriptorTable.getLimit(), true).httpLimit());
-  private final InputBudget inputBudget =
-      new InputBudget(MemoryBudget.getProcessBudget().getPartialInputBytes());
-  private final ByteBudget handlerBudget = new ByteBudget(MAX_HANDLER_BYTES);
-  private final BacklogLimiter backlogLimiter = new BacklogLimiter(MAX_UNWRITABLE_COUNT);
+  private final InputBudget inputBudget = new InputBudget(DIRECT_BYTES);
+  private final BodyBudget handlerBudget = new BodyBudget(MAX_HANDLER_BYTES);
+  private final OutputBudget outputBudget = new OutputBudget(DIRECT_BYTES);
   private final Router router;
 
   private final Consumer<ErrorCode> errorRecorder;
@@ -56,7 +55,7 @@ public final class HttpListener implements AutoCloseable {
     this.router = router;
     var _ =
         group.scheduleWithFixedDelay(
-            () -> inputBudget.closeStalledConnections(System.nanoTime()), 1, 1, TimeUnit.SECONDS);
+            this::closeStalledConnections, 1, 1, TimeUnit.SECONDS);
   }
 
   public static HttpListener startListener(
@@ -82,22 +81,28 @@ public final class HttpListener implements AutoCloseable {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
   }
 
+  private void closeStalledConnections() {
+    inputBudget.closeStalledConnections(System.nanoTime());
+    outputBudget.closeStalledConnections(System.nanoTime());
+  }
+
   private void acceptChannel(Channel channel) {
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     connections.addConnection(channel);
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
     channel
         .pipeline()
         .addLast(
-            backlogLimiter,
+            
             new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
             // Not HttpServerCodec, which closes a connection with over 128 pipelined requests.
             new HttpResponseEncoder(),
             new HttpRequestDecoder(
-                new HttpDecoderConfig()
+                new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(64 << 10)),
             new FlowControlHandler(),
             new HttpConnection(
-                channel, router, connections, inputBudget, handlerBudget, errorRecorder));
+                channel, router, connections, inputBudget, handlerBudget, outputBudget, errorRecorder));
   }
 }

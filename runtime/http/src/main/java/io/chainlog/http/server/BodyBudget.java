@@ -1,0 +1,98 @@
+package io.chainlog.http.server;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Bounds the request bodies that handlers hold on the heap, on one thread.
+ *
+ * <p>A destination never holds more than remains free, so appends that wait for an unavailable log
+ * take at most half of the remaining space. The requests of one destination proceed in order.
+ */
+final class BodyBudget {
+  /** Bodies below this fraction of the limit are bounded by the number of requests instead. */
+  private static final int UNCHARGED_DIVISOR = 1024;
+
+  private static final int MAX_SMALL_BODY_BYTES = 128 << 10;
+
+  /** Small bodies do not queue behind large ones, because a destination can be a whole topic. */
+  private record Share(String destination, boolean isSmall) {}
+
+  private final long limitBytes;
+  private final Map<Share, Long> bytesByShare = new HashMap<>();
+  private final Set<Reservation> waiters = new LinkedHashSet<>();
+  private long reservedBytes;
+
+  BodyBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Runs {@code grantHandler} now or after a release. The handler must not call this budget. */
+  Reservation requestReservation(String destination, int byteCount, Runnable grantHandler) {
+    var share = new Share(destination, byteCount <= MAX_SMALL_BODY_BYTES);
+    var reservation = new Reservation(share, Math.min(byteCount, limitBytes / 2), grantHandler);
+    if (byteCount <= limitBytes / UNCHARGED_DIVISOR) {
+      grantHandler.run();
+    } else {
+      waiters.add(reservation);
+      grantReservations();
+    }
+    return reservation;
+  }
+
+  private void grantReservations() {
+    var blockedShares = new HashSet<Share>();
+    for (Reservation waiter : List.copyOf(waiters)) {
+      long heldBytes = bytesByShare.getOrDefault(waiter.share, 0L);
+      long minFreeBytes = heldBytes == 0 ? 0 : heldBytes + waiter.byteCount;
+      if (blockedShares.contains(waiter.share)
+          || limitBytes - reservedBytes - waiter.byteCount < minFreeBytes) {
+        blockedShares.add(waiter.share);
+      } else {
+        waiters.remove(waiter);
+        waiter.isGranted = true;
+        addBytes(waiter.share, waiter.byteCount);
+        waiter.grantHandler.run();
+      }
+    }
+  }
+
+  private void addBytes(Share share, long byteCount) {
+    reservedBytes += byteCount;
+    bytesByShare.merge(share, byteCount, Long::sum);
+    bytesByShare.remove(share, 0L);
+  }
+
+  /** The memory of one body. */
+  final class Reservation {
+    private final Share share;
+    private final long byteCount;
+    private final Runnable grantHandler;
+    private boolean isGranted;
+
+    private Reservation(Share share, long byteCount, Runnable grantHandler) {
+      this.share = share;
+      this.byteCount = byteCount;
+      this.grantHandler = grantHandler;
+    }
+
+    boolean isWaiting() {
+      return waiters.contains(this);
+    }
+
+    /** Releases the bytes, or cancels the wait for them. */
+    void releaseBytes() {
+      if (isGranted) {
+        isGranted = false;
+        addBytes(share, -byteCount);
+      } else if (!waiters.remove(this)) {
+        return;
+      }
+      grantReservations();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.chainlog.http.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BodyBudgetTest {
+  private final BodyBudget budget = new BodyBudget(4 << 20);
+  private final List<String> grantedDestinations = new ArrayList<>();
+
+  @Test
+  void grantsOtherDestinationsWhileOneWaits() {
+    BodyBudget.Reservation first = requestBytes("waiting", 1 << 20);
+    for (int index = 0; index < 8; index++) {
+      requestBytes("waiting", 1 << 20);
+    }
+    requestBytes("whole", 8 << 20).releaseBytes();
+    first.releaseBytes();
+    first.releaseBytes();
+
+    assertThat(grantedDestinations).containsExactly("waiting", "waiting", "whole", "waiting");
+  }
+
+  @Test
+  void grantsOnlyUnchargedBodiesAtTheLimit() {
+    BodyBudget.Reservation first = requestBytes("a", 8 << 20);
+    requestBytes("b", 8 << 20);
+    requestBytes("cancelled", 1 << 20).releaseBytes();
+    requestBytes("small", 1000);
+    first.releaseBytes();
+
+    assertThat(grantedDestinations).containsExactly("a", "b", "small");
+  }
+
+  private BodyBudget.Reservation requestBytes(String destination, int byteCount) {
+    return budget.requestReservation(destination, byteCount, () -> grantedDestinations.add(destination));
+  }
+}
