@@ -67,6 +67,9 @@ final class NodeSettingsTest {
           insecure=yes                        | invalid insecure='yes'
           failure-timeout=2s                  | failure timeout must be 1 to 500 ms
           client-threads=two                  | invalid client-threads='two'
+          client-threads=0                    | invalid client-threads='0'
+          copy-deadline=400d                  | invalid copy-deadline='400d'
+          round-interval=1h                   | invalid round-interval='1h'
           rack="a"                            | invalid rack='"a"'
           rack=a # the first                  | invalid rack='a # the first'
           """)

@@ -1,4 +1,6 @@
 package io.chainlog.http.monitoring;
+import java.time.Instant;
+import java.util.Date;
 
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -63,10 +65,10 @@ public final class StatusEndpoints {
     }
     exchange.respondWhenDone(
         cachedStatus,
-        json ->
-            exchange.sendResponse(
-                HttpExchange.createResponse(
-                    HttpResponseStatus.OK, HttpExchange.JSON_TYPE, Unpooled.wrappedBuffer(json))));
+        json -> {
+ FullHttpResponse response = HttpExchange.createResponse(HttpResponseStatus.OK, HttpExchange.JSON_TYPE, Unpooled.wrappedBuffer(json));
+ response.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
+ exchange.sendResponse(response); });
   }
 
   private static byte[] extractStatus(String responseJson) {

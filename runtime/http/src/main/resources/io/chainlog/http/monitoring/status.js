@@ -26,6 +26,9 @@ const SEVERITIES = {
 /** @type {Json | null} */
 let latestStatus = null;
 
+/** The node's time of `latestStatus`. The browser's clock may differ from the cluster's. */
+let statusTimeMs = 0;
+
 /** @type {(id: string) => any} */
 const getElement = (id) => document.getElementById(id);
 
@@ -81,21 +84,41 @@ function createCopyProgress({ node, copy, stored_bytes, copy_time_left_ms }) {
   });
   const parts = [
     `${node}: ${formatBytes(copy.remaining_bytes)} left at ${formatBytes(copy.bytes_per_second)}/s`,
-    copy_time_left_ms < 0 ? "stalled" : `about ${formatDuration(copy_time_left_ms)}`,
+    copy_time_left_ms < 0 ? "time left unknown" : `about ${formatDuration(copy_time_left_ms)}`,
     copy.blocker && `limited by: ${copy.blocker}`,
   ];
   return createElement("div", "", bar, parts.filter(Boolean).join(", "));
+}
+
+/** A controller leader knows only the sizes that were reported to it. @type {(log: Json) => boolean} */
+const isSizeUnknown = (log) =>
+  log.stored_bytes === 0 && log.state === "WAITING" && log.members.every((member) => member.state === "DOWN");
+
+/** Lists the nodes that the log lost recently. `changes` are oldest first.
+ * @type {(log: Json, changes: Json[]) => string[]} */
+function findFailedNodes(log, changes) {
+  const nodes = new Set();
+  let maxEpoch = log.epoch;
+  for (const change of changes.toReversed()) {
+    // Epochs only rise, so a higher one belongs to a deleted topic of the same name.
+    if (change.epoch > maxEpoch || statusTimeMs - change.time_ms >= RECENT_FAILURE_MS) break;
+    maxEpoch = change.epoch - 1;
+    if (FAILURE_KINDS.includes(change.kind)) change.removed.forEach((node) => nodes.add(node));
+  }
+  return [...nodes];
 }
 
 /** @type {(log: Json, failedNodes: string[]) => HTMLElement[]} */
 function createLogRows(log, failedNodes) {
   const chain = log.members.flatMap((member) => ["→", createNodeBadge(member.node, member.state)]);
   const others = log.other_replicas.flatMap((other) => ["+", createNodeBadge(other.node, other.state)]);
-  const losses = failedNodes.map((node) => createElement("span", "muted", `(lost ${node})`));
+  const losses = failedNodes
+    .filter((node) => !log.members.some((member) => member.node === node && member.state === "SERVING"))
+    .map((node) => createElement("span", "muted", `(lost ${node})`));
   const numbers = [
     formatNumber(log.appends_per_second),
     formatNumber(log.commit_offset),
-    formatBytes(log.stored_bytes),
+    isSizeUnknown(log) ? "unknown" : formatBytes(log.stored_bytes),
     formatNumber(log.epoch),
   ];
   const row = createElement("tr", "",
@@ -121,15 +144,13 @@ function createLogRows(log, failedNodes) {
 
 /** Lists the logs that need attention first. @type {(status: Json) => void} */
 function renderLogs({ logs, changes }) {
-  const failures = Map.groupBy(
-    changes.filter((change) => change.kind === "FAILURE" && Date.now() - change.time_ms < RECENT_FAILURE_MS),
-    formatLogName);
-  const listFailedNodes = (log) => [...new Set(failures.get(formatLogName(log))?.flatMap((change) => change.removed))];
+  const changesByLog = Map.groupBy(changes, formatLogName);
+  const listFailedNodes = (log) => findFailedNodes(log, changesByLog.get(formatLogName(log)) ?? []);
   const filter = getElement("filter").value.trim();
   const getUrgency = (log) => LOG_STATES_BY_URGENCY.indexOf(log.state);
   const rows = logs
     .filter((log) =>
-      [formatLogName(log), ...log.members.map((member) => member.node), ...listFailedNodes(log)]
+      [formatLogName(log), ...[...log.members, ...log.other_replicas].map((replica) => replica.node), ...listFailedNodes(log)]
         .some((name) => name.includes(filter)))
     .toSorted((first, second) => getUrgency(first) - getUrgency(second))
     .flatMap((log) => createLogRows(log, listFailedNodes(log)));
@@ -144,9 +165,11 @@ function groupChanges(changes) {
   const groups = [];
   const openGroups = new Map();
   for (const change of changes.toReversed()) {
-    const key = change.kind === "FAILURE" ? `FAILURE ${change.removed}` : change.kind;
+    const key = `${change.kind} ${change.removed}`;
     const group = openGroups.get(key);
-    if (group && group.at(-1).time_ms - change.time_ms < MAX_GROUP_GAP_MS) {
+    // A log loses a node once in one failure.
+    const isRepeated = change.removed.length > 0 && group?.some((other) => other.log === change.log && other.topic === change.topic);
+    if (group && !isRepeated && group.at(-1).time_ms - change.time_ms < MAX_GROUP_GAP_MS) {
       group.push(change);
     } else {
       groups.push([change]);
@@ -165,14 +188,22 @@ function createChangeGroup(group) {
     createElement("span", "muted", new Date(first.time_ms).toLocaleString("sv-SE"), " "),
     createBadge(first.kind.toLowerCase(), first.kind),
     ` ${names.length} ${names.length === 1 ? "log" : "logs"}`,
-    first.kind === "FAILURE" && first.removed.length > 0 ? ` lost ${first.removed.join(", ")}` : "",
+    first.removed.length > 0 ? ` ${FAILURE_KINDS.includes(first.kind) ? "lost" : "left"} ${first.removed.join(", ")}` : "",
     createElement("div", "", names.slice(0, MAX_LISTED_COUNT).join(", "), omittedCount > 0 ? ` and ${omittedCount} more` : ""),
     createElement("div", "muted", `${formatLogName(first)}, epoch ${first.epoch}: ${first.reason}`)));
 }
 
 /** @type {(id: string, changes: Json[]) => void} */
 function renderChanges(id, changes) {
-  const items = groupChanges(changes).slice(0, MAX_GROUP_COUNT).map(createChangeGroup);
+  // Beyond the newest groups, each failed node keeps its last one.
+  const namedNodes = new Set();
+  const items = groupChanges(changes)
+    .filter(([change], index) => {
+      const namedCount = namedNodes.size;
+      if (FAILURE_KINDS.includes(change.kind)) change.removed.forEach((node) => namedNodes.add(node));
+      return index < MAX_GROUP_COUNT || namedNodes.size > namedCount;
+    })
+    .map(createChangeGroup);
   renderChildren(id, ...(items.length > 0 ? items : [createElement("li", "muted", "None.")]));
 }
 
@@ -193,10 +224,10 @@ function renderStatus(status) {
   }
   const totals = {
     "Whole chains": `${countState(logs, "WHOLE")} / ${logs.length}`,
-    "Nodes up": `${countState(nodes, "UP")} / ${nodes.length}`,
+    "Nodes up": `${nodes.length - countState(nodes, "DOWN") - countState(nodes, "LOST")} / ${nodes.length}`,
     "Appends/s": formatNumber(sumLogs("appends_per_second")),
     "Append rate": `${formatBytes(sumLogs("append_bytes_per_second"))}/s`,
-    "Size, one copy": formatBytes(sumLogs("stored_bytes")),
+    "Size, one copy": `${logs.some(isSizeUnknown) ? "at least " : ""}${formatBytes(sumLogs("stored_bytes"))}`,
   };
   renderChildren("totals",
     ...Object.entries(totals).map(([name, value]) =>
@@ -239,10 +270,10 @@ function createNodeLinks() {
       Object.assign(createElement("a", "badge", node.id), { href: `${location.protocol}//${node.http_address}/` }));
 }
 
-/** The last status stays on the page, dimmed. @type {(message: string) => void} */
-function renderFailure(message) {
+/** The last status stays on the page, dimmed. @type {(...messages: string[]) => void} */
+function renderFailure(...messages) {
   renderHealth("Status unavailable", "WAITING");
-  renderNotices([message]);
+  renderNotices(messages);
   const links = createNodeLinks();
   renderChildren("other-nodes", new Text("This page on other nodes:"), ...links);
   getElement("other-nodes").hidden = links.length === 0;
@@ -269,8 +300,12 @@ async function refreshStatus() {
     clearTimeout(staleTimer);
   }
   getElement("sign-in").hidden = response.status !== 401 && response.status !== 403;
+  if (body.error === "UNAVAILABLE") {
+    return renderFailure(body.message, "Appends stop while no majority of the controllers runs. Start those that are down.");
+  }
   if (!response.ok) return renderFailure(body.message);
   latestStatus = body;
+  statusTimeMs = Date.parse(response.headers.get("Date") ?? "");
   renderStatus(body);
   renderNotices(body.halt ? [`The controller leader has stopped deciding: ${body.halt}`] : body.warnings);
   getElement("other-nodes").hidden = true;

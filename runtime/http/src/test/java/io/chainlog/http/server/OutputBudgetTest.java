@@ -35,6 +35,7 @@ class OutputBudgetTest {
     OutputBudget.Account account = budget.openAccount(channel);
     account.chargeBytes(PAGE_BYTES);
     channel.write(Unpooled.wrappedBuffer(new byte[PAGE_BYTES])).addListener(_ -> account.releaseBytes(PAGE_BYTES));
+    channel.unsafe().outboundBuffer().addFlush();
     return channel;
   }
 }

@@ -71,16 +71,7 @@ public record NodeConfig(
     controllerAddresses =
         controllerAddresses.stream().map(HostPort::parseAddress).map(HostPort::toString).toList();
     checkRange("max payload bytes", maxPayloadBytes, EntryFormat.MAX_PAYLOAD_BYTES);
-    checkRange("client thread count", clientThreadCount, MAX_CLIENT_THREAD_COUNT);
-    if (roundInterval.isNegative() || roundInterval.compareTo(MAX_ROUND_INTERVAL) > 0) {
-      throw new IllegalArgumentException(
-          "round interval must be 0 to %d ms, got %d ms"
-              .formatted(MAX_ROUND_INTERVAL.toMillis(), roundInterval.toMillis()));
-    }
-    if (!copyDeadline.isPositive() || copyDeadline.toDays() > 365) {
-      throw new IllegalArgumentException(
-          "copy-deadline must be positive and at most 365d, got " + copyDeadline);
-    }
+checkClientThreadCount(clientThreadCount); checkRoundInterval(roundInterval); checkCopyDeadline(copyDeadline);
     checkFailureTimeout(failureTimeout);
     clientAddress.checkExposure(security);
     peerAddress.checkExposure(security);
@@ -109,6 +100,28 @@ public record NodeConfig(
           "failure timeout must be 1 to %d ms".formatted(maximum.toMillis()));
     }
     return timeout;
+  }
+
+  public static int checkClientThreadCount(int threadCount) {
+    checkRange("client thread count", threadCount, MAX_CLIENT_THREAD_COUNT);
+    return threadCount;
+  }
+
+  public static Duration checkRoundInterval(Duration roundInterval) {
+    if (roundInterval.isNegative() || roundInterval.compareTo(MAX_ROUND_INTERVAL) > 0) {
+      throw new IllegalArgumentException(
+          "round interval must be 0 to %d ms, got %d ms"
+              .formatted(MAX_ROUND_INTERVAL.toMillis(), roundInterval.toMillis()));
+    }
+    return roundInterval;
+  }
+
+  public static Duration checkCopyDeadline(Duration copyDeadline) {
+    if (!copyDeadline.isPositive() || copyDeadline.toDays() > 365) {
+      throw new IllegalArgumentException(
+          "copy-deadline must be positive and at most 365d, got " + copyDeadline);
+    }
+    return copyDeadline;
   }
 
   private static void checkRange(String name, int value, int maximum) {
