@@ -187,13 +187,19 @@ class StatusPageTest {
   @Test
   void namesEveryFailedNodeAndTheLogsThatWaitForIt() throws Exception {
     setStatus(
-        IntStream.range(0, 4).mapToObj(index -> createLog(index, LogStatus.State.WAITING, List.of(), "")).toList(),
-        IntStream.range(0, 4).mapToObj(index -> createRemoval(index, 2, Reconfiguration.Kind.FENCE, "f" + index)).toList());
+        IntStream.range(0, 4)
+            .mapToObj(index -> createLog(index, LogStatus.State.WAITING, List.of(), ""))
+            .toList(),
+        IntStream.range(0, 4)
+            .mapToObj(index -> createRemoval(index, 2, Reconfiguration.Kind.FENCE, "f" + index))
+            .toList());
     openPage("4 of 4 chains waiting");
 
     findElement("filter").sendKeys("f2");
 
-    assertThat(findElement("logs").getText()).contains("parcels/2", "unknown").doesNotContain("0 B");
+    assertThat(findElement("logs").getText())
+        .contains("parcels/2", "unknown")
+        .doesNotContain("0 B");
     assertThat(findElement("failures").getText()).contains("f0", "f1", "f2", "f3");
   }
 
@@ -203,7 +209,11 @@ class StatusPageTest {
     setStatus(
         List.of(
             createLog(0, LogStatus.State.WHOLE, List.of(SERVING), ""),
-            createLog(1, LogStatus.State.COPYING, List.of(SERVING, new Replica("n2", ReplicaState.SYNCING, 0, copy, -1)), "")),
+            createLog(
+                1,
+                LogStatus.State.COPYING,
+                List.of(SERVING, new Replica("n2", ReplicaState.SYNCING, 0, copy, -1)),
+                "")),
         List.of(
             createRemoval(0, 2, Reconfiguration.Kind.FAILURE, "n1"),
             createRemoval(1, 7, Reconfiguration.Kind.FAILURE, "n3")));
@@ -211,8 +221,19 @@ class StatusPageTest {
     assertThat(openPage("other copies on this node")).doesNotContain("(lost", "stalled");
   }
 
-  private static Reconfiguration createRemoval(int logIndex, long epoch, Reconfiguration.Kind kind, String nodeId) {
-    return new Reconfiguration(logIndex + 1L, System.currentTimeMillis(), "parcels", logIndex, epoch, kind, List.of(), List.of(nodeId), List.of(), "");
+  private static Reconfiguration createRemoval(
+      int logIndex, long epoch, Reconfiguration.Kind kind, String nodeId) {
+    return new Reconfiguration(
+        logIndex + 1L,
+        System.currentTimeMillis(),
+        "parcels",
+        logIndex,
+        epoch,
+        kind,
+        List.of(),
+        List.of(nodeId),
+        List.of(),
+        "");
   }
 
   private static LogStatus createWaitingLog(int index, String nodeIds) {
@@ -227,11 +248,16 @@ class StatusPageTest {
       int index, LogStatus.State state, List<Replica> members, String resolution) {
     return new LogStatus(
         "parcels",
-        index, index, 3, state,
+        index,
+        index,
+        3,
+        state,
         true,
         2,
         0,
-        5, members.isEmpty() ? 0 : 100, 6000,
+        5,
+        members.isEmpty() ? 0 : 100,
+        6000,
         100,
         members,
         List.of(),
@@ -245,7 +271,9 @@ class StatusPageTest {
         sequence,
         System.currentTimeMillis(),
         "parcels",
-        logIndex, kind == Reconfiguration.Kind.JOIN ? 3 : 2, kind,
+        logIndex,
+        kind == Reconfiguration.Kind.JOIN ? 3 : 2,
+        kind,
         List.of("n1"),
         kind == Reconfiguration.Kind.FAILURE ? List.of("n3") : List.of(),
         List.of(),

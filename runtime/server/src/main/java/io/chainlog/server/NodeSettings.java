@@ -150,13 +150,17 @@ public final class NodeSettings {
             .findValue(MAX_PAYLOAD, NodeSettings::parsePayloadLimit)
             .orElse(NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES),
         settings
-            .findValue(CLIENT_THREADS, text -> NodeConfig.checkClientThreadCount(Settings.parseInteger(text)))
+            .findValue(
+                CLIENT_THREADS,
+                text -> NodeConfig.checkClientThreadCount(Settings.parseInteger(text)))
             .orElseGet(NodeConfig::getDefaultClientThreadCount),
         settings
-            .findValue(COPY_DEADLINE, text -> NodeConfig.checkCopyDeadline(Units.parseDuration(text)))
+            .findValue(
+                COPY_DEADLINE, text -> NodeConfig.checkCopyDeadline(Units.parseDuration(text)))
             .orElse(NodeEnvironment.DEFAULT_COPY_DEADLINE),
         settings
-            .findValue(ROUND_INTERVAL, text -> NodeConfig.checkRoundInterval(Units.parseDuration(text)))
+            .findValue(
+                ROUND_INTERVAL, text -> NodeConfig.checkRoundInterval(Units.parseDuration(text)))
             .orElse(NodeConfig.DEFAULT_ROUND_INTERVAL),
         settings
             .findValue(

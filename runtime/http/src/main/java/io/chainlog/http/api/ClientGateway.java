@@ -1,8 +1,8 @@
 package io.chainlog.http.api;
-import io.chainlog.cluster.memory.MemoryBudget;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
+import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.transport.security.SecurityContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,8 @@ public final class ClientGateway implements AutoCloseable {
             .setTrustedAuthorities(security.findTrustedAuthorities())
             .setAppendTimeout(TIMEOUT)
             .setRequestTimeout(TIMEOUT)
-            .setBlockWhenFull(false).setTotalSubscriptionBytes(SUBSCRIPTION_BYTES)
+            .setBlockWhenFull(false)
+            .setTotalSubscriptionBytes(SUBSCRIPTION_BYTES)
             .build();
     client = ChainlogClient.connect(options, "http-gateway");
     clientToken = token;

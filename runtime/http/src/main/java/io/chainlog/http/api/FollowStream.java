@@ -1,6 +1,4 @@
 package io.chainlog.http.api;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
@@ -24,7 +22,9 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -47,6 +47,7 @@ final class FollowStream implements SubscriptionListener {
 
   /** Follows the last encoded entry. */
   private StartPosition start;
+
   private @Nullable Subscription subscription;
   private @Nullable Chunk pendingChunk;
   private boolean flushScheduled;
@@ -107,7 +108,8 @@ final class FollowStream implements SubscriptionListener {
       return;
     }
     start = StartPosition.atPosition(entry.getNextPosition());
-    if (pendingChunk == null) { ByteBuf buffer = exchange.allocateBuffer();
+    if (pendingChunk == null) {
+      ByteBuf buffer = exchange.allocateBuffer();
       pendingChunk = new Chunk(buffer, Json.createGenerator(buffer));
     }
     Json.writeLine(pendingChunk.generator, json -> encoding.writeEntryFields(json, entry));
@@ -133,7 +135,14 @@ final class FollowStream implements SubscriptionListener {
 
   private void updateSubscription(Consumer<Subscription> update) {
     try {
-      client.getEventLoop().execute(() -> { if (subscription != null) { update.accept(subscription); } });
+      client
+          .getEventLoop()
+          .execute(
+              () -> {
+                if (subscription != null) {
+                  update.accept(subscription);
+                }
+              });
     } catch (RejectedExecutionException _) {
       // The closed client has ended its subscriptions.
     }
@@ -141,19 +150,24 @@ final class FollowStream implements SubscriptionListener {
 
   /** Subscribes again once there is space for output. */
   private void scheduleSubscription() {
-    Runnable poll = () -> {
-      if (!channel.isOpen()) {
-        return;
-      }
-      if (client.getEventLoop().isShuttingDown()) {
-        endStream(ErrorCode.UNAVAILABLE, "the node's client is closed");
-      } else if (channel.isWritable() && exchange.getOutputAccount().requestSpace(Integer.MAX_VALUE)) {
-        updateSubscription(_ -> subscribeToLog());
-      } else {
-        scheduleSubscription();
-      }
-    };
-    var _ = channel.eventLoop().schedule(poll, ReadResponse.SPACE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    Runnable poll =
+        () -> {
+          if (!channel.isOpen()) {
+            return;
+          }
+          if (client.getEventLoop().isShuttingDown()) {
+            endStream(ErrorCode.UNAVAILABLE, "the node's client is closed");
+          } else if (channel.isWritable()
+              && exchange.getOutputAccount().requestSpace(Integer.MAX_VALUE)) {
+            updateSubscription(_ -> subscribeToLog());
+          } else {
+            scheduleSubscription();
+          }
+        };
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(poll, ReadResponse.SPACE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   private void runScheduledFlush() {
@@ -166,7 +180,8 @@ final class FollowStream implements SubscriptionListener {
       pendingChunk.generator.close();
       int byteCount = pendingChunk.buffer.capacity();
       exchange.getOutputAccount().chargeBytes(byteCount);
-      channel.writeAndFlush(new DefaultHttpContent(pendingChunk.buffer))
+      channel
+          .writeAndFlush(new DefaultHttpContent(pendingChunk.buffer))
           .addListener(_ -> exchange.getOutputAccount().releaseBytes(byteCount));
       pendingChunk = null;
       if (!channel.isWritable()) {

@@ -1,6 +1,4 @@
 package io.chainlog.http.api;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
@@ -11,6 +9,8 @@ import io.chainlog.client.StartPosition;
 import io.chainlog.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The positions before and after one read. It has no entries, which would retain their batches.
@@ -22,18 +22,30 @@ record Page(ReadPosition from, int entryCount, ReadPosition next, long latestOff
 
   /** Passes the entries of each attempt to {@code entryHandler} as soon as they arrive. */
   static CompletableFuture<Page> readPage(
-      ChainlogClient client, LogName log, StartPosition start, int count, Consumer<List<LogEntry>> entryHandler) {
-    long minTimestampMs = start instanceof StartPosition.Time time ? time.timestampMs() : Long.MIN_VALUE;
+      ChainlogClient client,
+      LogName log,
+      StartPosition start,
+      int count,
+      Consumer<List<LogEntry>> entryHandler) {
+    long minTimestampMs =
+        start instanceof StartPosition.Time time ? time.timestampMs() : Long.MIN_VALUE;
     Consumer<List<LogEntry>> filter =
-        entries -> entryHandler.accept(
-            entries.stream().dropWhile(entry -> entry.getTimestampMs() < minTimestampMs).toList());
+        entries ->
+            entryHandler.accept(
+                entries.stream()
+                    .dropWhile(entry -> entry.getTimestampMs() < minTimestampMs)
+                    .toList());
     return retryAfterTrim(
-        () -> client.findPosition(log, start).thenCompose(from -> readAtPosition(client, log, from, count, filter)),
+        () ->
+            client
+                .findPosition(log, start)
+                .thenCompose(from -> readAtPosition(client, log, from, count, filter)),
         start instanceof StartPosition.BeforeEnd ? MAX_RETRY_COUNT : 0);
   }
 
   /** A trim may overtake an offset that was chosen from the log's range. */
-  private static CompletableFuture<Page> retryAfterTrim(Supplier<CompletableFuture<Page>> read, int retryCount) {
+  private static CompletableFuture<Page> retryAfterTrim(
+      Supplier<CompletableFuture<Page>> read, int retryCount) {
     return read.get()
         .exceptionallyCompose(
             failure ->
@@ -45,14 +57,22 @@ record Page(ReadPosition from, int entryCount, ReadPosition next, long latestOff
 
   /** Checks the position after the read, so that the result belongs to the checked history. */
   private static CompletableFuture<Page> readAtPosition(
-      ChainlogClient client, LogName log, ReadPosition from, int count, Consumer<List<LogEntry>> entryHandler) {
+      ChainlogClient client,
+      LogName log,
+      ReadPosition from,
+      int count,
+      Consumer<List<LogEntry>> entryHandler) {
     CompletableFuture<Page> read =
-        client.read(log, from.offset(), count).thenApply(result -> {
-          List<LogEntry> entries = result.entries();
-          entryHandler.accept(entries);
-          ReadPosition next = entries.isEmpty() ? from : entries.getLast().getNextPosition();
-          return new Page(from, entries.size(), next, result.latestOffset());
-        });
+        client
+            .read(log, from.offset(), count)
+            .thenApply(
+                result -> {
+                  List<LogEntry> entries = result.entries();
+                  entryHandler.accept(entries);
+                  ReadPosition next =
+                      entries.isEmpty() ? from : entries.getLast().getNextPosition();
+                  return new Page(from, entries.size(), next, result.latestOffset());
+                });
     CompletableFuture<Page> checked =
         from.hasFingerprint()
             ? read.handle((_, _) -> from)
@@ -65,6 +85,8 @@ record Page(ReadPosition from, int entryCount, ReadPosition next, long latestOff
   private CompletableFuture<Page> addFingerprint(ChainlogClient client, LogName log) {
     return next.hasFingerprint()
         ? CompletableFuture.completedFuture(this)
-        : client.findPosition(log, next.offset()).thenApply(found -> new Page(from, entryCount, found, latestOffset));
+        : client
+            .findPosition(log, next.offset())
+            .thenApply(found -> new Page(from, entryCount, found, latestOffset));
   }
 }

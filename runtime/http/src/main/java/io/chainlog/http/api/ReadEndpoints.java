@@ -1,20 +1,20 @@
 package io.chainlog.http.api;
-import io.chainlog.client.ReadResult;
-import io.chainlog.http.server.Json;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.ByteBuf;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
+import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.HttpExchange;
+import io.chainlog.http.server.Json;
 import io.chainlog.http.server.Parameters;
 import io.chainlog.http.server.Route;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -64,8 +64,15 @@ public final class ReadEndpoints {
     var response = new ReadResponse(exchange);
     response.sendResult(
         HttpExchange.JSON_TYPE,
-        () -> Page.readPage(client, log, start, count,
-            entries -> response.encodeEntries(entries, output -> beginPage(entries, encoding, output))),
+        () ->
+            Page.readPage(
+                client,
+                log,
+                start,
+                count,
+                entries ->
+                    response.encodeEntries(
+                        entries, output -> beginPage(entries, encoding, output))),
         ReadEndpoints::endPage);
   }
 
@@ -81,7 +88,8 @@ public final class ReadEndpoints {
                 ErrorCode.OFFSET_OUT_OF_RANGE,
                 "log %s ends before offset %d".formatted(log, offset));
           }
-          response.encodeEntries(entries, output -> output.writeBytes(entries.getFirst().getPayloadBuffer()));
+          response.encodeEntries(
+              entries, output -> output.writeBytes(entries.getFirst().getPayloadBuffer()));
         };
     response.sendResult(
         "application/octet-stream",
@@ -182,7 +190,8 @@ public final class ReadEndpoints {
     String latestField = page.latestOffset() < 0 ? "" : ",\"latest_offset\":" + page.latestOffset();
     ByteBufUtil.writeAscii(
         output,
-        ",\"next_position\":\"%s\",\"next_offset\":%s%s}\n".formatted(page.next(), page.next().offset(), latestField));
+        ",\"next_position\":\"%s\",\"next_offset\":%s%s}\n"
+            .formatted(page.next(), page.next().offset(), latestField));
   }
 
   private static LogName authorizeLog(HttpExchange exchange) {

@@ -55,7 +55,9 @@ final class ReadResponse {
    * suffixWriter} appends.
    */
   <T> void sendResult(
-      String contentType, Supplier<CompletableFuture<T>> query, BiConsumer<T, ByteBuf> suffixWriter) {
+      String contentType,
+      Supplier<CompletableFuture<T>> query,
+      BiConsumer<T, ByteBuf> suffixWriter) {
     exchange.respondWhenDone(
         runQuery(query),
         result -> {
@@ -83,7 +85,8 @@ final class ReadResponse {
     return TopicRetries.runQuery(query).exceptionallyCompose(failure -> retryQuery(query, failure));
   }
 
-  private <T> CompletableFuture<T> retryQuery(Supplier<CompletableFuture<T>> query, Throwable failure) {
+  private <T> CompletableFuture<T> retryQuery(
+      Supplier<CompletableFuture<T>> query, Throwable failure) {
     boolean lacksSpace =
         failure.getCause() instanceof HttpError error && error.getCode() == ErrorCode.OVERLOADED;
     if (!lacksSpace || System.nanoTime() - startNanos > SPACE_TIMEOUT_NANOS) {

@@ -1,5 +1,4 @@
 package io.chainlog.http.api;
-import java.util.stream.IntStream;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
@@ -7,6 +6,7 @@ import io.chainlog.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The native client reports UNKNOWN_TOPIC once for a topic that was created again since it cached
@@ -36,7 +36,8 @@ final class TopicRetries {
                     : CompletableFuture.completedFuture(results));
   }
 
-  private static List<AppendResult> mergeResults(List<AppendResult> first, List<AppendResult> second) {
+  private static List<AppendResult> mergeResults(
+      List<AppendResult> first, List<AppendResult> second) {
     return IntStream.range(0, first.size())
         .mapToObj(index -> selectResult(first.get(index), second.get(index)))
         .toList();
@@ -51,7 +52,6 @@ final class TopicRetries {
     return result.errorCode() == ErrorCode.UNKNOWN_TOPIC;
   }
 
-  
   private static boolean isAbsentFromCurrentTopic(AppendResult result) {
     return result.status() == AppendResult.Status.REFUSED || isOfDeletedTopic(result);
   }

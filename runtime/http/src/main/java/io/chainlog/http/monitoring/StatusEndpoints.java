@@ -1,6 +1,4 @@
 package io.chainlog.http.monitoring;
-import java.time.Instant;
-import java.util.Date;
 
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -17,6 +15,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -66,9 +66,12 @@ public final class StatusEndpoints {
     exchange.respondWhenDone(
         cachedStatus,
         json -> {
- FullHttpResponse response = HttpExchange.createResponse(HttpResponseStatus.OK, HttpExchange.JSON_TYPE, Unpooled.wrappedBuffer(json));
- response.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
- exchange.sendResponse(response); });
+          FullHttpResponse response =
+              HttpExchange.createResponse(
+                  HttpResponseStatus.OK, HttpExchange.JSON_TYPE, Unpooled.wrappedBuffer(json));
+          response.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
+          exchange.sendResponse(response);
+        });
   }
 
   private static byte[] extractStatus(String responseJson) {

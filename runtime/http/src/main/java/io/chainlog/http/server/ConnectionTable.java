@@ -46,7 +46,11 @@ final class ConnectionTable {
             "the node has maxRequestCount=%d requests and streams in progress"
                 .formatted(maxRequestCount));
       }
-      apiChannels.add(channel); idleChannels.remove(channel); } else { idleChannels.addLast(channel); }
+      apiChannels.add(channel);
+      idleChannels.remove(channel);
+    } else {
+      idleChannels.addLast(channel);
+    }
   }
 
   void finishRequest(Channel channel) {

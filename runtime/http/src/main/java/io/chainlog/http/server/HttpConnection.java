@@ -1,9 +1,5 @@
 package io.chainlog.http.server;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.InputBudget;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -26,10 +23,13 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private static final long MEMORY_TIMEOUT_SECONDS = 10;
 
- private enum State {
+  private enum State {
     READING,
     HANDLING,
     DISCARDING
@@ -64,7 +64,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Bounds the bodies that handlers hold on the heap. */
   private final BodyBudget handlerBudget;
 
- private final OutputBudget.Account outputAccount;
+  private final OutputBudget.Account outputAccount;
 
   private final Consumer<ErrorCode> errorRecorder;
 
@@ -73,7 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private @Nullable ByteBuf body;
   private int maxBodyBytes;
   private BodyBudget.@Nullable Reservation reservation;
- private boolean isInputClosed;
+  private boolean isInputClosed;
   private boolean keepAlive;
   private boolean supportsChunks;
   private boolean headRequest;
@@ -83,13 +83,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       Router router,
       ConnectionTable connections,
       InputBudget inputBudget,
-      BodyBudget handlerBudget, OutputBudget outputBudget,
+      BodyBudget handlerBudget,
+      OutputBudget outputBudget,
       Consumer<ErrorCode> errorRecorder) {
     this.channel = channel;
     this.router = router;
     this.connections = connections;
     this.inputAccount = inputBudget.openAccount(this);
-    this.handlerBudget = handlerBudget; this.outputAccount = outputBudget.openAccount(channel);
+    this.handlerBudget = handlerBudget;
+    this.outputAccount = outputBudget.openAccount(channel);
     this.errorRecorder = errorRecorder;
   }
 
@@ -146,9 +148,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) { closeChannel(); } else if (event instanceof ChannelInputShutdownEvent) {
+    if (event instanceof IdleStateEvent) {
+      closeChannel();
+    } else if (event instanceof ChannelInputShutdownEvent) {
       isInputClosed = true;
-      if (state == State.DISCARDING) { closeChannel(); } else { resumeReading(); }
+      if (state == State.DISCARDING) {
+        closeChannel();
+      } else {
+        resumeReading();
+      }
     }
   }
 
@@ -196,11 +204,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     releaseBody();
     int byteCount = response.content().capacity();
     outputAccount.chargeBytes(byteCount);
-    channel.writeAndFlush(response).addListener(write -> {
-      outputAccount.releaseBytes(byteCount);
-      keepAlive &= write.isSuccess();
-      finishRequest();
-    });
+    channel
+        .writeAndFlush(response)
+        .addListener(
+            write -> {
+              outputAccount.releaseBytes(byteCount);
+              keepAlive &= write.isSuccess();
+              finishRequest();
+            });
   }
 
   /** Ends a request for which no response can be built. Must run on the channel's thread. */
@@ -234,7 +245,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     checkBodySize(HttpUtil.getContentLength(request, 0L));
     // No request limit covers these routes, so a wait for their bodies could take every connection.
     if (!match.route().isApi()
-        && (HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request))) {
+        && (HttpUtil.getContentLength(request, 0L) > 0
+            || HttpUtil.isTransferEncodingChunked(request))) {
       throw HttpError.createInvalidArgument(match.route().pathPattern() + " takes no body");
     }
     maxBodyBytes = HttpUtil.getContentLength(request, MAX_BODY_BYTES);
@@ -296,15 +308,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             destination, byteCount, () -> channel.eventLoop().execute(this::dispatchRequest));
     reservation = requested;
     if (requested.isWaiting()) {
-      var _ = channel.eventLoop().schedule(() -> refuseIfWaiting(requested), MEMORY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(() -> refuseIfWaiting(requested), MEMORY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }
 
   private void refuseIfWaiting(BodyBudget.Reservation requested) {
     if (requested.isWaiting()) {
       releaseBody();
-      sendError(new HttpError(ErrorCode.OVERLOADED,
-          "timed out after %d s waiting for the memory of earlier appends".formatted(MEMORY_TIMEOUT_SECONDS)));
+      sendError(
+          new HttpError(
+              ErrorCode.OVERLOADED,
+              "timed out after %d s waiting for the memory of earlier appends"
+                  .formatted(MEMORY_TIMEOUT_SECONDS)));
     }
   }
 
@@ -328,7 +346,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       var _ = channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
     } else if (keepAlive) {
       // A later task, because pipelined requests would otherwise recurse.
-      channel.eventLoop().execute(() -> { state = State.READING; updateReadInterest(); });
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                state = State.READING;
+                updateReadInterest();
+              });
     } else {
       closeChannel();
     }

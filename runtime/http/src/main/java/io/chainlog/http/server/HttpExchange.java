@@ -1,12 +1,11 @@
 package io.chainlog.http.server;
-import java.util.concurrent.TimeUnit;
-import io.netty.channel.EventLoop;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,18 +77,21 @@ public final class HttpExchange {
   }
 
   /** Also runs {@code cleanup} afterwards, whatever the outcome. */
-  public <T> void respondWhenDone(CompletableFuture<T> future, Consumer<T> responder, Runnable cleanup) {
+  public <T> void respondWhenDone(
+      CompletableFuture<T> future, Consumer<T> responder, Runnable cleanup) {
     EventLoop loop = connection.getChannel().eventLoop();
     var _ =
         future
             .copy()
             .orTimeout(HANDLER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .thenAcceptAsync(responder, loop).whenComplete((_, _) -> cleanup.run())
+            .thenAcceptAsync(responder, loop)
+            .whenComplete((_, _) -> cleanup.run())
             .exceptionallyAsync(
                 failure -> {
                   sendFailure(failure);
                   return null;
-                }, loop);
+                },
+                loop);
   }
 
   public OutputBudget.Account getOutputAccount() {

@@ -1,6 +1,5 @@
 package io.chainlog.http.server;
 
-import io.netty.channel.ChannelOption;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.platform.EventLoops;
@@ -11,6 +10,7 @@ import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -53,9 +53,7 @@ public final class HttpListener implements AutoCloseable {
   private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) {
     this.errorRecorder = errorRecorder;
     this.router = router;
-    var _ =
-        group.scheduleWithFixedDelay(
-            this::closeStalledConnections, 1, 1, TimeUnit.SECONDS);
+    var _ = group.scheduleWithFixedDelay(this::closeStalledConnections, 1, 1, TimeUnit.SECONDS);
   }
 
   public static HttpListener startListener(
@@ -93,16 +91,22 @@ public final class HttpListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            
             new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
             // Not HttpServerCodec, which closes a connection with over 128 pipelined requests.
             new HttpResponseEncoder(),
             new HttpRequestDecoder(
-                new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(64 << 10)),
             new FlowControlHandler(),
             new HttpConnection(
-                channel, router, connections, inputBudget, handlerBudget, outputBudget, errorRecorder));
+                channel,
+                router,
+                connections,
+                inputBudget,
+                handlerBudget,
+                outputBudget,
+                errorRecorder));
   }
 }

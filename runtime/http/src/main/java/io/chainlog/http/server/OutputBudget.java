@@ -80,7 +80,8 @@ public final class OutputBudget {
 
     /** Returns whether about {@code byteCount} bytes may be encoded now. */
     public boolean requestSpace(long byteCount) {
-      if (usedBytes.get() < limitBytes || chargedBytes.get() + byteCount <= MAX_SMALL_OUTPUT_BYTES) {
+      if (usedBytes.get() < limitBytes
+          || chargedBytes.get() + byteCount <= MAX_SMALL_OUTPUT_BYTES) {
         return true;
       }
       hasWaiters.set(true);

@@ -16,9 +16,15 @@ class TopicRetriesTest {
     var unknown = new AppendResult(Status.UNKNOWN, 0, 1, -1, 1, ErrorCode.UNAVAILABLE, "");
     var deleted = new AppendResult(Status.REFUSED, 0, 1, -1, 1, ErrorCode.UNKNOWN_TOPIC, "");
     var overloaded = new AppendResult(Status.REFUSED, 0, 1, -1, 1, ErrorCode.OVERLOADED, "");
-    var attempts = List.of(List.of(deleted, acknowledged, unknown), List.of(acknowledged, overloaded, overloaded)).iterator();
+    var attempts =
+        List.of(
+                List.of(deleted, acknowledged, unknown),
+                List.of(acknowledged, overloaded, overloaded))
+            .iterator();
 
-    assertThat(TopicRetries.runAppends(() -> CompletableFuture.completedFuture(attempts.next())).join())
+    assertThat(
+            TopicRetries.runAppends(() -> CompletableFuture.completedFuture(attempts.next()))
+                .join())
         .containsExactly(acknowledged, acknowledged, unknown);
   }
 }

@@ -35,6 +35,7 @@ class BodyBudgetTest {
   }
 
   private BodyBudget.Reservation requestBytes(String destination, int byteCount) {
-    return budget.requestReservation(destination, byteCount, () -> grantedDestinations.add(destination));
+    return budget.requestReservation(
+        destination, byteCount, () -> grantedDestinations.add(destination));
   }
 }

@@ -34,7 +34,9 @@ class OutputBudgetTest {
     var channel = new EmbeddedChannel();
     OutputBudget.Account account = budget.openAccount(channel);
     account.chargeBytes(PAGE_BYTES);
-    channel.write(Unpooled.wrappedBuffer(new byte[PAGE_BYTES])).addListener(_ -> account.releaseBytes(PAGE_BYTES));
+    channel
+        .write(Unpooled.wrappedBuffer(new byte[PAGE_BYTES]))
+        .addListener(_ -> account.releaseBytes(PAGE_BYTES));
     channel.unsafe().outboundBuffer().addFlush();
     return channel;
   }

@@ -71,7 +71,9 @@ public record NodeConfig(
     controllerAddresses =
         controllerAddresses.stream().map(HostPort::parseAddress).map(HostPort::toString).toList();
     checkRange("max payload bytes", maxPayloadBytes, EntryFormat.MAX_PAYLOAD_BYTES);
-checkClientThreadCount(clientThreadCount); checkRoundInterval(roundInterval); checkCopyDeadline(copyDeadline);
+    checkClientThreadCount(clientThreadCount);
+    checkRoundInterval(roundInterval);
+    checkCopyDeadline(copyDeadline);
     checkFailureTimeout(failureTimeout);
     clientAddress.checkExposure(security);
     peerAddress.checkExposure(security);
