@@ -101,7 +101,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void resumeReading() {
-    channel.eventLoop().execute(this::updateReadInterest);
+    channel.eventLoop().execute(this::continueReading);
   }
 
   @Override
@@ -274,6 +274,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private void updateReadInterest() {
     channel.config().setAutoRead(state != State.HANDLING && !inputAccount.isWaiting());
+  }
+
+  private void continueReading() {
+    updateReadInterest();
     // That call has delivered any pipelined request, so no complete one remains in this state.
     if (isInputClosed && state == State.READING && !inputAccount.isWaiting()) {
       closeChannel();
@@ -351,7 +355,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
           .execute(
               () -> {
                 state = State.READING;
-                updateReadInterest();
+                continueReading();
               });
     } else {
       closeChannel();

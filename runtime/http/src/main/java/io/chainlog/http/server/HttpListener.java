@@ -30,7 +30,8 @@ public final class HttpListener implements AutoCloseable {
       MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HTTP);
 
   /** A body is on the heap up to four times while it is handled, so these take half the budget. */
-  private static final long MAX_HANDLER_BYTES = HEAP_BYTES / 8;
+  private static final long MAX_HANDLER_BYTES =
+      Math.min(HEAP_BYTES / 8, 2 * HttpConnection.MAX_BODY_BYTES);
 
   /** Unsent responses get as much direct memory as partly received requests. */
   private static final long DIRECT_BYTES = MemoryBudget.getProcessBudget().getPartialInputBytes();
