@@ -176,6 +176,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses a Kafka producer's records. Its log names the setting to change."
+      - alert: ChainlogKafkaConnectionLimit
+        expr: increase(chainlog_kafka_closed_connections_total{cause="connection_limit"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses Kafka connections. Raise its descriptor limit."
       - alert: ChainlogProcessNotReady
         expr: up{job="chainlog"} == 0 or chainlog_node_ready == 0 or chainlog_controller_ready == 0
         for: 2m

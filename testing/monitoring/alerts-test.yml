@@ -131,6 +131,7 @@ tests:
       - {series: 'chainlog_reader_lag_entries{job="chainlog", reader="replaying"}', values: 9e5-1e3x60}
       - {series: 'chainlog_kafka_errors_total{job="chainlog", code="policy_violation"}', values: 0+1x60}
       - {series: 'chainlog_kafka_errors_total{job="chainlog", code="not_coordinator"}', values: 0+1x60}
+      - {series: 'chainlog_kafka_closed_connections_total{job="chainlog", cause="connection_limit"}', values: 0+1x60}
       - {series: 'chainlog_checkpoint_uncompacted_logs{job="chainlog", instance="n1"}', values: 1+0x60}
       - {series: 'chainlog_checkpoint_uncompacted_logs{job="chainlog", instance="n2"}', values: 1+0x5 0+0x55}
     promql_expr_test:
@@ -145,6 +146,7 @@ tests:
           - {labels: '{alertname="ChainlogOverloaded"}', value: 1}
           - {labels: '{alertname="ChainlogReaderFallsBehind"}', value: 1}
           - {labels: '{alertname="ChainlogKafkaProducerRefused"}', value: 1}
+          - {labels: '{alertname="ChainlogKafkaConnectionLimit"}', value: 1}
           - {labels: '{alertname="ChainlogCheckpointsNotCompacted"}', value: 1}
   - name: the loss of one rack removes one member of each chain, soon after the first scrape
     interval: 15s

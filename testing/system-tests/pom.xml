@@ -19,6 +19,12 @@
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
       <artifactId>chainlog-distribution</artifactId>
       <version>${project.version}</version>
       <type>pom</type>

@@ -135,9 +135,10 @@ public final class KafkaGateway implements AutoCloseable {
         TopicApis::describeConfigs);
   }
 
-  private static void addGroupApis(ApiTable apis, GroupCoordinator coordinator) {
+  private void addGroupApis(ApiTable apis, GroupCoordinator coordinator) {
     var members = new MembershipApis(coordinator);
-    var offsets = new OffsetApis(coordinator);
+    var offsets = new OffsetApis(cluster, coordinator);
+    coordinator.watchLeadership();
     apis.addApi(
         ApiKeys.FIND_COORDINATOR,
         0,

@@ -4,7 +4,7 @@ package io.chainlog.transport;
 public record ConnectionLimits(int clientLimit, int httpLimit, int kafkaLimit) {
   private static final int MAX_RESERVED_DESCRIPTORS = 1024;
   private static final int MAX_HTTP_CONNECTIONS = 1024;
-  private static final int MAX_KAFKA_CONNECTIONS = 4096;
+  private static final int MAX_KAFKA_CONNECTIONS = 16_384;
 
   public static ConnectionLimits computeLimits(long descriptorLimit, boolean servesHttp) {
     int total = (int) Math.min(descriptorLimit, Integer.MAX_VALUE);
@@ -15,7 +15,7 @@ public record ConnectionLimits(int clientLimit, int httpLimit, int kafkaLimit) {
 
   /** Returns the limits of a node that also serves Kafka clients. */
   public ConnectionLimits withKafka() {
-    int limit = Math.min(MAX_KAFKA_CONNECTIONS, clientLimit / 16);
+    int limit = Math.min(MAX_KAFKA_CONNECTIONS, clientLimit / 3);
     return new ConnectionLimits(clientLimit - limit, httpLimit, limit);
   }
 }

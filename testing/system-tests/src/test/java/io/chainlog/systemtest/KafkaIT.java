@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
+import io.chainlog.client.ReadPosition;
+import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
@@ -14,10 +18,12 @@ import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaLoad;
+import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.HostPort;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,10 +32,15 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -260,14 +271,7 @@ final class KafkaIT {
 
   @Test
   void movesAConsumerBackToTheOffsetAtWhichALogResumesAfterADataLoss() throws Exception {
-    startCluster(createOptions(directory, 1, 1));
-    LocalProcess node = cluster.getNodes().getFirst();
-    Path backup = directory.resolve("backup");
-    produceRecord(Map.of(), "kept");
-    node.stopProcess();
-    Clusters.copyDirectory(node.getDataDirectory(), backup);
-    node.startProcess();
-    produceRecord(Map.of(), "lost");
+    produceAroundBackup();
     try (var consumer = createConsumer(Map.of());
         var strictConsumer = createConsumer(Map.of("auto.offset.reset", "none"))) {
       for (var each : List.of(consumer, strictConsumer)) {
@@ -275,19 +279,7 @@ final class KafkaIT {
         each.seek(PARTITION, 0);
         waitForKey(each, "lost");
       }
-      Clusters.createWait("the record of the commit offset")
-          .until(() -> Clusters.fetchFirstLog(cluster).commitOffset() == 2);
-
-      node.stopProcess();
-      node.deleteData();
-      Clusters.copyDirectory(backup, node.getDataDirectory());
-      node.startProcess();
-      Cli cli = Cli.createCli(cluster);
-      Clusters.createWait("the acceptance of the loss")
-          .untilAsserted(
-              () ->
-                  cli.runCommand("log accept-data-loss --log 0 --resume-offset 1 --yes")
-                      .assertSuccess());
+      loseLastRecord();
       assertThat(produceRecord(Map.of(), "first")).isEqualTo(1);
       produceRecord(Map.of(), "second");
 
@@ -370,6 +362,197 @@ final class KafkaIT {
       assertThatThrownBy(() -> admin.deleteTopics(List.of("default")).all().get())
           .hasMessageContaining("TopicAuthorization");
     }
+  }
+
+  @Test
+  void startsAGroupWithTheDefaultResetAtTheBeginningOfARecreatedTopic() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    try (Admin admin = Admin.create(settings);
+        var consumer = createConsumer(Map.of("auto.offset.reset", "latest"))) {
+      produceRecord(Map.of(), "old");
+      commitOffset(admin, "billing", 0);
+      consumer.subscribe(List.of(PARTITION.topic()));
+      waitForKey(consumer, "old");
+      admin.deleteTopics(List.of(PARTITION.topic())).all().get();
+      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      produceRecord(Map.of(), "first");
+      assertThatThrownBy(() -> consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1))))
+          .isInstanceOf(CommitFailedException.class);
+
+      assertThat(consumer.committed(Set.of(PARTITION)))
+          .containsEntry(PARTITION, new OffsetAndMetadata(0));
+      waitForKey(consumer, "first");
+    }
+  }
+
+  @Test
+  void hasNoDefaultReplicationFactorWhileTheClusterMayBeStarting() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    try (Admin admin = Admin.create(settings)) {
+      admin.deleteTopics(List.of(PARTITION.topic())).all().get();
+
+      var topic = new NewTopic("parcels", Optional.empty(), Optional.empty());
+      assertThatThrownBy(() -> admin.createTopics(List.of(topic)).all().get())
+          .hasMessageContaining("start more nodes");
+    }
+  }
+
+  @Test
+  void validatesATopicAsItsCreationDoes() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    var options = new CreateTopicsOptions().validateOnly(true);
+    try (Admin admin = Admin.create(settings)) {
+      for (NewTopic topic :
+          List.of(
+              new NewTopic("parcels", 1, (short) 2),
+              new NewTopic("parcels", 5000, (short) 1),
+              new NewTopic("parcels", 1, (short) 1).configs(Map.of("min.insync.replicas", "5")))) {
+        assertThatThrownBy(() -> admin.createTopics(List.of(topic), options).all().get())
+            .hasMessageContaining("InvalidRequest");
+      }
+      admin.createTopics(List.of(new NewTopic("parcels", 1, (short) 1)), options).all().get();
+      admin.createTopics(List.of(new NewTopic("parcels", 2, (short) 1))).all().get();
+    }
+  }
+
+  @Test
+  void refusesACommitWithAnEpochThatTheLogNeverHad() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    try (var consumer = createConsumer(Map.of())) {
+      var offset = new OffsetAndMetadata(0, Optional.of(1 << 29), "");
+      assertThatThrownBy(() -> consumer.commitSync(Map.of(PARTITION, offset)))
+          .hasMessageContaining("not within the range");
+    }
+  }
+
+  @Test
+  void refusesAGroupWhoseCheckpointsBelongToAnotherGroup() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    try (Admin admin = Admin.create(settings)) {
+      commitOffset(admin, "night shift", 0);
+
+      String checkpointName =
+          "night_shift-" + UUID.nameUUIDFromBytes("night shift".getBytes(StandardCharsets.UTF_8));
+      assertThatThrownBy(() -> commitOffset(admin, checkpointName, 0))
+          .hasMessageContaining("InvalidGroupId");
+    }
+  }
+
+  @Test
+  void expiresADeadMemberAfterTheCoordinatorsRestart() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    produceRecord(Map.of(), "first");
+    // A static member does not leave its group when it closes.
+    try (var consumer =
+        createConsumer(Map.of("group.instance.id", "instance-1", "session.timeout.ms", 4000))) {
+      consumer.subscribe(List.of(PARTITION.topic()));
+      waitForKey(consumer, "first");
+    }
+    LocalProcess node = cluster.getNodes().getFirst();
+    node.killProcess();
+    node.startProcess();
+
+    try (Admin admin = Admin.create(settings)) {
+      Clusters.createWait("the empty group")
+          .ignoreExceptions()
+          .until(
+              () ->
+                  admin.listGroups().all().get().stream()
+                      .anyMatch(group -> group.groupState().equals(Optional.of(GroupState.EMPTY))));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
+  void startsAGroupMemberWhileOneOfItsLogsIsUnavailable() throws Exception {
+    startCluster(createOptions(directory, 3, 1));
+    var unavailable = new TopicPartition("single", 0);
+    try (Admin admin = Admin.create(settings)) {
+      admin.createTopics(List.of(new NewTopic(unavailable.topic(), 1, (short) 1))).all().get();
+      try (var producer = createProducer(Map.of())) {
+        producer.send(new ProducerRecord<>(unavailable.topic(), "scan")).get();
+      }
+      admin
+          .alterConsumerGroupOffsets("billing", Map.of(unavailable, new OffsetAndMetadata(1)))
+          .all()
+          .get();
+    }
+    produceRecord(Map.of(), "first");
+    cluster.waitUntilWhole(TIMEOUT).logs().stream()
+        .filter(log -> log.topic().equals(unavailable.topic()))
+        .forEach(log -> cluster.getProcess(log.members().getFirst().node()).killProcess());
+
+    var consumer = createConsumer(Map.of());
+    try {
+      consumer.assign(List.of(PARTITION, unavailable));
+      assertThat(consumer.poll(Duration.ofSeconds(12)))
+          .as("records of the available log")
+          .isNotEmpty();
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  @Test
+  void listsNoOffsetOfAnAbandonedHistory() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    produceRecord(Map.of(), "first");
+    try (Admin admin = Admin.create(settings);
+        var client = ChainlogClient.connect(cluster.createClientOptions().build(), "reader")) {
+      commitOffset(admin, "billing", 0);
+      new CheckpointStore(client)
+          .savePosition(
+              "billing",
+              new LogName(PARTITION.topic(), 0),
+              new ReadPosition(1, /* fingerprint= */ 42))
+          .get();
+
+      assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K8", message = "records at reused offsets")
+  void movesBackAConsumerWhosePositionHasNoLeaderEpoch() throws Exception {
+    produceAroundBackup();
+    try (var consumer = createConsumer(Map.of())) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 2);
+      loseLastRecord();
+      produceRecord(Map.of(), "first");
+      produceRecord(Map.of(), "second");
+
+      assertThat(pollKeysUntil(consumer, "second"))
+          .as("records at reused offsets")
+          .containsExactly("first", "second");
+    }
+  }
+
+  private void produceAroundBackup() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    LocalProcess node = cluster.getNodes().getFirst();
+    produceRecord(Map.of(), "kept");
+    node.stopProcess();
+    Clusters.copyDirectory(node.getDataDirectory(), directory.resolve("backup"));
+    node.startProcess();
+    produceRecord(Map.of(), "lost");
+  }
+
+  private void loseLastRecord() throws IOException {
+    Clusters.createWait("the record of the commit offset")
+        .until(() -> Clusters.fetchFirstLog(cluster).commitOffset() == 2);
+    LocalProcess node = cluster.getNodes().getFirst();
+    node.stopProcess();
+    node.deleteData();
+    Clusters.copyDirectory(directory.resolve("backup"), node.getDataDirectory());
+    node.startProcess();
+    Cli cli = Cli.createCli(cluster);
+    Clusters.createWait("the acceptance of the loss")
+        .untilAsserted(
+            () ->
+                cli.runCommand("log accept-data-loss --log 0 --resume-offset 1 --yes")
+                    .assertSuccess());
   }
 
   private void startCluster(LocalClusterOptions.Builder options) {

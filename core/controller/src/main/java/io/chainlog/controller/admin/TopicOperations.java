@@ -70,7 +70,7 @@ final class TopicOperations {
               LogRecord.createLog(topic.name(), logId - firstLogId, logId, firstEpoch, members),
               null));
     }
-    return AdminOutcome.createResult(false, changes, List.of(formatTopic(topic)));
+    return AdminOutcome.createResult(request.preview(), changes, List.of(formatTopic(topic)));
   }
 
   static AdminOutcome setRetention(AdminRequest.SetRetention request, TopicDescriptor topic) {

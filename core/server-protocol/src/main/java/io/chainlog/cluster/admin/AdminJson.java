@@ -50,10 +50,11 @@ public final class AdminJson {
     T value;
     try {
       JsonNode tree = MAPPER.readTree(json);
-      // Release 1.0.0 sends no key hash.
+      // Release 1.0.0 sends no key hash and no preview flag.
       if (tree instanceof ObjectNode object
           && object.path("type").asString("").equals("CreateTopic")) {
         object.putIfAbsent("key_hash", MAPPER.valueToTree(KeyHashType.CRC32C));
+        object.putIfAbsent("preview", object.booleanNode(false));
       }
       value = MAPPER.treeToValue(tree, type);
     } catch (JacksonException exception) {

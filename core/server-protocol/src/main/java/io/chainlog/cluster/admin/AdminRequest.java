@@ -39,10 +39,30 @@ public sealed interface AdminRequest {
       int minChainLength,
       long retentionBytes,
       long retentionMs,
-      KeyHashType keyHash)
+      KeyHashType keyHash,
+      boolean preview)
       implements AdminRequest {
     @JsonCreator
     public CreateTopic {}
+
+    public CreateTopic(
+        String topic,
+        int logCount,
+        int chainLength,
+        int minChainLength,
+        long retentionBytes,
+        long retentionMs,
+        KeyHashType keyHash) {
+      this(
+          topic,
+          logCount,
+          chainLength,
+          minChainLength,
+          retentionBytes,
+          retentionMs,
+          keyHash,
+          false);
+    }
 
     public CreateTopic(
         String topic,

@@ -46,16 +46,34 @@ public final class TopicAdmin {
                         0)));
   }
 
-  /** Nodes that are down count, so that an outage does not create a topic with fewer copies. */
+  /**
+   * Nodes that are down count, so that an outage does not create a topic with fewer copies. A
+   * cluster with few nodes and no topic may still be starting, so it has no default.
+   */
   CompletableFuture<Integer> findDefaultChainLength() {
+    return countNodes()
+        .thenCombine(
+            cluster.getView(),
+            (nodeCount, view) -> {
+              if (nodeCount < DEFAULT_CHAIN_LENGTH && view.getTopics().isEmpty()) {
+                throw Errors.INVALID_REPLICATION_FACTOR.exception(
+                    "the default of %d replicas exceeds nodeCount=%d; start more nodes, or create the first topic with an explicit replication factor"
+                        .formatted(DEFAULT_CHAIN_LENGTH, nodeCount));
+              }
+              return Math.min(DEFAULT_CHAIN_LENGTH, nodeCount);
+            });
+  }
+
+  private CompletableFuture<Integer> countNodes() {
     return sendRequest(
             AdminJson.encodeJson(new AdminRequest.GetStatus(Long.MAX_VALUE)),
             AdminResponse.Status.class)
-        .thenApply(answer -> Math.min(DEFAULT_CHAIN_LENGTH, answer.status().nodes().size()));
+        .thenApply(answer -> answer.status().nodes().size());
   }
 
   CompletableFuture<ClusterView> createTopic(AdminRequest.CreateTopic request) {
-    return applyChange(request, view -> view.findTopic(request.topic()) != null);
+    return applyChange(
+        request, view -> request.preview() || view.findTopic(request.topic()) != null);
   }
 
   CompletableFuture<ClusterView> deleteTopic(String name) {

@@ -119,12 +119,8 @@ public final class TopicApis {
             ? admin.findDefaultChainLength()
             : CompletableFuture.completedFuture((int) topic.replicationFactor());
     return chainLength
-        .thenApply(length -> TopicConfigs.createRequest(topic, length))
-        .thenCompose(
-            request ->
-                validatesOnly
-                    ? CompletableFuture.completedFuture(exchange.getView())
-                    : admin.createTopic(request));
+        .thenApply(length -> TopicConfigs.createRequest(topic, length, validatesOnly))
+        .thenCompose(admin::createTopic);
   }
 
   private static Outcome describeOutcome(

@@ -39,7 +39,8 @@ final class TopicConfigs {
   }
 
   /** Throws {@link ApiException} for a setting that the topic would not honor. */
-  static AdminRequest.CreateTopic createRequest(CreatableTopic topic, int chainLength) {
+  static AdminRequest.CreateTopic createRequest(
+      CreatableTopic topic, int chainLength, boolean isPreview) {
     var configs = new HashMap<String, String>();
     topic.configs().forEach(config -> configs.put(config.name(), String.valueOf(config.value())));
     FIXED_CONFIGS.forEach(configs::remove);
@@ -56,7 +57,8 @@ final class TopicConfigs {
               parseLimit(removeConfig(configs, RETENTION_BYTES, UNLIMITED)),
               parseLimit(removeConfig(configs, RETENTION_MS, UNLIMITED)),
               KeyHashType.parseType(
-                  removeConfig(configs, KEY_HASH, KeyHashType.MURMUR2.getSettingValue())));
+                  removeConfig(configs, KEY_HASH, KeyHashType.MURMUR2.getSettingValue())),
+              isPreview);
     } catch (IllegalArgumentException e) {
       throw Errors.INVALID_CONFIG.exception(
           "invalid value in the topic's configuration: " + e.getMessage());

@@ -191,13 +191,19 @@ public final class ClusterView {
     return topic == null ? -1 : topic.topicId();
   }
 
-  /** Returns the topic of a partition that this node leads, or throws {@link ApiException}. */
-  public TopicDescriptor checkLeadership(LogName log) {
+  /** Returns the topic of an existing partition, or throws {@link ApiException}. */
+  public TopicDescriptor checkPartition(LogName log) {
     TopicDescriptor topic = topics.get(log.topic());
     if (topic == null || log.index() < 0 || log.index() >= topic.logIds().size()) {
       throw (isCurrent ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NOT_LEADER_OR_FOLLOWER)
           .exception();
     }
+    return topic;
+  }
+
+  /** Returns the topic of a partition that this node leads, or throws {@link ApiException}. */
+  public TopicDescriptor checkLeadership(LogName log) {
+    TopicDescriptor topic = checkPartition(log);
     if (!isLocalLeader(topic, log.index())) {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }

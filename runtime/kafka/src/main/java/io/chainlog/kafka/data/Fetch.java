@@ -43,7 +43,7 @@ public final class Fetch {
   private final MemoryGate memory;
   private final KafkaExchange exchange;
   private final int minBytes;
-  private final int maxBytes;
+  private int maxBytes;
   private final long deadlineNanos;
   private final List<PartitionFetch> partitions = new ArrayList<>();
 
@@ -92,6 +92,7 @@ public final class Fetch {
     Runnable admitGroup =
         () -> {
           exchange.holdMemory(memory, recordBytes + (long) group.size() * READ_BYTES);
+          maxBytes = Math.clamp(exchange.getResponseLimitBytes(), 1, maxBytes);
           admission.complete(true);
         };
     if (recordBytes == 0) {

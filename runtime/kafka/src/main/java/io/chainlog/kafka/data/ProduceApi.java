@@ -10,7 +10,6 @@ import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Principal;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.EntryGroups;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import io.netty.channel.Channel;
@@ -20,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -45,6 +46,12 @@ public final class ProduceApi {
   /** What a partition holds until the response is written, even if it is refused. */
   private static final int PARTITION_OVERHEAD_BYTES = 512;
 
+  /** Stays negative when a client adds a record's index to it, as librdkafka does even to -1. */
+  private static final long UNKNOWN_BASE_OFFSET = Integer.MIN_VALUE;
+
+  /** This client recognizes only -1 as an unknown offset. */
+  private static final String JAVA_SOFTWARE_NAME = "apache-kafka-java";
+
   private static final AttributeKey<SequencedMap<StreamKey, ProducerStream>> STREAMS =
       AttributeKey.valueOf("producerStreams");
 
@@ -53,6 +60,7 @@ public final class ProduceApi {
   private final ClusterAccess cluster;
   private final MemoryGate memory;
   private final ProducePolicy policy;
+  private final PendingAppends pendingAppends;
   private final SecureRandom random = new SecureRandom();
 
   /** The bytes of the request that is being converted, which happens in one call. */
@@ -62,6 +70,7 @@ public final class ProduceApi {
     this.cluster = cluster;
     this.memory = memory;
     this.policy = policy;
+    pendingAppends = new PendingAppends(cluster, memory);
   }
 
   public CompletableFuture<InitProducerIdResponseData> createProducerId(
@@ -79,7 +88,10 @@ public final class ProduceApi {
     var topics =
         Results.mapAll(
             request.topicData(), topic -> produceToTopic(exchange, topic, request.acks()));
-    exchange.holdMemory(memory, requestBytes);
+    exchange.holdMemory(
+        memory,
+        PARTITION_OVERHEAD_BYTES
+            * request.topicData().stream().mapToLong(topic -> topic.partitionData().size()).sum());
     return topics.thenApply(
         results -> {
           var response = new ProduceResponseData();
@@ -90,12 +102,12 @@ public final class ProduceApi {
 
   private CompletableFuture<TopicProduceResponse> produceToTopic(
       KafkaExchange exchange, TopicProduceData topic, short acks) {
+    // No callback may refer to the request, whose frame is not charged to the memory gate.
+    var response = new TopicProduceResponse().setName(topic.name());
     return Results.mapAll(
             topic.partitionData(),
             partition -> produceToPartition(exchange, topic.name(), partition, acks))
-        .thenApply(
-            partitions ->
-                new TopicProduceResponse().setName(topic.name()).setPartitionResponses(partitions));
+        .thenApply(response::setPartitionResponses);
   }
 
   private CompletableFuture<PartitionProduceResponse> produceToPartition(
@@ -109,14 +121,18 @@ public final class ProduceApi {
     MemoryRecords records =
         partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
     return Results.callAsync(
-            () -> appendBatch(exchange, new LogName(topic, partition.index()), records))
+            () -> appendBatch(exchange, new LogName(topic, partition.index()), records, acks))
         .thenApply(response::setBaseOffset)
         .exceptionally(
             failure -> {
-              Errors error = Results.convertFailure(failure, ProduceApi::convertCode);
+              Errors error = ProduceErrors.convertFailure(failure);
               if (acks == 0) {
                 // Such a producer learns of a failure only from a closed connection.
                 throw error.exception();
+              }
+              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
+                  && !exchange.getSoftwareName().equals(JAVA_SOFTWARE_NAME)) {
+                response.setBaseOffset(UNKNOWN_BASE_OFFSET);
               }
               return response
                   .setErrorCode(error.code())
@@ -125,7 +141,7 @@ public final class ProduceApi {
   }
 
   private CompletableFuture<Long> appendBatch(
-      KafkaExchange exchange, LogName log, MemoryRecords records) {
+      KafkaExchange exchange, LogName log, MemoryRecords records, short acks) {
     Principal principal = exchange.getPrincipal();
     principal.checkAction(Permissions.Action.APPEND, log.topic());
     if (!principal.getPermissions().coversClientId(principal.userName())) {
@@ -135,17 +151,9 @@ public final class ProduceApi {
     if (log.topic().equals(TopicNames.CHECKPOINTS)) {
       throw Errors.INVALID_TOPIC_EXCEPTION.exception("the topic is internal");
     }
-    TopicDescriptor topic = exchange.checkLeadership(log);
-    if (!exchange.getView().isCurrent()) {
-      // Only this code makes every client ask another broker for the leader.
-      throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the node has no contact with the controllers");
-    }
+    TopicDescriptor topic = exchange.getView().checkPartition(log);
     exchange.checkFirstMention(log);
-    if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
-      throw Errors.NOT_ENOUGH_REPLICAS.exception(
-          "the request's earlier batches have entryBytes=" + requestBytes);
-    }
-    ProducedBatch batch = ProducedBatch.parseBatch(records);
+    ProducedBatch batch = parseBatch(exchange.getChannel(), records);
     DefaultRecordBatch header = batch.getHeader();
     policy.checkIdempotence(header.hasProducerId());
 
@@ -153,18 +161,39 @@ public final class ProduceApi {
         new StreamKey(principal.userName(), header.producerId(), topic.topicId(), log.index());
     Map<StreamKey, ProducerStream> streams = getStreams(exchange.getChannel());
     ProducerStream stream = streams.computeIfAbsent(key, _ -> createStream(key, log));
-    byte[] entries =
-        batch.convertRecords(
-            stream.getClientId().getBytes(UTF_8),
-            recordKey -> policy.checkKey(topic, log.index(), recordKey),
-            EntryGroups.MAX_BYTES);
-    requestBytes += records.sizeInBytes() + entries.length;
+    // Retryable refusals belong in here, because BatchOrder must see every batch that is retried.
+    Supplier<byte[]> converter =
+        () -> {
+          exchange.checkLeadership(log);
+          checkAvailability(exchange);
+          pendingAppends.checkAdmission(log, acks);
+          byte[] entries =
+              batch.convertRecords(
+                  stream.getClientId().getBytes(UTF_8),
+                  recordKey -> policy.checkKey(topic, log.index(), recordKey),
+                  EntryGroups.MAX_BYTES);
+          requestBytes += records.sizeInBytes() + entries.length;
+          return entries;
+        };
     if (header.hasProducerId()) {
-      return stream.appendBatch(header.producerEpoch(), header.baseSequence(), entries);
+      short epoch = header.producerEpoch();
+      int sequence = header.baseSequence();
+      return stream
+          .getOrder()
+          .submitBatch(
+              epoch,
+              sequence,
+              header.countOrNull(),
+              isOldest -> stream.appendBatch(epoch, sequence, converter.get(), isOldest));
     }
+    byte[] entries = converter.get();
     // A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream.
     return stream
-        .appendBatch((short) 0, stream.allocateSequences(header.countOrNull()), entries)
+        .appendBatch(
+            (short) 0,
+            stream.allocateSequences(header.countOrNull()),
+            entries,
+            /* isOldest= */ false)
         .exceptionallyComposeAsync(
             failure -> {
               streams.remove(key, stream);
@@ -173,9 +202,31 @@ public final class ProduceApi {
             cluster.loop());
   }
 
+  private void checkAvailability(KafkaExchange exchange) {
+    if (!exchange.getView().isCurrent()) {
+      // Only this code makes every client ask another broker for the leader.
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the node has no contact with the controllers");
+    }
+    if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
+      throw Errors.NOT_ENOUGH_REPLICAS.exception(
+          "the request's earlier batches have entryBytes=" + requestBytes);
+    }
+  }
+
+  /** A corrupt batch is retried and has no known sequence, so it invalidates each BatchOrder. */
+  private static ProducedBatch parseBatch(Channel channel, MemoryRecords records) {
+    try {
+      return ProducedBatch.parseBatch(records);
+    } catch (CorruptRecordException e) {
+      getStreams(channel).values().forEach(stream -> stream.getOrder().forgetLastBatch());
+      throw e;
+    }
+  }
+
   private ProducerStream createStream(StreamKey key, LogName log) {
     return new ProducerStream(
         cluster,
+        pendingAppends,
         log,
         key.userName() + "#" + (key.producerId() < 0 ? chooseProducerId() : key.producerId()));
   }
@@ -194,21 +245,5 @@ public final class ProduceApi {
       streams.pollFirstEntry();
     }
     return streams;
-  }
-
-  /**
-   * Never OUT_OF_ORDER_SEQUENCE_NUMBER: librdkafka then raises its epoch and sends batches of
-   * unknown outcome again under new sequences, which duplicates them.
-   */
-  private static Errors convertCode(ErrorCode code) {
-    return switch (code) {
-      case PREDECESSOR_MISSING -> Errors.NOT_ENOUGH_REPLICAS;
-      case PAYLOAD_TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
-      // The batch was stored and trimmed. Clients treat this code as success without an offset.
-      case REQUEST_EXPIRED -> Errors.DUPLICATE_SEQUENCE_NUMBER;
-      case REQUEST_ID_REUSED, INVALID_ARGUMENT -> Errors.INVALID_RECORD;
-      case UNKNOWN_TOPIC, UNKNOWN_LOG -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
-      default -> Errors.REQUEST_TIMED_OUT;
-    };
   }
 }

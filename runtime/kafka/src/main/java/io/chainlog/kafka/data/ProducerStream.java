@@ -7,6 +7,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,6 +25,8 @@ final class ProducerStream {
   private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final ClusterAccess cluster;
+  private final PendingAppends pendingAppends;
+  private final BatchOrder order = new BatchOrder();
   private final LogName log;
   private final String clientId;
 
@@ -38,7 +41,9 @@ final class ProducerStream {
   /** The sequence of the next batch of a producer that has no sequences of its own. */
   private int nextSequence;
 
-  ProducerStream(ClusterAccess cluster, LogName log, String clientId) {
+  ProducerStream(
+      ClusterAccess cluster, PendingAppends pendingAppends, LogName log, String clientId) {
+    this.pendingAppends = pendingAppends;
     this.cluster = cluster;
     this.log = log;
     this.clientId = clientId;
@@ -48,14 +53,21 @@ final class ProducerStream {
     return clientId;
   }
 
+  BatchOrder getOrder() {
+    return order;
+  }
+
   int allocateSequences(int recordCount) {
     int sequence = nextSequence;
     nextSequence = (sequence + recordCount) & Integer.MAX_VALUE;
     return sequence;
   }
 
-  /** Appends {@code entries} at consecutive offsets, and returns the first offset. */
-  CompletableFuture<Long> appendBatch(short epoch, int sequence, byte[] entries) {
+  /**
+   * Appends {@code entries} at consecutive offsets, and returns the first offset. With {@code
+   * isOldest}, the batch may follow a gap in the sequences.
+   */
+  CompletableFuture<Long> appendBatch(short epoch, int sequence, byte[] entries, boolean isOldest) {
     if (highestRequestId == null
         || highestRequestId.isCompletedExceptionally()
         || System.nanoTime() - confirmationNanos > MAX_IDLE_NANOS) {
@@ -65,22 +77,20 @@ final class ProducerStream {
     CompletableFuture<Long> previousResult = lastResult;
     lastResult =
         highestRequestId.thenCompose(
-            highestId ->
-                appendGroup(
-                    SequenceNumbers.computeRequestId(epoch, sequence, highestId),
-                    entries,
-                    previousResult));
-    return lastResult;
+            highestId -> {
+              long requestId = SequenceNumbers.computeRequestId(epoch, sequence, highestId);
+              long previousId =
+                  isOldest ? Request.NO_REQUEST_ID : SequenceNumbers.findPreviousId(requestId);
+              return appendGroup(requestId, previousId, entries, previousResult);
+            });
+    return pendingAppends.trackBatch(log, entries, lastResult);
   }
 
   private CompletableFuture<Long> appendGroup(
-      long requestId, byte[] entries, CompletableFuture<Long> previousResult) {
+      long requestId, long previousId, byte[] entries, CompletableFuture<Long> previousResult) {
     EntryGroups.assignRequestIds(entries, requestId);
     Supplier<CompletableFuture<Long>> attempt =
-        () ->
-            cluster
-                .getClient()
-                .appendGroup(log, SequenceNumbers.findPreviousId(requestId), entries);
+        () -> cluster.getClient().appendGroup(log, previousId, entries);
     return attempt
         .get()
         // After a failover, this batch may have reached the new head before the previous one.

@@ -18,7 +18,9 @@ final class SequenceNumbers {
   static long computeRequestId(short epoch, int sequence, long highestRequestId) {
     long highestEpoch = highestRequestId >> EPOCH_SHIFT;
     if (epoch < highestEpoch) {
-      throw Errors.INVALID_PRODUCER_EPOCH.exception();
+      // librdkafka's epoch wraps to 0. After any other code it would go on, and reach used ids.
+      throw Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.exception(
+          "epoch=%d is below the producer's highestEpoch=%d".formatted(epoch, highestEpoch));
     }
     long highestCounter = epoch == highestEpoch ? highestRequestId & COUNTER_MASK : 0;
     long wrapCount =

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -66,6 +67,7 @@ final class ConsumerGroup {
   private final SnapshotWriter writer;
   private final LongSupplier clockMs;
   private final long joinDelayMs;
+  private final ConsumedTopics consumedTopics;
   private final SequencedMap<String, GroupMember> members = new LinkedHashMap<>();
 
   /** The deadline of each member id that was issued and has not joined yet. */
@@ -97,6 +99,17 @@ final class ConsumerGroup {
           stored.memberId(), GroupMember.restoreMember(stored, protocolName, clockMs.getAsLong()));
     }
     state = members.isEmpty() ? State.EMPTY : State.STABLE;
+    consumedTopics = new ConsumedTopics(snapshot.firstTopicIds());
+    consumedTopics.recordAssignments(members.values());
+  }
+
+  /** Returns whether {@code topic} was deleted and created again while the group consumed it. */
+  boolean isRecreated(String topic) {
+    return consumedTopics.isRecreated(topic, topicIdFinder.applyAsLong(topic));
+  }
+
+  boolean isUnused() {
+    return members.isEmpty() && issuedMemberIds.isEmpty();
   }
 
   State getState() {
@@ -127,7 +140,7 @@ final class ConsumerGroup {
     checkJoin(request);
     String memberId = request.memberId();
     GroupMember member;
-    boolean replacesInstance = false;
+    GroupMember replaced = null;
     if (memberId.isEmpty()) {
       memberId =
           Objects.requireNonNullElse(identity.instanceId(), identity.clientId())
@@ -141,7 +154,7 @@ final class ConsumerGroup {
                 .setMemberId(memberId));
       }
       member = new GroupMember(memberId, identity);
-      replacesInstance = replaceInstance(member);
+      replaced = replaceInstance(member);
     } else if (issuedMemberIds.remove(memberId) != null) {
       member = new GroupMember(memberId, identity);
     } else {
@@ -156,7 +169,8 @@ final class ConsumerGroup {
     var response = new CompletableFuture<JoinGroupResponseData>();
     member.pendingJoin = response;
 
-    if (replacesInstance
+    if (replaced != null
+        && listSubscribedTopics(replaced).equals(listSubscribedTopics(member))
         && state == State.STABLE
         && member.getProtocolNames().contains(protocolName)) {
       resumeInstance(member);
@@ -303,17 +317,21 @@ final class ConsumerGroup {
     return member;
   }
 
-  /** Fences the previous process of a static member, and returns whether there was one. */
-  private boolean replaceInstance(GroupMember successor) {
+  private Set<String> listSubscribedTopics(GroupMember member) {
+    return AssignedTopics.listSubscribedTopics(member.getMetadata(protocolName));
+  }
+
+  /** Fences and returns the previous process of a static member. */
+  private @Nullable GroupMember replaceInstance(GroupMember successor) {
     GroupMember previous = findInstance(successor.identity.instanceId());
     if (previous == null) {
-      return false;
+      return null;
     }
     members.remove(previous.memberId);
     previous.failRequests(Errors.FENCED_INSTANCE_ID, clockMs.getAsLong());
     successor.assignment = previous.assignment;
     successor.topicIds = previous.topicIds;
-    return true;
+    return previous;
   }
 
   /** The response names the former leader, so that a restarted leader computes no assignment. */
@@ -427,6 +445,10 @@ final class ConsumerGroup {
 
   /** Runs {@code callback} after the write, unless another rebalance has started by then. */
   private void writeSnapshot(State expectedState, Runnable callback) {
+    consumedTopics.recordAssignments(members.values());
+    if (members.isEmpty()) {
+      consumedTopics.retainDeletedTopics(topicIdFinder);
+    }
     var snapshot =
         new GroupSnapshot(
             groupId,
@@ -435,7 +457,8 @@ final class ConsumerGroup {
             protocolType,
             protocolName,
             leaderId,
-            members.values().stream().map(member -> member.createSnapshot(protocolName)).toList());
+            members.values().stream().map(member -> member.createSnapshot(protocolName)).toList(),
+            consumedTopics.copyIds());
     writer.writeSnapshot(
         snapshot,
         () -> {

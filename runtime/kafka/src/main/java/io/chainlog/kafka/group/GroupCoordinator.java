@@ -2,8 +2,8 @@ package io.chainlog.kafka.group;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
-import io.chainlog.client.NewEntry;
 import io.chainlog.client.checkpoint.CheckpointId;
+import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.admin.TopicAdmin;
@@ -17,6 +17,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class GroupCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupCoordinator.class);
   private static final long TICK_INTERVAL_MS = 100;
+  private static final long LEADERSHIP_POLL_INTERVAL_MS = 1000;
   private static final long IDLE_TIMEOUT_MS = 60_000;
 
   /** Instances that start together need one rebalance, and not a heartbeat interval for each. */
@@ -66,6 +68,11 @@ public final class GroupCoordinator {
       this.client = client;
     }
 
+    boolean isEvictable() {
+      return findMembership().filter(ConsumerGroup::isUnused).isPresent()
+          && !group.resultNow().store().hasUnfinishedWrites();
+    }
+
     Optional<ConsumerGroup> findMembership() {
       return group.state() == Future.State.SUCCESS
           ? Optional.of(group.resultNow().membership())
@@ -78,7 +85,12 @@ public final class GroupCoordinator {
   private final KafkaMetrics metrics;
   private final Map<String, Slot> slots = new HashMap<>();
   private @Nullable CompletableFuture<ClusterView> topicCreation;
+  private final GroupScanner scanner;
   private boolean isTickScheduled;
+  private boolean hasEvictedSinceTick;
+
+  /** The ids of the led checkpoint logs whose groups with members have been loaded. */
+  private List<Integer> restoredLogIds = List.of();
 
   /** Computed at each tick, and raised by the requests since. */
   private long estimatedBytes;
@@ -87,6 +99,20 @@ public final class GroupCoordinator {
     this.metrics = metrics;
     this.cluster = cluster;
     this.topicAdmin = topicAdmin;
+    scanner = new GroupScanner(cluster);
+  }
+
+  /**
+   * Loads the groups with members whenever this node becomes their coordinator, so that dead
+   * members expire.
+   */
+  public void watchLeadership() {
+    var _ =
+        cluster
+            .startTimer(LEADERSHIP_POLL_INTERVAL_MS)
+            .thenCompose(_ -> cluster.getView())
+            .thenComposeAsync(this::restoreGroups, cluster.loop())
+            .whenComplete((_, _) -> watchLeadership());
   }
 
   /** A failure of the storage makes the client look for the coordinator again. */
@@ -129,10 +155,7 @@ public final class GroupCoordinator {
   public CompletableFuture<ListGroupsResponseData> listGroups(
       KafkaExchange exchange, ListGroupsRequestData request) {
     ClusterView view = exchange.getView();
-    TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
-    if (topic == null
-        || IntStream.range(0, topic.logIds().size())
-            .noneMatch(index -> view.isLocalLeader(topic, index))) {
+    if (listLedLogIds(view).isEmpty()) {
       return CompletableFuture.completedFuture(new ListGroupsResponseData());
     }
     Predicate<ListedGroup> filter =
@@ -142,13 +165,13 @@ public final class GroupCoordinator {
                 && (request.statesFilter().isEmpty()
                     || request.statesFilter().stream()
                         .anyMatch(group.groupState()::equalsIgnoreCase));
-    return new CheckpointTopic(cluster.getClient(), TopicNames.CHECKPOINTS)
-        .readAllRegisters()
-        .thenApplyAsync(
-            registers ->
+    return scanner
+        .scanGroups()
+        .thenApply(
+            groups ->
                 new ListGroupsResponseData()
-                    .setGroups(describeRegisters(registers).filter(filter).toList()),
-            cluster.loop())
+                    .setGroups(
+                        groups.values().stream().map(this::summarizeGroup).filter(filter).toList()))
         .exceptionally(
             failure -> new ListGroupsResponseData().setErrorCode(convertFailure(failure)));
   }
@@ -160,13 +183,8 @@ public final class GroupCoordinator {
       Function<LoadedGroup, CompletableFuture<T>> operation) {
     return Results.callAsync(
         () -> {
-          checkAccess(exchange, groupId);
-          if (!isLocalCoordinator(exchange.getView(), groupId)) {
-            throw Errors.NOT_COORDINATOR.exception();
-          }
-          Slot slot = slots.computeIfAbsent(groupId, this::loadGroup);
-          slot.lastRequestMs = getNowMs();
-          scheduleTick();
+          checkCoordinator(exchange, groupId);
+          Slot slot = getSlot(groupId);
           return slot.group.thenCompose(
               group -> {
                 group.membership().applyTopicIds(exchange.getView()::findTopicId);
@@ -175,12 +193,98 @@ public final class GroupCoordinator {
         });
   }
 
+  /** Loads no group, because lag tools describe all of them. Tools report "Dead" as unknown. */
+  CompletableFuture<DescribedGroup> describeGroup(KafkaExchange exchange, String groupId) {
+    checkCoordinator(exchange, groupId);
+    Optional<ConsumerGroup> loaded =
+        findMembership(groupId).filter(ConsumerGroup::hasEverHadMembers);
+    if (loaded.isPresent()) {
+      return CompletableFuture.completedFuture(loaded.get().describeGroup());
+    }
+    return scanner
+        .scanGroups()
+        .thenApply(
+            groups -> {
+              GroupSnapshot snapshot = groups.get(GroupNames.toCheckpointName(groupId));
+              return snapshot == null || !snapshot.groupId().equals(groupId)
+                  ? new DescribedGroup().setGroupState("Dead")
+                  : new ConsumerGroup(snapshot, (_, _) -> {}, GroupCoordinator::getNowMs, 0)
+                      .describeGroup();
+            });
+  }
+
+  /** Returns the unverified checkpoints of a group. */
+  CompletableFuture<Map<CheckpointId, CheckpointRecord>> listOffsets(String groupId) {
+    return scanner
+        .scanOffsets()
+        .thenApply(offsets -> offsets.getOrDefault(GroupNames.toCheckpointName(groupId), Map.of()));
+  }
+
   /** Accounts for state that a request may add, or throws if the coordinator's memory is full. */
-  void reserveBytes(long byteCount) {
+  void reserveBytes(String groupId, long byteCount) {
+    if (estimatedBytes + byteCount > MAX_TOTAL_BYTES && !hasEvictedSinceTick) {
+      hasEvictedSinceTick = true;
+      int previousCount = slots.size();
+      slots
+          .entrySet()
+          .removeIf(slot -> !slot.getKey().equals(groupId) && slot.getValue().isEvictable());
+      estimatedBytes -= (long) (previousCount - slots.size()) * GROUP_OVERHEAD_BYTES;
+    }
     if (estimatedBytes + byteCount > MAX_TOTAL_BYTES) {
       throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
     }
     estimatedBytes += byteCount;
+  }
+
+  private Slot getSlot(String groupId) {
+    Slot slot = slots.get(groupId);
+    if (slot == null) {
+      slot = loadGroup(groupId);
+      slots.put(groupId, slot);
+    }
+    slot.lastRequestMs = getNowMs();
+    scheduleTick();
+    return slot;
+  }
+
+  private Optional<ConsumerGroup> findMembership(String groupId) {
+    return Optional.ofNullable(slots.get(groupId)).flatMap(Slot::findMembership);
+  }
+
+  private CompletableFuture<Void> restoreGroups(ClusterView view) {
+    List<Integer> logIds = view.isCurrent() ? listLedLogIds(view) : List.of();
+    if (restoredLogIds.containsAll(logIds)) {
+      restoredLogIds = logIds;
+      return CompletableFuture.allOf();
+    }
+    return scanner
+        .scanGroups()
+        .thenAccept(
+            groups -> {
+              for (GroupSnapshot group : groups.values()) {
+                if (!group.members().isEmpty() && isLocalCoordinator(view, group.groupId())) {
+                  getSlot(group.groupId());
+                }
+              }
+              restoredLogIds = logIds;
+            });
+  }
+
+  private static List<Integer> listLedLogIds(ClusterView view) {
+    TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
+    return topic == null
+        ? List.of()
+        : IntStream.range(0, topic.logIds().size())
+            .filter(index -> view.isLocalLeader(topic, index))
+            .mapToObj(topic.logIds()::get)
+            .toList();
+  }
+
+  private static void checkCoordinator(KafkaExchange exchange, String groupId) {
+    checkAccess(exchange, groupId);
+    if (!isLocalCoordinator(exchange.getView(), groupId)) {
+      throw Errors.NOT_COORDINATOR.exception();
+    }
   }
 
   private static long getNowMs() {
@@ -241,34 +345,22 @@ public final class GroupCoordinator {
     return topicCreation;
   }
 
-  private Stream<ListedGroup> describeRegisters(Map<String, NewEntry> registers) {
-    return registers.keySet().stream()
-        .flatMap(clientId -> CheckpointId.findName(clientId).stream())
-        .distinct()
-        .map(
-            name -> {
-              NewEntry stored = registers.get(CheckpointId.formatGroupClientId(name));
-              GroupSnapshot snapshot =
-                  stored == null
-                      ? GroupSnapshot.createEmpty(name)
-                      : GroupSnapshot.decodeSnapshot(stored.payload());
-              ConsumerGroup.State state =
-                  Optional.ofNullable(slots.get(snapshot.groupId()))
-                      .flatMap(Slot::findMembership)
-                      .map(ConsumerGroup::getState)
-                      .orElse(
-                          snapshot.members().isEmpty()
-                              ? ConsumerGroup.State.EMPTY
-                              : ConsumerGroup.State.STABLE);
-              return new ListedGroup()
-                  .setGroupId(snapshot.groupId())
-                  .setProtocolType(snapshot.protocolType())
-                  .setGroupState(state.wireName);
-            });
+  private ListedGroup summarizeGroup(GroupSnapshot snapshot) {
+    ConsumerGroup.State state =
+        findMembership(snapshot.groupId())
+            .map(ConsumerGroup::getState)
+            .orElse(
+                snapshot.members().isEmpty()
+                    ? ConsumerGroup.State.EMPTY
+                    : ConsumerGroup.State.STABLE);
+    return new ListedGroup()
+        .setGroupId(snapshot.groupId())
+        .setProtocolType(snapshot.protocolType())
+        .setGroupState(state.wireName);
   }
 
   private Slot loadGroup(String groupId) {
-    reserveBytes(GROUP_OVERHEAD_BYTES);
+    reserveBytes(groupId, GROUP_OVERHEAD_BYTES);
     var slot = new Slot(cluster.getClient());
     var store =
         new GroupStore(
@@ -285,12 +377,18 @@ public final class GroupCoordinator {
         store
             .loadSnapshot()
             .thenAccept(
-                snapshot ->
-                    slot.group.complete(
-                        new LoadedGroup(
-                            new ConsumerGroup(
-                                snapshot, writer, GroupCoordinator::getNowMs, JOIN_DELAY_MS),
-                            store)));
+                snapshot -> {
+                  if (!snapshot.groupId().equals(groupId)) {
+                    // One id equals the checkpoint name that was derived from the other.
+                    unloadGroup(groupId, slot, Errors.INVALID_GROUP_ID);
+                    return;
+                  }
+                  slot.group.complete(
+                      new LoadedGroup(
+                          new ConsumerGroup(
+                              snapshot, writer, GroupCoordinator::getNowMs, JOIN_DELAY_MS),
+                          store));
+                });
     return slot;
   }
 
@@ -316,12 +414,21 @@ public final class GroupCoordinator {
           cluster
               .startTimer(TICK_INTERVAL_MS)
               .thenCompose(_ -> cluster.getView())
-              .thenAcceptAsync(this::handleTick, cluster.loop());
+              .thenAcceptAsync(this::handleTick, cluster.loop())
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      LOGGER.warn("Cannot check the sessions of consumer groups", failure);
+                    }
+                    isTickScheduled = false;
+                    scheduleTick();
+                  },
+                  cluster.loop());
     }
   }
 
   private void handleTick(ClusterView view) {
-    isTickScheduled = false;
+    hasEvictedSinceTick = false;
     estimatedBytes = 0;
     // The node replaces its client when the security files change.
     ChainlogClient client = cluster.getClient();
@@ -343,6 +450,5 @@ public final class GroupCoordinator {
               }
             });
     metrics.setGroupCount(slots.size());
-    scheduleTick();
   }
 }

@@ -2,6 +2,7 @@ package io.chainlog.kafka.group;
 
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,10 @@ final class GroupMember {
 
   static GroupMember restoreMember(GroupSnapshot.Member stored, String protocolName, long nowMs) {
     var member = new GroupMember(stored.memberId(), stored.identity());
-    member.protocols = Map.of(protocolName, ByteBuffer.wrap(stored.metadata()));
+    // The member sends the other protocols' metadata again before the next election.
+    member.protocols = new LinkedHashMap<>();
+    stored.protocolNames().forEach(name -> member.protocols.put(name, ByteBuffer.allocate(0)));
+    member.protocols.put(protocolName, ByteBuffer.wrap(stored.metadata()));
     member.assignment = stored.assignment();
     member.topicIds = stored.topicIds();
     member.sessionTimeoutMs = stored.sessionTimeoutMs();
@@ -65,7 +69,8 @@ final class GroupMember {
         rebalanceTimeoutMs,
         getMetadata(protocolName),
         assignment,
-        topicIds);
+        topicIds,
+        List.copyOf(protocols.keySet()));
   }
 
   /** A member still commits the partitions that {@code newAssignment} revokes. */

@@ -2,12 +2,15 @@ package io.chainlog.kafka.group;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The stored form of a group after a completed rebalance.
  *
  * @param writerId random for each load of the group, so that a former coordinator sees a takeover
+ * @param firstTopicIds see {@link ConsumedTopics}
  */
 record GroupSnapshot(
     String groupId,
@@ -16,7 +19,15 @@ record GroupSnapshot(
     String protocolType,
     String protocolName,
     String leaderId,
-    List<Member> members) {
+    List<Member> members,
+    Map<String, Long> firstTopicIds) {
+  GroupSnapshot {
+    Stream.of(groupId, protocolType, protocolName, leaderId, members)
+        .forEach(Objects::requireNonNull);
+    // Earlier releases stored neither this field nor protocolNames.
+    firstTopicIds = Objects.requireNonNullElse(firstTopicIds, Map.of());
+  }
+
   @SuppressWarnings("ArrayRecordComponent")
   record Member(
       String memberId,
@@ -25,20 +36,32 @@ record GroupSnapshot(
       int rebalanceTimeoutMs,
       byte[] metadata,
       byte[] assignment,
-      Map<String, Long> topicIds) {}
+      Map<String, Long> topicIds,
+      List<String> protocolNames) {
+    Member {
+      protocolNames = Objects.requireNonNullElse(protocolNames, List.of());
+    }
+  }
 
   static GroupSnapshot createEmpty(String groupId) {
-    return new GroupSnapshot(groupId, 0, 0, "", "", "", List.of());
+    return new GroupSnapshot(groupId, 0, 0, "", "", "", List.of(), Map.of());
   }
 
   static GroupSnapshot decodeSnapshot(byte[] json) {
-    return JsonMapper.shared().readValue(json, GroupSnapshot.class);
+    return Objects.requireNonNull(JsonMapper.shared().readValue(json, GroupSnapshot.class));
   }
 
   byte[] encodeSnapshot(long newWriterId) {
     return JsonMapper.shared()
         .writeValueAsBytes(
             new GroupSnapshot(
-                groupId, newWriterId, generation, protocolType, protocolName, leaderId, members));
+                groupId,
+                newWriterId,
+                generation,
+                protocolType,
+                protocolName,
+                leaderId,
+                members,
+                firstTopicIds));
   }
 }

@@ -130,8 +130,11 @@ final class GroupStore {
         });
   }
 
-  CompletableFuture<Map<CheckpointId, CheckpointRecord>> listOffsets() {
-    return new CheckpointStore(client).listRecords(id -> id.name().equals(checkpointName));
+  boolean hasUnfinishedWrites() {
+    return (lastWrite != null && !lastWrite.isDone())
+        || offsetsByLog.values().stream()
+            .anyMatch(
+                offsets -> offsets.lastCommit != null && !offsets.lastCommit.completion().isDone());
   }
 
   private LogOffsets getLogOffsets(LogName log, int logId) {

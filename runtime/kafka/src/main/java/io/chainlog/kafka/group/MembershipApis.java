@@ -57,7 +57,7 @@ public final class MembershipApis {
                   && request.groupInstanceId().length() > MAX_ID_LENGTH) {
                 throw Errors.INVALID_REQUEST.exception();
               }
-              reserveRequestBytes(exchange, request);
+              reserveRequestBytes(exchange, request.groupId(), request);
               return group
                   .membership()
                   .joinGroup(
@@ -79,7 +79,7 @@ public final class MembershipApis {
             exchange,
             request.groupId(),
             group -> {
-              reserveRequestBytes(exchange, request);
+              reserveRequestBytes(exchange, request.groupId(), request);
               return group.membership().syncGroup(request);
             })
         .exceptionally(
@@ -120,8 +120,7 @@ public final class MembershipApis {
     return Results.mapAll(
             new LinkedHashSet<>(request.groups()),
             groupId ->
-                coordinator
-                    .callGroup(exchange, groupId, MembershipApis::describeGroup)
+                Results.callAsync(() -> coordinator.describeGroup(exchange, groupId))
                     .exceptionally(
                         failure ->
                             new DescribedGroup()
@@ -130,21 +129,9 @@ public final class MembershipApis {
         .thenApply(new DescribeGroupsResponseData()::setGroups);
   }
 
-  /** A group exists once it has had members or offsets. Tools report "Dead" as an unknown group. */
-  private static CompletableFuture<DescribedGroup> describeGroup(
-      GroupCoordinator.LoadedGroup group) {
-    DescribedGroup description = group.membership().describeGroup();
-    return group.membership().hasEverHadMembers()
-        ? CompletableFuture.completedFuture(description)
-        : group
-            .store()
-            .listOffsets()
-            .thenApply(
-                offsets -> offsets.isEmpty() ? description.setGroupState("Dead") : description);
-  }
-
-  private void reserveRequestBytes(KafkaExchange exchange, ApiMessage request) {
-    coordinator.reserveBytes(request.size(new ObjectSerializationCache(), exchange.getVersion()));
+  private void reserveRequestBytes(KafkaExchange exchange, String groupId, ApiMessage request) {
+    coordinator.reserveBytes(
+        groupId, request.size(new ObjectSerializationCache(), exchange.getVersion()));
   }
 
   private <T> CompletableFuture<T> queryGroup(

@@ -4,6 +4,8 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
@@ -11,6 +13,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,9 +39,14 @@ public final class OffsetApis {
   private static final int MAX_METADATA_LENGTH = 4096;
   private static final short FIRST_VERSION_WITH_GROUP_ERROR = 2;
 
+  /** Time for a chain table that a consumer has seen at another node to reach this one. */
+  private static final long TABLE_DELAY_MS = 1000;
+
+  private final ClusterAccess cluster;
   private final GroupCoordinator coordinator;
 
-  public OffsetApis(GroupCoordinator coordinator) {
+  public OffsetApis(ClusterAccess cluster, GroupCoordinator coordinator) {
+    this.cluster = cluster;
     this.coordinator = coordinator;
   }
 
@@ -68,17 +76,16 @@ public final class OffsetApis {
             request.groupId(),
             group ->
                 request.topics() == null
-                    ? listOffsets(exchange, group.store())
+                    ? listOffsets(exchange, request.groupId())
                     : Results.mapAll(
                         request.topics(),
-                        topic ->
-                            fetchTopic(topic, log -> fetchPartition(exchange, group.store(), log))))
+                        topic -> fetchTopic(topic, log -> fetchPartition(exchange, group, log))))
         .thenApply(new OffsetFetchResponseData()::setTopics)
         .exceptionallyCompose(
             failure -> createFailure(exchange, request, GroupCoordinator.convertFailure(failure)));
   }
 
-  private static CompletableFuture<OffsetCommitResponseTopic> commitTopic(
+  private CompletableFuture<OffsetCommitResponseTopic> commitTopic(
       KafkaExchange exchange,
       CompletableFuture<GroupStore> store,
       OffsetCommitRequestTopic topic,
@@ -103,7 +110,7 @@ public final class OffsetApis {
         .thenApply(new OffsetCommitResponseTopic().setName(topic.name())::setPartitions);
   }
 
-  private static CompletableFuture<Void> commitPartition(
+  private CompletableFuture<Void> commitPartition(
       KafkaExchange exchange,
       GroupStore store,
       String topic,
@@ -123,7 +130,24 @@ public final class OffsetApis {
     if (partition.committedOffset() < 0 || isOfDeletedTopic) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     }
+    if (exceedsLeaderEpoch(exchange.getView(), log, leaderEpoch)) {
+      // Either this node's table is late, and a retry succeeds, or the epoch is of another history.
+      return cluster
+          .startTimer(TABLE_DELAY_MS)
+          .thenCompose(_ -> cluster.getView())
+          .thenAccept(
+              view ->
+                  (exceedsLeaderEpoch(view, log, leaderEpoch)
+                          ? Errors.OFFSET_OUT_OF_RANGE
+                          : Errors.COORDINATOR_LOAD_IN_PROGRESS)
+                      .maybeThrow());
+    }
     return store.commitOffset(log, logId, partition.committedOffset(), metadata, isMember);
+  }
+
+  private static boolean exceedsLeaderEpoch(ClusterView view, LogName log, int clientEpoch) {
+    int leaderEpoch = view.findLeaderEpoch(log);
+    return leaderEpoch != LeaderEpochs.NO_EPOCH && clientEpoch > leaderEpoch;
   }
 
   /** Returns the id in the view with which the group has checked its members' topics. */
@@ -165,7 +189,7 @@ public final class OffsetApis {
   }
 
   private static CompletableFuture<OffsetFetchResponsePartition> fetchPartition(
-      KafkaExchange exchange, GroupStore store, LogName log) {
+      KafkaExchange exchange, GroupCoordinator.LoadedGroup group, LogName log) {
     Errors error = findPartitionError(exchange, log);
     if (error != Errors.NONE) {
       // Kafka reports a partition that does not exist as one without an offset.
@@ -174,46 +198,75 @@ public final class OffsetApis {
               (error == Errors.UNKNOWN_TOPIC_OR_PARTITION ? Errors.NONE : error).code()));
     }
     exchange.checkFirstMention(log);
-    return store
+    // With auto.offset.reset=latest, a member would skip the first records of a re-created topic.
+    long defaultOffset = group.membership().isRecreated(log.topic()) ? 0 : -1;
+    return group
+        .store()
         .loadOffset(log, getLogId(exchange, log))
         .thenApply(
             record ->
                 record
                     .map(OffsetApis::describeOffset)
-                    .orElseGet(() -> describeAbsentOffset(Errors.NONE.code())))
-        .exceptionallyCompose(
-            failure -> {
-              if (ChainlogException.findErrorCode(failure) != ErrorCode.HISTORY_CHANGED) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              LOGGER.warn(
-                  "A consumer group needs an offset reset: {}",
-                  Results.unwrapFailure(failure).getMessage());
-              return CompletableFuture.completedFuture(
-                  describeAbsentOffset(Errors.OFFSET_OUT_OF_RANGE.code()));
-            });
+                    .orElseGet(
+                        () -> new OffsetFetchResponsePartition().setCommittedOffset(defaultOffset)))
+        .exceptionallyCompose(OffsetApis::describeAbandonedOffset);
   }
 
-  private static CompletableFuture<List<OffsetFetchResponseTopic>> listOffsets(
-      KafkaExchange exchange, GroupStore store) {
-    return store
-        .listOffsets()
-        .thenApply(
+  private static CompletableFuture<OffsetFetchResponsePartition> describeAbandonedOffset(
+      Throwable failure) {
+    if (ChainlogException.findErrorCode(failure) != ErrorCode.HISTORY_CHANGED) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    LOGGER.warn(
+        "A consumer group needs an offset reset: {}", Results.unwrapFailure(failure).getMessage());
+    return CompletableFuture.completedFuture(
+        describeAbsentOffset(Errors.OFFSET_OUT_OF_RANGE.code()));
+  }
+
+  private CompletableFuture<List<OffsetFetchResponseTopic>> listOffsets(
+      KafkaExchange exchange, String groupId) {
+    return coordinator
+        .listOffsets(groupId)
+        .thenCompose(
             records -> {
-              var topics = new LinkedHashMap<String, OffsetFetchResponseTopic>();
+              var topics = new LinkedHashMap<String, Map<LogName, CheckpointRecord>>();
               records.forEach(
                   (id, record) -> {
                     if (findPartitionError(exchange, id.log()) == Errors.NONE) {
                       topics
-                          .computeIfAbsent(
-                              id.log().topic(),
-                              name -> new OffsetFetchResponseTopic().setName(name))
-                          .partitions()
-                          .add(describeOffset(record).setPartitionIndex(id.log().index()));
+                          .computeIfAbsent(id.log().topic(), _ -> new LinkedHashMap<>())
+                          .put(id.log(), record);
                     }
                   });
-              return List.copyOf(topics.values());
+              return Results.mapAll(
+                  topics.entrySet(),
+                  topic ->
+                      Results.mapAll(
+                              topic.getValue().entrySet(),
+                              log -> verifyOffset(log.getKey(), log.getValue()))
+                          .thenApply(
+                              new OffsetFetchResponseTopic().setName(topic.getKey())
+                                  ::setPartitions));
             });
+  }
+
+  /** An unreadable log fails only its own partition, so that lag tools still show the others. */
+  private CompletableFuture<OffsetFetchResponsePartition> verifyOffset(
+      LogName log, CheckpointRecord record) {
+    return cluster
+        .getClient()
+        .checkPosition(log, record.position())
+        .thenApply(_ -> describeOffset(record))
+        .exceptionallyCompose(
+            failure -> {
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              return code != null && code.isEntryRemoved()
+                  ? CompletableFuture.completedFuture(describeOffset(record))
+                  : CompletableFuture.failedFuture(failure);
+            })
+        .exceptionallyCompose(OffsetApis::describeAbandonedOffset)
+        .exceptionally(_ -> describeAbsentOffset(Errors.LEADER_NOT_AVAILABLE.code()))
+        .thenApply(partition -> partition.setPartitionIndex(log.index()));
   }
 
   private static CompletableFuture<OffsetFetchResponseData> createFailure(

@@ -3,6 +3,7 @@ package io.chainlog.kafka.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -14,7 +15,11 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 final class KafkaCodec {
   static final int LENGTH_BYTES = 4;
 
-  record DecodedRequest(RequestHeaderData header, ApiMessage body) {}
+  record DecodedRequest(RequestHeaderData header, ApiMessage body) {
+    boolean expectsResponse() {
+      return !(body instanceof ProduceRequestData produce && produce.acks() == 0);
+    }
+  }
 
   private KafkaCodec() {}
 

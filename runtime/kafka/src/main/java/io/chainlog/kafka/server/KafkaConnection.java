@@ -51,6 +51,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       SecurityContext security,
       InputBudget inputBudget,
       MemoryGate produceMemory,
+      MemoryGate outputMemory,
       KafkaMetrics metrics) {}
 
   private final Channel channel;
@@ -66,12 +67,26 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   private boolean isResumeRegistered;
   private boolean wasLastRequestProduce;
 
+  /** Whether the node has closed the connection, and discards its input. */
+  private boolean isAborted;
+
+  /** Input that outlives the socket: a producer with {@code acks=0} closes without waiting. */
+  private @Nullable ByteBuf remainingInput;
+
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+
   KafkaConnection(Channel channel, Shared shared) {
     this.channel = channel;
     this.shared = shared;
     authenticator = new SaslAuthenticator(shared.security());
     inputAccount = shared.inputBudget().openAccount(this);
-    responses = new ResponseQueue(channel, shared.metrics(), this::resumeReading);
+    responses =
+        new ResponseQueue(channel, shared.metrics(), shared.outputMemory(), this::resumeReading);
+  }
+
+  /** Completes on the loop when the socket is closed and no input remains. */
+  CompletableFuture<Boolean> getTermination() {
+    return termination;
   }
 
   /** Closes the connection if a deadline has passed or its credential is no longer valid. */
@@ -94,7 +109,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
 
   @Override
   public void resumeReading() {
-    if (!channel.config().isAutoRead()) {
+    if (!channel.config().isAutoRead() || remainingInput != null) {
       channel.eventLoop().execute(this::decodeBufferedFrames);
     }
   }
@@ -114,7 +129,14 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    inputAccount.releaseMessage();
+    decodeRemainingInput();
+  }
+
+  @Override
+  protected void decodeLast(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    if (input.isReadable()) {
+      remainingInput = input.readRetainedSlice(input.readableBytes());
+    }
   }
 
   @Override
@@ -125,9 +147,27 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    decodeFrames(input);
+  }
+
+  private void decodeRemainingInput() {
+    ByteBuf input = remainingInput;
+    if (input != null) {
+      decodeFrames(input);
+      if (hasWaitingFrame) {
+        return;
+      }
+      remainingInput = null;
+      input.release();
+    }
+    inputAccount.releaseMessage();
+    termination.complete(true);
+  }
+
+  private void decodeFrames(ByteBuf input) {
     hasWaitingFrame = false;
     try {
-      while (channel.isActive() && decodeFrame(input)) {
+      while (!isAborted && decodeFrame(input)) {
         inputAccount.releaseMessage();
       }
     } catch (AuthenticationException e) {
@@ -136,14 +176,18 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       // The protocol has no response to a request that cannot be parsed.
       closeConnection(CloseCause.MALFORMED, e.toString());
     }
-    if (channel.isActive()) {
-      channel.config().setAutoRead(!hasWaitingFrame && !inputAccount.isWaiting());
-    } else {
+    if (isAborted) {
       input.skipBytes(input.readableBytes());
+    } else if (channel.isActive()) {
+      channel.config().setAutoRead(!hasWaitingFrame && !inputAccount.isWaiting());
     }
   }
 
   private void decodeBufferedFrames() {
+    if (remainingInput != null) {
+      decodeRemainingInput();
+      return;
+    }
     ChannelHandlerContext context = channel.pipeline().context(this);
     try {
       if (context != null) {
@@ -233,7 +277,15 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
             : new KafkaCodec.DecodedRequest(
                 new RequestHeaderData().setRequestApiKey(apiKey).setCorrelationId(frame.getInt(4)),
                 new ApiVersionsRequestData());
-    var exchange = new KafkaExchange(channel, request.header(), authenticator.getPrincipal(), view);
+    if (!channel.isActive() && request.expectsResponse()) {
+      return;
+    }
+    if (request.body() instanceof ApiVersionsRequestData versions) {
+      channel.attr(KafkaExchange.SOFTWARE_NAME).set(versions.clientSoftwareName());
+    }
+    var exchange =
+        new KafkaExchange(
+            channel, request.header(), authenticator.getPrincipal(), view, shared.outputMemory());
     CompletableFuture<ApiMessage> response =
         switch (request.body()) {
           case ApiVersionsRequestData _ ->
@@ -255,6 +307,11 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   }
 
   private void closeConnection(CloseCause cause, String reason) {
+    if (isAborted) {
+      return;
+    }
+    isAborted = true;
+    resumeReading();
     shared.metrics().recordClose(cause);
     LOGGER.info("Closing Kafka client {}: {}", channel.remoteAddress(), reason);
     var _ = channel.close();

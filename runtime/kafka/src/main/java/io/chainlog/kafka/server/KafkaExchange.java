@@ -6,6 +6,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -15,9 +16,17 @@ import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** The context of one request, until its response is written. Confined to the gateway's loop. */
+/** The context of one request, until its response is encoded. Confined to the gateway's loop. */
 public final class KafkaExchange {
+  static final AttributeKey<String> SOFTWARE_NAME = AttributeKey.valueOf("kafkaSoftwareName");
+
+  /**
+   * A response takes this fraction of the free output memory, so slow links never use all of it.
+   */
+  private static final int OUTPUT_SHARE_DIVISOR = 8;
+
   private final Channel channel;
+  private final MemoryGate outputMemory;
   private final RequestHeaderData header;
   private final @Nullable Principal principal;
   private final ClusterView view;
@@ -28,7 +37,12 @@ public final class KafkaExchange {
   private final long startNanos = System.nanoTime();
 
   KafkaExchange(
-      Channel channel, RequestHeaderData header, @Nullable Principal principal, ClusterView view) {
+      Channel channel,
+      RequestHeaderData header,
+      @Nullable Principal principal,
+      ClusterView view,
+      MemoryGate outputMemory) {
+    this.outputMemory = outputMemory;
     this.channel = channel;
     this.header = header;
     this.principal = principal;
@@ -88,9 +102,14 @@ public final class KafkaExchange {
     memoryGate.addBytes(addedBytes);
   }
 
-  /** Returns whether this request holds memory for which others wait. */
-  boolean isBlockingOthers() {
-    return gate != null && heldBytes > 0 && !gate.isOpen();
+  /** Returns the name in the connection's ApiVersions request, which may be empty. */
+  public String getSoftwareName() {
+    return Objects.requireNonNullElse(channel.attr(SOFTWARE_NAME).get(), "");
+  }
+
+  /** Returns the size to which a response should be limited now. */
+  public long getResponseLimitBytes() {
+    return outputMemory.getFreeBytes() / OUTPUT_SHARE_DIVISOR;
   }
 
   void releaseMemory() {

@@ -14,12 +14,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts Kafka clients up to a limit, and checks their connections once a second. */
 public final class KafkaListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaListener.class);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final KafkaConnection.Shared shared;
   private final int maxConnectionCount;
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
+  private long nextLogNanos = System.nanoTime();
 
   public KafkaListener(
       ApiTable apis,
@@ -28,9 +34,16 @@ public final class KafkaListener {
       MemoryGate produceMemory,
       KafkaMetrics metrics,
       int maxConnectionCount) {
-    var inputBudget = new InputBudget(MemoryBudget.getProcessBudget().getPartialInputBytes());
+    long directBytes = MemoryBudget.getProcessBudget().getPartialInputBytes();
     this.shared =
-        new KafkaConnection.Shared(apis, cluster, security, inputBudget, produceMemory, metrics);
+        new KafkaConnection.Shared(
+            apis,
+            cluster,
+            security,
+            new InputBudget(directBytes),
+            produceMemory,
+            new MemoryGate(directBytes),
+            metrics);
     this.maxConnectionCount = maxConnectionCount;
   }
 
@@ -45,6 +58,12 @@ public final class KafkaListener {
   private void acceptChannel(Channel channel) {
     if (connections.size() >= maxConnectionCount) {
       shared.metrics().recordClose(KafkaMetrics.CloseCause.CONNECTION_LIMIT);
+      if (System.nanoTime() - nextLogNanos >= 0) {
+        nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;
+        LOGGER.warn(
+            "Refusing Kafka clients at maxConnectionCount={}, which follows from the descriptor limit (ulimit -n)",
+            maxConnectionCount);
+      }
       var _ = channel.close();
       return;
     }
@@ -52,10 +71,10 @@ public final class KafkaListener {
     connections.add(connection);
     shared.metrics().connectionCount.set(connections.size());
     var _ =
-        channel
-            .closeFuture()
-            .addListener(
-                _ -> {
+        connection
+            .getTermination()
+            .thenRun(
+                () -> {
                   connections.remove(connection);
                   shared.metrics().connectionCount.set(connections.size());
                 });

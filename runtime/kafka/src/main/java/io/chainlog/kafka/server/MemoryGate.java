@@ -24,7 +24,15 @@ public final class MemoryGate {
     addBytes(0);
   }
 
-  void addBytes(long byteCount) {
+  long getFreeBytes() {
+    return Math.max(0, limitBytes - usedBytes);
+  }
+
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
+  public void addBytes(long byteCount) {
     usedBytes += byteCount;
     while (byteCount <= 0 && isOpen() && !waiters.isEmpty()) {
       waiters.remove().run();

@@ -8,10 +8,11 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,25 +20,41 @@ import org.slf4j.LoggerFactory;
 final class ResponseQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResponseQueue.class);
 
-  /** How long an unread response may hold memory for which other requests wait. */
-  private static final long WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** How long a socket may accept no bytes while other responses wait for memory. */
+  private static final long CONTENDED_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * How long a socket may accept no bytes otherwise. Clients have abandoned the request by then.
+   */
+  private static final long WRITE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  /** The unit in which progress is observed. TLS reports none within one write. */
+  private static final int WRITE_SLICE_BYTES = 64 << 10;
+
+  /** Up to this size, a response does not wait for output memory. */
+  private static final int MAX_SMALL_RESPONSE_BYTES = 8 << 10;
 
   /** Longer than a failover, across which the native client completes a request by itself. */
   private static final long OBSOLETE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record PendingResponse(
       KafkaExchange exchange,
-      KafkaCodec.DecodedRequest request,
+      RequestHeaderData header,
+      boolean isExpected,
       CompletableFuture<ApiMessage> body) {}
 
   private final Channel channel;
   private final KafkaMetrics metrics;
   private final Runnable progressListener;
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>();
-  private final ArrayDeque<KafkaExchange> writingExchanges = new ArrayDeque<>();
+  private final MemoryGate outputMemory;
+  private boolean isWaitingForMemory;
+  private int writingCount;
   private long writeProgressNanos;
 
-  ResponseQueue(Channel channel, KafkaMetrics metrics, Runnable progressListener) {
+  ResponseQueue(
+      Channel channel, KafkaMetrics metrics, MemoryGate outputMemory, Runnable progressListener) {
+    this.outputMemory = outputMemory;
     this.metrics = metrics;
     this.channel = channel;
     this.progressListener = progressListener;
@@ -45,12 +62,13 @@ final class ResponseQueue {
 
   /** Returns the number of requests whose response the socket has not accepted yet. */
   int getUnfinishedCount() {
-    return pendingResponses.size() + writingExchanges.size();
+    return pendingResponses.size() + writingCount;
   }
 
   boolean isStalled(long nowNanos) {
-    return nowNanos - writeProgressNanos > WRITE_TIMEOUT_NANOS
-        && writingExchanges.stream().anyMatch(KafkaExchange::isBlockingOthers);
+    return writingCount > 0
+        && nowNanos - writeProgressNanos
+            > (outputMemory.hasWaiters() ? CONTENDED_WRITE_TIMEOUT_NANOS : WRITE_TIMEOUT_NANOS);
   }
 
   /** Returns whether the oldest request has waited long, and another node may have to answer it. */
@@ -65,33 +83,70 @@ final class ResponseQueue {
       KafkaExchange exchange,
       KafkaCodec.DecodedRequest request,
       CompletableFuture<ApiMessage> body) {
-    pendingResponses.add(new PendingResponse(exchange, request, body));
+    pendingResponses.add(
+        new PendingResponse(exchange, request.header(), request.expectsResponse(), body));
     var _ = body.whenCompleteAsync((_, _) -> writeCompletedResponses(), channel.eventLoop());
   }
 
   private void writeCompletedResponses() {
     while (!pendingResponses.isEmpty() && pendingResponses.element().body().isDone()) {
+      if (!outputMemory.isOpen() && isLarge(pendingResponses.element())) {
+        waitForMemory();
+        break;
+      }
       PendingResponse response = pendingResponses.remove();
-      writingExchanges.add(response.exchange());
-      writeProgressNanos = System.nanoTime();
-      ByteBuf frame = encodeResponse(response);
-      metrics.sentBytes.add(frame.readableBytes());
-      var _ = channel.write(frame).addListener(_ -> finishWrite(response.exchange()));
+      writeFrame(encodeResponse(response));
+      response.exchange().releaseMemory();
     }
     channel.flush();
+  }
+
+  private static boolean isLarge(PendingResponse response) {
+    return !response.body().isCompletedExceptionally()
+        && response
+                .body()
+                .join()
+                .size(new ObjectSerializationCache(), response.header().requestApiVersion())
+            > MAX_SMALL_RESPONSE_BYTES;
+  }
+
+  private void waitForMemory() {
+    if (!isWaitingForMemory) {
+      isWaitingForMemory = true;
+      outputMemory.runWhenOpen(
+          () -> {
+            isWaitingForMemory = false;
+            writeCompletedResponses();
+          });
+    }
+  }
+
+  private void writeFrame(ByteBuf frame) {
+    int byteCount = frame.readableBytes();
+    writingCount++;
+    writeProgressNanos = System.nanoTime();
+    metrics.sentBytes.add(byteCount);
+    outputMemory.addBytes(byteCount);
+    while (frame.readableBytes() > WRITE_SLICE_BYTES) {
+      var _ =
+          channel
+              .write(frame.readRetainedSlice(WRITE_SLICE_BYTES))
+              .addListener(_ -> writeProgressNanos = System.nanoTime());
+    }
+    var _ = channel.write(frame.slice()).addListener(_ -> finishWrite(byteCount));
   }
 
   private ByteBuf encodeResponse(PendingResponse response) {
     try {
       ApiMessage body = response.body().join();
-      metrics.recordResponse(body, writeProgressNanos - response.exchange().getStartNanos());
-      return response.request().body() instanceof ProduceRequestData produce && produce.acks() == 0
-          ? Unpooled.EMPTY_BUFFER
-          : KafkaCodec.encodeResponse(response.request().header(), body, channel.alloc());
+      metrics.recordResponse(body, System.nanoTime() - response.exchange().getStartNanos());
+      return response.isExpected()
+          ? KafkaCodec.encodeResponse(response.header(), body, channel.alloc())
+          : Unpooled.EMPTY_BUFFER;
     } catch (RuntimeException e) {
       if (Results.unwrapFailure(e) instanceof ApiException refusal) {
         metrics.recordCode(
-            ApiKeys.forId(response.request().body().apiKey()), Errors.forException(refusal).code());
+            ApiKeys.forId(response.header().requestApiKey()), Errors.forException(refusal).code());
       } else {
         LOGGER.warn("Cannot answer Kafka client {}", channel.remoteAddress(), e);
       }
@@ -100,9 +155,10 @@ final class ResponseQueue {
     }
   }
 
-  private void finishWrite(KafkaExchange exchange) {
-    writingExchanges.remove(exchange);
-    exchange.releaseMemory();
+  private void finishWrite(int byteCount) {
+    writingCount--;
+    // Waiting responses must not be written from within this write.
+    channel.eventLoop().execute(() -> outputMemory.addBytes(-byteCount));
     progressListener.run();
   }
 }

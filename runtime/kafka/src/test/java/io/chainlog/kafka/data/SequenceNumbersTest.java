@@ -5,7 +5,7 @@ import static io.chainlog.kafka.data.SequenceNumbers.findPreviousId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.junit.jupiter.api.Test;
 
 class SequenceNumbersTest {
@@ -26,6 +26,6 @@ class SequenceNumbersTest {
     assertThat(firstId).isEqualTo(1L << 48);
     assertThat(findPreviousId(firstId)).isEqualTo(-1);
     assertThatThrownBy(() -> computeRequestId((short) 0, 7, firstId))
-        .isInstanceOf(InvalidProducerEpochException.class);
+        .isInstanceOf(OutOfOrderSequenceException.class);
   }
 }

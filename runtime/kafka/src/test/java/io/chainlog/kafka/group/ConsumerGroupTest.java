@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -15,6 +17,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 class ConsumerGroupTest {
@@ -23,6 +26,8 @@ class ConsumerGroupTest {
 
   private final List<Runnable> pendingWrites = new ArrayList<>();
   private GroupSnapshot stored = GroupSnapshot.createEmpty("billing");
+  private List<String> protocolNames = List.of("range");
+  private List<String> topics = List.of("parcels");
   private long nowMs;
   private long joinDelayMs;
   private ConsumerGroup group = loadGroup();
@@ -132,6 +137,41 @@ class ConsumerGroupTest {
         Errors.FENCED_INSTANCE_ID);
   }
 
+  @Test
+  void rebalancesWhenAStaticMemberRestartsWithAnotherSubscription() {
+    JoinGroupResponseData first = createStableGroup("instance-1");
+    topics = List.of("parcels", "invoices");
+
+    var restart = joinGroup("", "instance-1");
+    completeWrites();
+
+    assertThat(restart.resultNow().generationId()).isGreaterThan(first.generationId());
+  }
+
+  @Test
+  void knowsEveryProtocolOfAMemberAtTheNextCoordinator() {
+    protocolNames = List.of("range", "cooperative-sticky");
+    createStableGroup(null);
+    group = loadGroup();
+    protocolNames = List.of("cooperative-sticky");
+
+    assertThat(joinGroup("", null)).isNotDone();
+    assertThat(group.getState()).isEqualTo(ConsumerGroup.State.PREPARING);
+  }
+
+  @Test
+  void loadsASnapshotWithoutProtocolNamesAndFirstTopicIds() {
+    String json =
+        """
+      {"groupId":"billing","writerId":1,"generation":1,"protocolType":"consumer","protocolName":"range",
+       "leaderId":"a","members":[{"memberId":"a","identity":{"instanceId":null,"clientId":"c","host":"h"},
+       "sessionTimeoutMs":10000,"rebalanceTimeoutMs":25000,"metadata":"","assignment":"","topicIds":{"parcels":5}}]}
+      """;
+    stored = GroupSnapshot.decodeSnapshot(json.getBytes(UTF_8));
+
+    assertThat(loadGroup().getState()).isEqualTo(ConsumerGroup.State.STABLE);
+  }
+
   private ConsumerGroup loadGroup() {
     return new ConsumerGroup(
         GroupSnapshot.decodeSnapshot(stored.encodeSnapshot(1)),
@@ -154,7 +194,13 @@ class ConsumerGroupTest {
             .setProtocolType("consumer")
             .setSessionTimeoutMs(SESSION_TIMEOUT_MS)
             .setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MS);
-    request.protocols().add(new JoinGroupRequestProtocol().setName("range"));
+    byte[] metadata =
+        Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(topics)));
+    protocolNames.forEach(
+        name ->
+            request
+                .protocols()
+                .add(new JoinGroupRequestProtocol().setName(name).setMetadata(metadata)));
     return group.joinGroup(request, new GroupMember.Identity(instanceId, "client", "host"), false);
   }
 

@@ -75,7 +75,13 @@ public final class ClusterCommand {
       name = "start",
       description = "Start or resume a cluster of background processes on loopback.")
   void startCluster(
-      @Mixin DirectoryOption directory, @Mixin ShapeOptions shape, @Mixin OutputOptions output) {
+      @Mixin DirectoryOption directory,
+      @Mixin ShapeOptions shape,
+      @Option(
+              names = "--kafka-allow-non-idempotent",
+              description = "Accept Kafka producers whose retries can duplicate records.")
+          boolean allowsNonIdempotent,
+      @Mixin OutputOptions output) {
     LocalClusterOptions options =
         LocalClusterOptions.createBuilder(directory.getDirectory())
             .setNodeCount(shape.nodeCount)
@@ -87,8 +93,7 @@ public final class ClusterCommand {
             .setDetached(true)
             .setDevelopment(true)
             .setServesKafka(true)
-            // So that kcat and most non-Java producers work with their defaults in development.
-            .putNodeSetting("kafka-allow-non-idempotent", "true")
+            .putNodeSetting("kafka-allow-non-idempotent", String.valueOf(allowsNonIdempotent))
             .build();
     LocalCluster cluster = LocalCluster.startCluster(options);
     LocalDirectories.recordLastStart(cluster.getDirectory());

@@ -1,0 +1,142 @@
+package io.chainlog.kafka.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.server.MemoryGate;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks each log's unfinished batches, and refuses further ones while the log is stalled. A head
+ * keeps what it cannot commit, and a producer that raises its epoch sends those records again under
+ * new request ids. Confined to the gateway's loop.
+ */
+final class PendingAppends {
+  /** Longer than a failover, across which the native client completes a request by itself. */
+  private static final long STALL_TIMEOUT_MS = 1000;
+
+  private static final long PROBE_INTERVAL_MS = 100;
+
+  private static final class LogState {
+    /** The bytes that each unfinished batch holds of the memory gate. */
+    final IdentityHashMap<byte[], Integer> chargedBytes = new IdentityHashMap<>();
+
+    long answerCount;
+    boolean isStalled;
+
+    /** Whether the head may still hold a batch that has timed out. */
+    boolean isProbing;
+  }
+
+  private final ClusterAccess cluster;
+  private final MemoryGate memory;
+  private final Map<LogName, LogState> states = new HashMap<>();
+
+  PendingAppends(ClusterAccess cluster, MemoryGate memory) {
+    this.cluster = cluster;
+    this.memory = memory;
+  }
+
+  /** A producer with {@code acks=0} does not retry, so it is refused only after a timeout. */
+  void checkAdmission(LogName log, short acks) {
+    LogState state = states.get(log);
+    if (state != null && (state.isProbing || (state.isStalled && acks != 0))) {
+      throw Errors.NOT_ENOUGH_REPLICAS.exception(
+          "log " + log + " has not committed earlier batches");
+    }
+  }
+
+  /** Charges {@code entries} until {@code result} completes. */
+  CompletableFuture<Long> trackBatch(LogName log, byte[] entries, CompletableFuture<Long> result) {
+    LogState state = states.computeIfAbsent(log, this::createState);
+    // The native client encodes a copy.
+    state.chargedBytes.put(entries, 2 * entries.length);
+    memory.addBytes(2L * entries.length);
+    return result.whenCompleteAsync(
+        (_, failure) -> {
+          int byteCount = state.chargedBytes.getOrDefault(entries, 0);
+          state.chargedBytes.remove(entries);
+          state.answerCount++;
+          state.isStalled = false;
+          if (isUnanswered(failure) && !state.isProbing) {
+            state.isProbing = true;
+            probeHead(
+                log,
+                state,
+                EntryFormat.getClientId(entries, 0),
+                EntryFormat.getRequestId(entries, 0));
+          }
+          memory.addBytes(-byteCount);
+        },
+        cluster.loop());
+  }
+
+  private LogState createState(LogName log) {
+    var state = new LogState();
+    scheduleCheck(log, state);
+    return state;
+  }
+
+  private void scheduleCheck(LogName log, LogState state) {
+    long previousAnswerCount = state.answerCount;
+    var _ =
+        cluster
+            .startTimer(STALL_TIMEOUT_MS)
+            .thenRun(() -> checkProgress(log, state, previousAnswerCount));
+  }
+
+  private void checkProgress(LogName log, LogState state, long previousAnswerCount) {
+    if (state.chargedBytes.isEmpty() && !state.isProbing) {
+      states.remove(log);
+      return;
+    }
+    scheduleCheck(log, state);
+    if (state.answerCount == previousAnswerCount && !state.chargedBytes.isEmpty()) {
+      // Other logs must not wait for this memory. The native client frees it at its timeout.
+      state.isStalled = true;
+      long byteCount = state.chargedBytes.values().stream().mapToLong(Integer::longValue).sum();
+      state.chargedBytes.replaceAll((_, _) -> 0);
+      memory.addBytes(-byteCount);
+    }
+  }
+
+  /**
+   * An entry that is its own predecessor is never stored. The head answers it once {@code
+   * requestId} is committed or certainly absent.
+   */
+  private void probeHead(LogName log, LogState state, String clientId, long requestId) {
+    var _ =
+        cluster
+            .getClient()
+            .appendGroup(
+                log,
+                requestId,
+                EntryFormat.encodeEntry(clientId.getBytes(UTF_8), requestId, new byte[0]))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  state.answerCount++;
+                  state.isProbing = isUnanswered(failure);
+                  if (state.isProbing) {
+                    var _ =
+                        cluster
+                            .startTimer(PROBE_INTERVAL_MS)
+                            .thenRun(() -> probeHead(log, state, clientId, requestId));
+                  }
+                },
+                cluster.loop());
+  }
+
+  private static boolean isUnanswered(@Nullable Throwable failure) {
+    ErrorCode code = failure == null ? null : ChainlogException.findErrorCode(failure);
+    return code != null && code.isRetryable() && code != ErrorCode.PREDECESSOR_MISSING;
+  }
+}

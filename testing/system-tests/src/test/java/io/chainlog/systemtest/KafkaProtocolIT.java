@@ -1,0 +1,373 @@
+package io.chainlog.systemtest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalProcess;
+import io.chainlog.launcher.Ports;
+import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.KafkaSocket;
+import io.chainlog.testkit.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The request sequences that Kafka's clients send after errors, and slow connections. */
+final class KafkaProtocolIT {
+  private static final int PRODUCE_VERSION = 8;
+  private static final long PRODUCER_ID = 7;
+  private static final String OVERSIZED_VALUE = "x".repeat(2 << 20);
+
+  @TempDir Path directory;
+  private final List<KafkaSocket> sockets = new ArrayList<>();
+  private LocalCluster cluster;
+  private KafkaSocket socket;
+  private String topic = "default";
+
+  @AfterEach
+  void killCluster() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+    for (KafkaSocket each : sockets) {
+      each.close();
+    }
+  }
+
+  @Test
+  void passesNoFurtherBatchToALogThatCannotCommit() throws Exception {
+    startCluster(3, 1);
+    topic = "parcels";
+    runCommand("topic create parcels --logs 1 --min-chain-length 3");
+    var members =
+        cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream()
+            .filter(log -> log.topic().equals(topic))
+            .findAny()
+            .orElseThrow()
+            .members();
+    socket = openSocket(cluster.getNodes().indexOf(cluster.getProcess(members.getFirst().node())));
+    LocalProcess tail = cluster.getProcess(members.getLast().node());
+    produceUntilStored(0, 0, "before");
+    tail.killProcess();
+
+    assertThat(produceValue(0, 1, "expired")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    assertThat(produceValue(0, 2, "renumbered")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValue(1, 0, "renumbered")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    tail.startProcess();
+    produceUntilStored(2, 0, "renumbered");
+
+    assertThat(readValues()).containsOnlyOnce("renumbered");
+  }
+
+  @Test
+  void delaysAPermanentRefusalUntilTheBatchIsTheProducersOldest() throws Exception {
+    startCluster(1, 1);
+
+    assertThat(produceValue(0, 1, OVERSIZED_VALUE)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValue(0, 1, OVERSIZED_VALUE)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(produceValue(1, 0, "first")).isEqualTo(Errors.NONE);
+    assertThat(produceValue(1, 1, OVERSIZED_VALUE)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  @Test
+  void continuesAfterAGapOnlyOnceTheProducerHasAbandonedIt() throws Exception {
+    startCluster(1, 1);
+
+    assertThat(produceValue(0, 5, "first")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValue(0, 6, "second")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValue(0, 5, "first")).isEqualTo(Errors.NONE);
+    assertThat(produceValue(0, 6, "second")).isEqualTo(Errors.NONE);
+    assertThat(produceValue(0, 5, "first")).isEqualTo(Errors.NONE);
+
+    assertThat(readValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void reportsAReusedSequenceAsOutOfOrder() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+
+    assertThat(produceValue(0, 0, "second")).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produceValue(Short.MAX_VALUE, 0, OVERSIZED_VALUE))
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void givesNoRecordOfATrimmedBatchAValidOffset() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+    produceUntilStored(0, 1, "second");
+    runCommand("log trim --log 0 --before 1 --yes");
+    Clusters.createWait("the trim")
+        .until(() -> produceValue(0, 0, "first") == Errors.DUPLICATE_SEQUENCE_NUMBER);
+
+    assertThat(produceBatch(0, 0, "first").baseOffset() + 1_000_000).isNegative();
+  }
+
+  @Test
+  void storesUnacknowledgedBatchesAfterTheProducerDisconnects() throws Exception {
+    startCluster(1, 1);
+    for (int sequence = 0; sequence < 200; sequence++) {
+      socket.sendRequest(createRequest(0, sequence, "scan").setAcks((short) 0), PRODUCE_VERSION);
+    }
+    socket.close();
+
+    Clusters.createWait("all records").untilAsserted(() -> assertThat(readValues()).hasSize(200));
+  }
+
+  @Test
+  void keepsConnectionsThatReadResponsesSlowly() throws Exception {
+    FetchRequestData fetch = prepareLargeFetch();
+    var readers = new ArrayList<Callable<Boolean>>();
+    for (int index = 0; index < 8; index++) {
+      KafkaSocket reader = openSocket(0);
+      readers.add(() -> fetchSlowly(reader, fetch));
+    }
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> result : executor.invokeAll(readers)) {
+        assertThat(result.get()).as("the connection is open").isTrue();
+      }
+    }
+  }
+
+  @Test
+  void boundsTheMemoryOfUnreadResponses() throws Exception {
+    startCluster(1, 1);
+    // The response must exceed the kernel's send buffer, which grows to 4 MiB.
+    List<String> groups = IntStream.range(0, 15).mapToObj(index -> "group-" + index).toList();
+    waitForCoordinator();
+    for (String group : groups) {
+      createStableGroup(group, new byte[600_000]);
+    }
+    for (int index = 0; index < 60; index++) {
+      openSocket(0).sendRequest(new DescribeGroupsRequestData().setGroups(groups), 0);
+    }
+
+    Clusters.createWait("a closed connection")
+        .until(() -> Clusters.readMetrics(cluster).contains("cause=\"stalled\""));
+    assertThat(produceValue(0, 0, "first")).isEqualTo(Errors.NONE);
+    assertThat(cluster.getNodes().getFirst().getLogFile()).content().doesNotContain("OutOfMemory");
+  }
+
+  @Test
+  void acceptsProducersWithoutIdempotenceInALocalClusterOnlyOnRequest() throws Exception {
+    Cli cli = Cli.createCli(directory);
+    String command =
+        "cluster start --nodes 1 --controllers 1 --logs 1 --dir " + directory.resolve("cluster");
+    cli.runCommand(command + " --base-port " + Ports.reserveRange(7)).assertSuccess();
+    cluster = LocalCluster.openCluster(directory.resolve("cluster"));
+    ProduceRequestData request =
+        createRequest(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])));
+    socket = openSocket(0);
+    assertThat(sendBatch(request).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+
+    cluster.stopCluster();
+    cli.runCommand(command + " --kafka-allow-non-idempotent").assertSuccess();
+    socket = openSocket(0);
+    Clusters.createWait("the acknowledgement").until(() -> sendBatch(request).errorCode() == 0);
+  }
+
+  @Test
+  void describesMoreGroupsThanTheCoordinatorCanLoad() throws Exception {
+    startCluster(1, 1);
+    waitForCoordinator();
+    var request =
+        new DescribeGroupsRequestData()
+            .setGroups(IntStream.range(0, 8500).mapToObj(index -> "group-" + index).toList());
+
+    assertThat(
+            socket.callApi(request, 0, new DescribeGroupsResponseData()).groups().stream()
+                .map(group -> group.groupState())
+                .distinct())
+        .containsExactly("Dead");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafka-1", message = "records after a new epoch")
+  void storesARenumberedBatchOnce() throws Exception {
+    startCluster(1, 1);
+    // The producer never reads this response.
+    openSocket(0).sendRequest(createRequest(0, 0, "invoice"), PRODUCE_VERSION);
+    Clusters.createWait("the commit").until(() -> !readValues().isEmpty());
+    produceUntilStored(1, 0, "invoice");
+
+    assertThat(readValues()).as("records after a new epoch").containsExactly("invoice");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "leads-21", message = "append time")
+  void reportsTheAppendTime() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+
+    assertThat(produceBatch(0, 1, "second").logAppendTimeMs()).as("append time").isPositive();
+  }
+
+  private void startCluster(int nodeCount, int logCount) throws IOException {
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, nodeCount, logCount)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
+    socket = openSocket(0);
+  }
+
+  private KafkaSocket openSocket(int nodeIndex) throws IOException {
+    sockets.add(new KafkaSocket(cluster.getKafkaBootstrap().get(nodeIndex)));
+    return sockets.getLast();
+  }
+
+  private void runCommand(String command) {
+    Cli.createCli(cluster).runCommand(command).assertSuccess();
+  }
+
+  private List<String> readValues() {
+    return Cli.createCli(cluster).runCommand("read --log 0 --topic " + topic).getLines();
+  }
+
+  private void waitForCoordinator() {
+    Clusters.createWait("the coordinator")
+        .until(
+            () ->
+                socket
+                        .callApi(
+                            new FindCoordinatorRequestData().setKey("billing"),
+                            0,
+                            new FindCoordinatorResponseData())
+                        .errorCode()
+                    == 0);
+  }
+
+  private void createStableGroup(String group, byte[] metadata) throws IOException {
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId(group)
+            .setSessionTimeoutMs(300_000)
+            .setProtocolType("test");
+    join.protocols()
+        .add(
+            new JoinGroupRequestData.JoinGroupRequestProtocol()
+                .setName("test")
+                .setMetadata(metadata));
+    JoinGroupResponseData member = socket.callApi(join, 0, new JoinGroupResponseData());
+    var sync =
+        new SyncGroupRequestData()
+            .setGroupId(group)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId());
+    assertThat(socket.callApi(sync, 0, new SyncGroupResponseData()).errorCode()).isZero();
+  }
+
+  /** Receives 8 MiB at 5 Mbit/s, and returns false if the node closes the connection first. */
+  private static boolean fetchSlowly(KafkaSocket reader, FetchRequestData fetch)
+      throws InterruptedException {
+    try {
+      // The first response fills the kernel's send buffer, so that later ones wait at the node.
+      reader.sendRequest(fetch, 4);
+      for (int totalBytes = 0; totalBytes < 8 << 20; ) {
+        reader.sendRequest(fetch, 4);
+        int endBytes = totalBytes + reader.getInput().readInt();
+        while (totalBytes < endBytes) {
+          int byteCount = Math.min(endBytes - totalBytes, 64 << 10);
+          reader.getInput().skipNBytes(byteCount);
+          totalBytes += byteCount;
+          Thread.sleep(100);
+        }
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private FetchRequestData prepareLargeFetch() throws IOException {
+    startCluster(1, 6);
+    var fetchTopic = new FetchRequestData.FetchTopic().setTopic(topic);
+    for (int log = 0; log < 6; log++) {
+      Cli.createCli(cluster)
+          .runCommand("append --log " + log, ("x".repeat(1000) + "\n").repeat(1000))
+          .assertSuccess();
+      fetchTopic
+          .partitions()
+          .add(
+              new FetchRequestData.FetchPartition()
+                  .setPartition(log)
+                  .setPartitionMaxBytes(1 << 20));
+    }
+    return new FetchRequestData().setTopics(List.of(fetchTopic));
+  }
+
+  private void produceUntilStored(int epoch, int sequence, String value) {
+    Clusters.createWait("the acknowledgement of value=" + value)
+        .until(() -> produceValue(epoch, sequence, value) == Errors.NONE);
+  }
+
+  private Errors produceValue(int epoch, int sequence, String value) throws IOException {
+    return Errors.forCode(produceBatch(epoch, sequence, value).errorCode());
+  }
+
+  private PartitionProduceResponse produceBatch(int epoch, int sequence, String value)
+      throws IOException {
+    return sendBatch(createRequest(epoch, sequence, value));
+  }
+
+  private PartitionProduceResponse sendBatch(ProduceRequestData request) throws IOException {
+    return socket
+        .callApi(request, PRODUCE_VERSION, new ProduceResponseData())
+        .responses()
+        .iterator()
+        .next()
+        .partitionResponses()
+        .getFirst();
+  }
+
+  private ProduceRequestData createRequest(int epoch, int sequence, String value) {
+    return createRequest(
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE,
+            PRODUCER_ID,
+            (short) epoch,
+            sequence,
+            new SimpleRecord(value.getBytes(UTF_8))));
+  }
+
+  private ProduceRequestData createRequest(MemoryRecords records) {
+    var request = new ProduceRequestData().setAcks((short) -1);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(topic)
+                .setPartitionData(
+                    List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
+    return request;
+  }
+}

@@ -1,0 +1,55 @@
+package io.chainlog.systemtest.support;
+
+import io.chainlog.transport.HostPort;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** A Kafka connection without retries, for exact request sequences in non-flexible versions. */
+public final class KafkaSocket implements AutoCloseable {
+  private final Socket socket = new Socket();
+  private final DataInputStream input;
+
+  public KafkaSocket(String address) throws IOException {
+    HostPort endpoint = HostPort.parseAddress(address);
+    // An unread response must stay at the node.
+    socket.setReceiveBufferSize(64 << 10);
+    socket.setSoTimeout((int) Clusters.TIMEOUT.toMillis());
+    socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()));
+    input = new DataInputStream(socket.getInputStream());
+  }
+
+  public DataInputStream getInput() {
+    return input;
+  }
+
+  public void sendRequest(ApiMessage request, int version) throws IOException {
+    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 0);
+    ByteBuffer body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+    var frame = new byte[Integer.BYTES + body.remaining()];
+    ByteBuffer.wrap(frame).putInt(body.remaining()).put(body);
+    socket.getOutputStream().write(frame);
+  }
+
+  /** Fills and returns {@code response}. */
+  public <T extends ApiMessage> T callApi(ApiMessage request, int version, T response)
+      throws IOException {
+    sendRequest(request, version);
+    ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+    response.read(new ByteBufferAccessor(frame.position(Integer.BYTES)), (short) version);
+    return response;
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
