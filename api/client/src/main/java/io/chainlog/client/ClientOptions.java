@@ -1,6 +1,5 @@
 package io.chainlog.client;
 
-import io.chainlog.platform.SecurityFileReader;
 import io.chainlog.protocol.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +18,7 @@ public final class ClientOptions {
   private final List<String> bootstrapAddresses;
   private final int threadCount;
   private final Supplier<String> credential;
-  private final @Nullable List<X509Certificate> trustedAuthorities;
+  private final @Nullable Supplier<List<X509Certificate>> trustedAuthorities;
   private final long clusterId;
   private final long appendTimeoutNanos;
   private final long requestTimeoutNanos;
@@ -53,9 +52,9 @@ public final class ClientOptions {
   public Builder toBuilder() {
     var builder = new Builder(String.join(",", bootstrapAddresses));
     builder.credential = credential;
+    builder.trustedAuthorities = trustedAuthorities;
     return builder
         .setThreadCount(threadCount)
-        .setTrustedAuthorities(trustedAuthorities)
         .setClusterId(clusterId)
         .setAppendTimeout(Duration.ofNanos(appendTimeoutNanos))
         .setRequestTimeout(Duration.ofNanos(requestTimeoutNanos))
@@ -79,7 +78,7 @@ public final class ClientOptions {
   }
 
   public @Nullable List<X509Certificate> getTrustedAuthorities() {
-    return trustedAuthorities;
+    return trustedAuthorities == null ? null : trustedAuthorities.get();
   }
 
   public long getClusterId() {
@@ -120,7 +119,7 @@ public final class ClientOptions {
     private final List<String> bootstrapAddresses;
     private int threadCount = 1;
     private Supplier<String> credential = () -> "";
-    private @Nullable List<X509Certificate> trustedAuthorities;
+    private @Nullable Supplier<List<X509Certificate>> trustedAuthorities;
     private long clusterId;
     private Duration appendTimeout = Duration.ofMinutes(2);
     private Duration requestTimeout = Duration.ofSeconds(10);
@@ -157,11 +156,11 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Reads a PEM file, and passes its certificates to {@link #setTrustedAuthorities}. */
+    /** Like {@link #setTrustedAuthorities}, but each new connection reads the PEM {@code file}. */
     public Builder setTrustedCertificates(@Nullable Path file) {
       try {
-        return setTrustedAuthorities(
-            file == null ? null : SecurityFileReader.readCertificates(file));
+        trustedAuthorities = file == null ? null : new AuthorityFile(file);
+        return this;
       } catch (IOException e) {
         throw new IllegalArgumentException(e.getMessage(), e);
       }
@@ -173,7 +172,8 @@ public final class ClientOptions {
         throw new IllegalArgumentException(
             "authorities is empty, expected at least one certificate");
       }
-      trustedAuthorities = authorities == null ? null : List.copyOf(authorities);
+      List<X509Certificate> copy = authorities == null ? List.of() : List.copyOf(authorities);
+      trustedAuthorities = copy.isEmpty() ? null : () -> copy;
       return this;
     }
 

@@ -6,7 +6,6 @@ import io.chainlog.client.netty.NettyConnector;
 import io.chainlog.client.netty.NettyScheduler;
 import io.chainlog.client.netty.NettyTransport;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,10 +35,10 @@ public final class ClientRuntime implements AutoCloseable {
   private ClientRuntime(ClientOptions options) {
     this.options = options;
     checkCredential(options.getCredential());
-    SslContext sslContext = NettyTransport.createSslContext(options.getTrustedAuthorities());
+    var sslContexts = new SslContextCache(options);
     transport = new NettyTransport(options.getThreadCount());
     for (EventLoop loop : transport.getEventLoops()) {
-      var environment = createEnvironment(loop, sslContext);
+      var environment = createEnvironment(loop, sslContexts);
       groups.add(
           groups.isEmpty()
               ? new ClientGroup(environment, options)
@@ -82,8 +81,8 @@ public final class ClientRuntime implements AutoCloseable {
    */
   public ChainlogClient createIsolatedClient(String clientId, int loopIndex) {
     EventLoop loop = getEventLoop(loopIndex);
-    SslContext sslContext = NettyTransport.createSslContext(options.getTrustedAuthorities());
-    var group = groups.get(loopIndex).createIsolatedGroup(createEnvironment(loop, sslContext));
+    var sslContexts = new SslContextCache(options);
+    var group = groups.get(loopIndex).createIsolatedGroup(createEnvironment(loop, sslContexts));
     isolatedGroups.put(group, loop);
     return createClient(group, clientId, null, loopIndex, false);
   }
@@ -157,11 +156,10 @@ public final class ClientRuntime implements AutoCloseable {
     transport.close();
   }
 
-  private static CoreEnvironment createEnvironment(
-      EventLoop loop, @Nullable SslContext sslContext) {
+  private static CoreEnvironment createEnvironment(EventLoop loop, SslContextCache sslContexts) {
     return new CoreEnvironment(
         new NettyScheduler(loop),
-        new NettyConnector(sslContext, loop),
+        new NettyConnector(sslContexts::findContext, loop),
         new SplittableRandom(SEEDS.nextLong()));
   }
 

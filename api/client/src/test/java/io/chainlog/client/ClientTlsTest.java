@@ -93,6 +93,49 @@ class ClientTlsTest {
   }
 
   @Test
+  void usesTheLastValidCaFileForEachNewConnection() throws Exception {
+    X509Bundle authority = createAuthority();
+    String oldAuthority = createAuthority().getCertificatePEM();
+    Path caFile = Files.writeString(directory.resolve("ca.crt"), oldAuthority);
+    try (var server = startServer(authority, "127.0.0.1");
+        var runtime =
+            ClientRuntime.start(
+                server.createOptions().setTrustedCertificates(caFile).build().toBuilder()
+                    .build())) {
+      Files.writeString(caFile, oldAuthority + authority.getCertificatePEM());
+      assertThat(runtime.createClient("a").appendAndWait(LOG, new byte[1]).getOffsetOrThrow())
+          .isZero();
+
+      Files.writeString(caFile, "");
+      assertThat(runtime.createClient("b").appendAndWait(LOG, new byte[1]).getOffsetOrThrow())
+          .isOne();
+    }
+  }
+
+  @Test
+  void stopsTrustingAnAuthorityThatIsRemovedFromTheCaFile() throws Exception {
+    X509Bundle removed = createAuthority();
+    Path caFile = Files.writeString(directory.resolve("ca.crt"), removed.getCertificatePEM());
+    try (var server = startServer(removed, "127.0.0.1");
+        var runtime =
+            ClientRuntime.start(server.createOptions().setTrustedCertificates(caFile).build())) {
+      Files.writeString(caFile, createAuthority().getCertificatePEM());
+      assertThat(runtime.createClient("c").appendAndWait(LOG, new byte[1]).errorCode())
+          .isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+  }
+
+  @Test
+  void readsEveryAuthorityOfAFileWithCarriageReturns() throws Exception {
+    X509Bundle authority = createAuthority();
+    String caFileText = createAuthority().getCertificatePEM() + authority.getCertificatePEM();
+    try (var server = startServer(authority, "127.0.0.1")) {
+      assertThat(appendOnce(server, caFileText.replaceAll("\\R", "\r")).getOffsetOrThrow())
+          .isZero();
+    }
+  }
+
+  @Test
   void doesNotTrustACommentedOutAuthority() throws Exception {
     X509Bundle removed = createAuthority();
     String comment = removed.getCertificatePEM().replaceAll("(?m)^", "# ");

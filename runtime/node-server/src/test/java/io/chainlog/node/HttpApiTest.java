@@ -357,6 +357,26 @@ class HttpApiTest {
   }
 
   @Test
+  void endsAStreamWithARetryableErrorWhenOnlyTheSigningKeyIsRemoved() throws Exception {
+    var authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+    Path member = directory.resolve("member");
+    authority.writeMemberDirectory(member, List.of("127.0.0.1"), Duration.ofDays(1));
+    Path keyFile = member.resolve("credential.keys");
+    String callerKey = Files.readString(keyFile);
+    Files.writeString(keyFile, "A".repeat(44) + "\n" + callerKey);
+    startCluster(new SecurityConfig(member, false), "a");
+    http.credential = authority.issueCredential(Permissions.UNRESTRICTED, Duration.ofDays(1)).token();
+    assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
+    Iterator<String> lines = followLog();
+    assertThat(lines.next()).contains("\"payload\":\"x\"");
+
+    Files.writeString(keyFile, callerKey);
+
+    assertThat(lines.next()).contains("\"UNAVAILABLE\"");
+    assertThat(followLog().next()).contains("\"payload\":\"x\"");
+  }
+
+  @Test
   void keepsEveryDigitOfRequestIdsAboveDoublePrecision() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
     String field = "\"request_id_text\":\"9007199254740993\"";

@@ -33,7 +33,9 @@ public final class SecurityFileReader {
    * is ignored, as RFC 7468 requires and the JDK's PEM parser does not.
    */
   public static List<X509Certificate> readCertificates(Path file) throws IOException {
-    Matcher matcher = CERTIFICATE_BODY.matcher(readString(file, StandardCharsets.ISO_8859_1));
+    // Without UNIX_LINES, the byte 0x85 of a UTF-8 character would end a comment's line.
+    String text = readString(file, StandardCharsets.ISO_8859_1).replace('\r', '\n');
+    Matcher matcher = CERTIFICATE_BODY.matcher(text);
     try {
       var factory = CertificateFactory.getInstance("X.509");
       List<X509Certificate> certificates = new ArrayList<>();

@@ -61,6 +61,16 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   private @Nullable ChainlogException lastFailure;
   private boolean hasHandshakeFailed;
+  private long failedHandshakeStartNanos;
+
+  /** The credential of the latest handshake. */
+  private String credential = "";
+
+  private String rejectedCredential = "";
+  
+
+  /** The first of the consecutive rejections of {@code rejectedCredential}. */
+  private long rejectionStartNanos;
   private boolean hasBeenReady;
   private String nodeId = "";
   private long clusterId;
@@ -121,6 +131,14 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   /** Returns whether the last connection ended before it was ready. */
   boolean hasHandshakeFailed() {
     return hasHandshakeFailed;
+  }
+
+  /**
+   * Returns whether the last handshake has failed, and is no older than the first rejection at
+   * {@code rejecting}. An older one may have had another credential, or met a node that was down.
+   */
+  boolean confirmsRejection(EndpointSession rejecting) {
+    return hasHandshakeFailed && failedHandshakeStartNanos - rejecting.rejectionStartNanos >= 0;
   }
 
   /** Returns why the last connection ended, or null once another one is ready. */
@@ -262,6 +280,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       reconnectNanos += computeBackoffNanos();
     }
     hasHandshakeFailed = connection == null;
+    failedHandshakeStartNanos = handshakeStartNanos;
+    if (isRejection(cause)) {
+      recordRejection(hasHandshakeFailed ? handshakeStartNanos : context.getNowNanos());
+    }
     closeSockets();
     lastFailure = cause;
     failureCount++;
@@ -407,7 +429,22 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     return handlers.size() > longPollCount;
   }
 
+  private void recordRejection(long timeNanos) {
+    if (!isRejection(lastFailure)
+        || !credential.equals(rejectedCredential)
+        ) {
+      rejectionStartNanos = timeNanos;
+    }
+    rejectedCredential = credential;
+    
+  }
+
+  private static boolean isRejection(@Nullable ChainlogException failure) {
+    return failure != null && failure.getErrorCode() == ErrorCode.UNAUTHENTICATED;
+  }
+
   private void startHandshake() {
+    credential = pool.getCredential();
     handshakeStartNanos = context.getNowNanos();
     handshake =
         new Handshake(
@@ -416,7 +453,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
             new Request.Hello(
                 CONNECTION_CORRELATION_ID,
                 FrameFormat.PROTOCOL_VERSION,
-                pool.getCredential(),
+                credential,
                 ProtocolOptions.ALL),
             this);
   }

@@ -62,7 +62,7 @@ final class SessionPool {
     for (String address : log.getAddresses()) {
       EndpointSession member = getSession(address);
       if (!member.equals(session)) {
-        isConfirmed &= !member.ensureReady(waiter, nowNanos) && member.getLastFailure() != null;
+        isConfirmed &= !member.ensureReady(waiter, nowNanos) && member.confirmsRejection(session);
       }
     }
     return isConfirmed ? failure : null;

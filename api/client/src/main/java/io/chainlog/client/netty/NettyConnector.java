@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one event loop, and writes each at most once per loop iteration. */
@@ -30,7 +31,7 @@ public final class NettyConnector implements Connector {
   /** On a link with a longer round trip, a shorter timeout could cause spurious retransmissions. */
   private static final long FAST_CONNECT_NANOS = 100_000_000;
 
-  private final @Nullable SslContext sslContext;
+  private final Supplier<@Nullable SslContext> sslContexts;
   private final HostResolver resolver;
 
   /** For each address whose name has several IP addresses, the index of the next one to try. */
@@ -41,13 +42,14 @@ public final class NettyConnector implements Connector {
   private final List<NettyConnection> unflushedConnections = new ArrayList<>();
   private final Runnable flushTask = this::flushConnections;
 
-  public NettyConnector(@Nullable SslContext sslContext, EventLoop loop) {
-    this(sslContext, loop, HostResolver.SYSTEM);
+  public NettyConnector(Supplier<@Nullable SslContext> sslContexts, EventLoop loop) {
+    this(sslContexts, loop, HostResolver.SYSTEM);
   }
 
-  NettyConnector(@Nullable SslContext sslContext, EventLoop loop, HostResolver resolver) {
+  NettyConnector(
+      Supplier<@Nullable SslContext> sslContexts, EventLoop loop, HostResolver resolver) {
     this.resolver = resolver;
-    this.sslContext = sslContext;
+    this.sslContexts = sslContexts;
     this.loop = loop;
     scheduler = new NettyScheduler(loop);
   }
@@ -138,6 +140,7 @@ public final class NettyConnector implements Connector {
 
   /** Runs only for a connected socket, so that a refused attempt costs no TLS engine. */
   private void startTls(Channel channel, InetSocketAddress target) {
+    SslContext sslContext = sslContexts.get();
     if (sslContext != null) {
       SslHandler tls =
           sslContext.newHandler(channel.alloc(), target.getHostString(), target.getPort());

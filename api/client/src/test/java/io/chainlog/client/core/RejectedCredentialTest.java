@@ -1,5 +1,9 @@
 package io.chainlog.client.core;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -39,6 +43,49 @@ class RejectedCredentialTest {
   }
 
   @Test
+  void doesNotCountAClosedConnectionAsARejection() {
+    ClientCore client = createClient(TAIL);
+    long requestId = 1;
+    for (List<String> chain : List.of(List.of(TAIL, HEAD), List.of(HEAD, TAIL))) {
+      cluster.startEpoch(chain, true);
+      network.awaitResult(appendText(client, requestId++, "scanned")).getOffsetOrThrow();
+    }
+    rejectCredentialAt(Set.of(HEAD));
+    network.resetConnections(HEAD);
+    network.resetConnections(TAIL);
+    network.silentAddresses.add(TAIL);
+    network.scheduler.schedule(
+        100_000_000L,
+        () -> {
+          network.silentAddresses.clear();
+          cluster.startEpoch(List.of(TAIL), true);
+        });
+
+    assertThat(network.awaitResult(appendText(client, requestId, "scanned")).getOffsetOrThrow())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void doesNotCountTheRejectionsOfAnEarlierCredential(@TempDir Path directory) throws IOException {
+    Path credentialFile = Files.writeString(directory.resolve("token"), "old");
+    ClientCore client = network.createGroup(ClientOptions.builder(TAIL).setCredentialFile(credentialFile), 1).createClient("truck", null);
+    cluster.startEpoch(List.of(HEAD, TAIL), true);
+    network.awaitResult(appendText(client, 1, "scanned")).getOffsetOrThrow();
+    rejectCredentialAt("old", Set.of(HEAD, TAIL));
+    network.resetConnections(HEAD);
+    network.resetConnections(TAIL);
+    assertThat(network.awaitResult(appendText(client, 2, "scanned")).errorCode())
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+
+    Files.writeString(credentialFile, "new");
+    rejectCredentialAt(Set.of(HEAD));
+    waitForBackoff();
+    network.scheduler.schedule(100_000_000L, () -> cluster.startEpoch(List.of(TAIL), true));
+
+    assertThat(network.awaitResult(appendText(client, 3, "scanned")).getOffsetOrThrow()).isOne();
+  }
+
+  @Test
   void failsAtOnceIfEveryMemberRejectsIt() {
     rejectCredentialAt(Set.of(HEAD, MIDDLE, TAIL));
     var result = appendText(createClient(TAIL), 1, "scanned");
@@ -63,6 +110,12 @@ class RejectedCredentialTest {
     Throwable failure = network.awaitResult(readFirstOffset().handle((offset, error) -> error));
 
     assertThat(failure).hasMessageContaining("UNAUTHENTICATED");
+  }
+
+  private void waitForBackoff() {
+    var elapsed = new CompletableFuture<Boolean>();
+    network.scheduler.schedule(100_000_000L, () -> elapsed.complete(true));
+    network.awaitResult(elapsed);
   }
 
   private CompletableFuture<Long> readFirstOffset() {
@@ -90,10 +143,14 @@ class RejectedCredentialTest {
   }
 
   private void rejectCredentialAt(Set<String> addresses) {
+    rejectCredentialAt("new", addresses);
+  }
+
+  private void rejectCredentialAt(String credential, Set<String> addresses) {
     cluster.script =
         request ->
             request instanceof Request.Hello hello
-                    && hello.credential().equals("new")
+                    && hello.credential().equals(credential)
                     && addresses.contains(
                         cluster.received.get(cluster.received.size() - 1).address())
                 ? refuseRequest(request, ErrorCode.UNAUTHENTICATED)

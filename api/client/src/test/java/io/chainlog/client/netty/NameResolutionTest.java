@@ -33,7 +33,7 @@ class NameResolutionTest {
               new CoreEnvironment(
                   new NettyScheduler(loop),
                   new NettyConnector(
-                      null,
+                      () -> null,
                       loop,
                       new HostResolver(this::findAddresses, task -> new Thread(task).start())),
                   new SplittableRandom(1)),

@@ -195,7 +195,7 @@ final class FollowStream implements SubscriptionListener {
     try {
       ReadEndpoints.checkReadPermission(exchange.authenticateCaller(), log.topic());
     } catch (HttpError error) {
-      endStream(ErrorCode.UNAUTHENTICATED, String.valueOf(error.getMessage()));
+      endStream(error.getCode(), String.valueOf(error.getMessage()));
       return;
     }
     if (channel.isWritable()) {

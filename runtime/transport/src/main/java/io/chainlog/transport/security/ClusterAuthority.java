@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -60,11 +61,11 @@ public final class ClusterAuthority {
 
   /** Opens the authority in {@code directory}, and creates it if the directory has none. */
   public static ClusterAuthority createOrOpenAuthority(Path directory) throws IOException {
-    if (Files.exists(directory.resolve(SecurityFiles.CA_CERTIFICATE))) {
+    if (DurableFiles.isPresent(directory.resolve(SecurityFiles.CA_CERTIFICATE))) {
       return openAuthority(directory);
     }
     for (String secret : List.of(SecurityFiles.CA_KEY, SecurityFiles.CREDENTIAL_KEYS)) {
-      if (Files.exists(directory.resolve(secret))) {
+      if (DurableFiles.isPresent(directory.resolve(secret))) {
         throw new IOException(
             "%s has %s but no %s; restore that file, or use an empty directory for a new authority"
                 .formatted(directory, secret, SecurityFiles.CA_CERTIFICATE));
@@ -93,7 +94,7 @@ public final class ClusterAuthority {
   }
 
   public static ClusterAuthority openAuthority(Path directory) throws IOException {
-    if (!Files.exists(directory.resolve(SecurityFiles.CA_KEY))) {
+    if (Files.notExists(directory.resolve(SecurityFiles.CA_KEY))) {
       throw new IOException(
           directory + " is not an authority directory: it has no " + SecurityFiles.CA_KEY);
     }
@@ -121,6 +122,7 @@ public final class ClusterAuthority {
     X509Certificate authority =
         SecurityFileReader.readCertificates(getCaCertificateFile()).getFirst();
     checkMemberDirectory(memberDirectory, authority);
+    List<String> sharedFiles = listFilesToCopy(memberDirectory);
     PrivateKey authorityKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.CA_KEY));
     try {
       KeyPair keys = generateKeyPair();
@@ -139,7 +141,7 @@ public final class ClusterAuthority {
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(authority.getPublicKey()));
       DurableFiles.createPrivateDirectory(memberDirectory);
-      for (String file : List.of(SecurityFiles.CA_CERTIFICATE, SecurityFiles.CREDENTIAL_KEYS)) {
+      for (String file : sharedFiles) {
         writeFile(memberDirectory.resolve(file), Files.readString(directory.resolve(file)));
       }
       writeKey(memberDirectory.resolve(SecurityFiles.MEMBER_KEY), keys.getPrivate());
@@ -158,14 +160,29 @@ public final class ClusterAuthority {
         claims, claims.signToken(SecurityFiles.readCredentialKeys(keysFile).getFirst()));
   }
 
+  /** Running processes load the copies at once, so these must not remove what is in use. */
+  private List<String> listFilesToCopy(Path memberDirectory) throws IOException {
+    Path trustedFile = memberDirectory.resolve(SecurityFiles.CA_CERTIFICATE);
+    Path memberKeys = memberDirectory.resolve(SecurityFiles.CREDENTIAL_KEYS);
+    if (DurableFiles.isPresent(trustedFile)
+        && !SecurityFileReader.readCertificates(getCaCertificateFile())
+            .containsAll(SecurityFileReader.readCertificates(trustedFile))) {
+      // The authority is being replaced.
+      return DurableFiles.isPresent(memberKeys)
+          ? List.of()
+          : List.of(SecurityFiles.CREDENTIAL_KEYS);
+    }
+    return List.of(SecurityFiles.CA_CERTIFICATE, SecurityFiles.CREDENTIAL_KEYS);
+  }
+
   /** A mistyped path must neither replace another authority's files nor ship this one's key. */
   private static void checkMemberDirectory(Path memberDirectory, X509Certificate authority)
       throws IOException {
-    if (Files.exists(memberDirectory.resolve(SecurityFiles.CA_KEY))) {
+    if (DurableFiles.isPresent(memberDirectory.resolve(SecurityFiles.CA_KEY))) {
       throw new IOException(memberDirectory + " is an authority directory, not a member directory");
     }
     Path trustedFile = memberDirectory.resolve(SecurityFiles.CA_CERTIFICATE);
-    if (Files.exists(trustedFile)
+    if (DurableFiles.isPresent(trustedFile)
         && !SecurityFileReader.readCertificates(trustedFile).contains(authority)) {
       throw new IOException(
           memberDirectory

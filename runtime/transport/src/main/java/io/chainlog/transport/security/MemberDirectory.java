@@ -26,6 +26,7 @@ final class MemberDirectory {
   private static final String MEMBER_ID_PREFIX = "member-";
 
   private final Path authorityFile;
+  private final Path revocationFile;
   private final ReloadableValue<TlsMaterial> tls;
   private final ReloadableValue<List<byte[]>> credentialKeys;
   private final ReloadableValue<Set<String>> revokedIds;
@@ -44,7 +45,7 @@ final class MemberDirectory {
     Path keyFile = directory.resolve(SecurityFiles.CREDENTIAL_KEYS);
     credentialKeys =
         new ReloadableValue<>(() -> SecurityFiles.readCredentialKeys(keyFile), keyFile);
-    Path revocationFile = directory.resolve(SecurityFiles.REVOKED_CREDENTIALS);
+    revocationFile = directory.resolve(SecurityFiles.REVOKED_CREDENTIALS);
     revokedIds =
         new ReloadableValue<>(() -> SecurityFiles.readRevokedIds(revocationFile), revocationFile);
     memberToken = signMemberToken();
@@ -71,9 +72,9 @@ final class MemberDirectory {
   }
 
   synchronized void reloadIfChanged() {
-    revokedIds.reloadIfChanged(() -> {});
-    boolean tlsReloaded = tls.reloadIfChanged(this::checkSameAuthority);
-    boolean keysReloaded = credentialKeys.reloadIfChanged(this::checkSameAuthority);
+    revokedIds.reloadIfChanged(this::checkRevocationsPresent);
+    boolean tlsReloaded = tls.reloadIfChanged(_ -> checkSameAuthority());
+    boolean keysReloaded = credentialKeys.reloadIfChanged(_ -> checkSameAuthority());
     if (tlsReloaded || keysReloaded) {
       memberToken = signMemberToken();
     }
@@ -100,6 +101,17 @@ final class MemberDirectory {
   static boolean isMemberCredential(Credential credential) {
     return credential.id().startsWith(MEMBER_ID_PREFIX)
         && credential.permissions().equals(Permissions.UNRESTRICTED);
+  }
+
+  /** An interrupted copy must not make every revoked credential valid. */
+  private void checkRevocationsPresent(Set<String> loadedIds) throws IOException {
+    if (loadedIds.isEmpty() && !revokedIds.getValue().isEmpty()) {
+      List<String> lines = SecurityFileReader.readLines(revocationFile);
+      if (lines.isEmpty() || !lines.stream().allMatch(line -> line.startsWith("#"))) {
+        throw new IOException(
+            revocationFile + " is empty; to remove all revocations, leave a # comment in it");
+      }
+    }
   }
 
   /** The files of an unrelated authority would make this process reject every peer and client. */

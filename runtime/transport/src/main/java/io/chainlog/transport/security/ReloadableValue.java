@@ -1,6 +1,8 @@
 package io.chainlog.transport.security;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +17,8 @@ final class ReloadableValue<T> {
     T loadValue() throws IOException;
   }
 
-  interface Precondition {
-    void checkFiles() throws IOException;
+  interface Validator<T> {
+    void checkValue(T value) throws IOException;
   }
 
   private final List<Path> files;
@@ -41,10 +43,10 @@ final class ReloadableValue<T> {
   }
 
   /**
-   * Returns whether the value was replaced. A failure is retried, because its remedy, such as
-   * chown, may leave the versions unchanged.
+   * Returns whether the value was replaced. A failure is retried, because its remedy, such as a
+   * corrected clock, may leave the versions unchanged.
    */
-  boolean reloadIfChanged(Precondition precondition) {
+  boolean reloadIfChanged(Validator<T> validator) {
     List<String> versions = readFileVersions();
     boolean changed = !versions.equals(fileVersions);
     if (!changed && lastFailure == null) {
@@ -52,12 +54,13 @@ final class ReloadableValue<T> {
     }
     fileVersions = versions;
     try {
-      precondition.checkFiles();
-      value = loader.loadValue();
+      T loaded = loader.loadValue();
+      validator.checkValue(loaded);
+      value = loaded;
       lastFailure = null;
       LOGGER.info("Reloaded {}", files);
       return true;
-    } catch (IOException | RuntimeException exception) {
+    } catch (IOException | RuntimeException | OutOfMemoryError exception) {
       String failure = String.valueOf(exception.getMessage());
       if (changed || !failure.equals(lastFailure)) {
         LOGGER.warn("Keeping the previous contents of {}: {}", files, failure);
@@ -68,9 +71,20 @@ final class ReloadableValue<T> {
   }
 
   private List<String> readFileVersions() {
-    return files.stream()
-        .map(Path::toFile)
-        .map(file -> file.lastModified() + "/" + file.length())
-        .toList();
+    return files.stream().map(ReloadableValue::readVersion).toList();
+  }
+
+  /**
+   * A replaced file may have the same size and timestamp. The timestamp reveals a file that was
+   * written again with the same contents while the loader read it.
+   */
+  private static String readVersion(Path file) {
+    try {
+      return Files.getLastModifiedTime(file)
+          + "/"
+          + Files.readString(file, StandardCharsets.ISO_8859_1);
+    } catch (IOException | OutOfMemoryError exception) {
+      return exception.toString();
+    }
   }
 }

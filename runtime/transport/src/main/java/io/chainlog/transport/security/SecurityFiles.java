@@ -40,6 +40,8 @@ public final class SecurityFiles {
   private static final Pattern WORD_SEPARATOR =
       Pattern.compile("[`=:(){}<>\\[\\]\\p{Cf}\\p{Pi}\\p{Pf}]+");
 
+  private static final Pattern COMMENT_START = Pattern.compile("\\h*#");
+
   private SecurityFiles() {}
 
   static PrivateKey readPrivateKey(Path file) throws IOException {
@@ -74,8 +76,9 @@ public final class SecurityFiles {
   }
 
   /**
-   * An id may be any string, so no line can be refused as malformed. Each line and each word of it
-   * counts, because a comment, a quote or a separator must not leave a credential valid.
+   * An id may be any string, so no line can be refused as malformed. Each line and each word before
+   * its comment counts, because a comment, a quote or a separator must not leave a credential
+   * valid.
    */
   static Set<String> readRevokedIds(Path file) throws IOException {
     if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
@@ -83,11 +86,27 @@ public final class SecurityFiles {
     }
     return SecurityFileReader.readLines(file).stream()
         .filter(line -> !line.startsWith("#"))
-        .flatMap(line -> Stream.concat(Stream.of(line), FIELD_SEPARATOR.splitAsStream(line)))
-        .flatMap(field -> Stream.concat(Stream.of(field), WORD_SEPARATOR.splitAsStream(field)))
+        .flatMap(SecurityFiles::listPossibleIds)
         .map(Credential::parseId)
         .map(SecurityFiles::normalizeId)
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** An id may contain {@code #}, so the text before each one counts as a whole too. */
+  private static Stream<String> listPossibleIds(String line) {
+    List<String> prefixes =
+        Stream.concat(
+                COMMENT_START
+                    .matcher(line)
+                    .results()
+                    .map(match -> line.substring(0, match.start())),
+                Stream.of(line))
+            .toList();
+    String content = prefixes.getFirst();
+    Stream<String> words =
+        Stream.concat(Stream.of(content), FIELD_SEPARATOR.splitAsStream(content))
+            .flatMap(field -> Stream.concat(Stream.of(field), WORD_SEPARATOR.splitAsStream(field)));
+    return Stream.concat(prefixes.stream(), words);
   }
 
   /** Ids are compared without case, because some tools print a UUID in upper case. */

@@ -61,9 +61,12 @@ final class TlsMaterial {
     if (advertisedHost != null) {
       checkClientHandshake(certificateFile, advertisedHost);
     }
+    checkHandshake(
+        memberClientTls.newHandler(ByteBufAllocator.DEFAULT),
+        memberServerTls,
+        "members would reject " + certificateFile);
   }
 
-  /** Runs a client's handshake in memory, so that exactly its rules for names and chains apply. */
   private void checkClientHandshake(Path certificateFile, String host) throws IOException {
     SslHandler clientTls =
         SslContextBuilder.forClient()
@@ -71,8 +74,17 @@ final class TlsMaterial {
             .endpointIdentificationAlgorithm("HTTPS")
             .build()
             .newHandler(ByteBufAllocator.DEFAULT, host, 0);
+    checkHandshake(
+        clientTls,
+        publicServerTls,
+        "clients would reject %s for the advertised host %s".formatted(certificateFile, host));
+  }
+
+  /** Runs a handshake in memory, so that exactly its rules for names, usages and chains apply. */
+  private static void checkHandshake(SslHandler clientTls, SslContext serverTls, String errorPrefix)
+      throws IOException {
     var client = new EmbeddedChannel(clientTls);
-    var server = new EmbeddedChannel(publicServerTls.newHandler(ByteBufAllocator.DEFAULT));
+    var server = new EmbeddedChannel(serverTls.newHandler(ByteBufAllocator.DEFAULT));
     try {
       while (!client.outboundMessages().isEmpty()) {
         server.writeInbound(client.<Object>readOutbound());
@@ -85,10 +97,7 @@ final class TlsMaterial {
       while (cause.getCause() != null) {
         cause = cause.getCause();
       }
-      throw new IOException(
-          "clients would reject %s for the advertised host %s: %s"
-              .formatted(certificateFile, host, cause.getMessage()),
-          exception);
+      throw new IOException(errorPrefix + ": " + cause.getMessage(), exception);
     } finally {
       var _ = client.pipeline().close();
       var _ = server.pipeline().close();

@@ -12,6 +12,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -271,6 +279,113 @@ class CredentialTest {
 
     assertThatThrownBy(() -> ClusterAuthority.createOrOpenAuthority(otherDirectory))
         .hasMessageContaining("has ca.key but no ca.crt");
+  }
+
+  @Test
+  void reloadsAFileWithTheSameSizeAndModificationTime() throws IOException {
+    for (int round = 0; round < 2; round++) {
+      var issued = authority.issueCredential(TRUCK, VALIDITY);
+      Path file = Files.writeString(directory.resolve("next"), issued.claims().id());
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+      Files.move(
+          file, memberDirectory.resolve("revoked-credentials"), StandardCopyOption.ATOMIC_MOVE);
+      security.reloadIfChanged();
+      assertRefused(issued.token(), "revoked");
+    }
+  }
+
+  @Test
+  void reloadsTheOtherFilesIfOneDoesNotFitInMemory() throws IOException {
+    try (var file =
+        new RandomAccessFile(memberDirectory.resolve("revoked-credentials").toFile(), "rw")) {
+      file.setLength(3L << 30);
+    }
+    String token = authority.issueCredential(TRUCK, VALIDITY).token();
+    Files.writeString(memberDirectory.resolve("credential.keys"), "A".repeat(44));
+
+    security.reloadIfChanged();
+
+    assertRefused(token, "not issued by this cluster");
+    assertThat(security.findStatus().orElseThrow().hasReloadFailure()).isTrue();
+  }
+
+  @Test
+  void ignoresIdsInATrailingComment() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("ids"), "old  # replaced by new\ntruck #7 # lost");
+    assertThat(SecurityFiles.readRevokedIds(file))
+        .contains("old", "truck #7")
+        .doesNotContain("new");
+  }
+
+  @Test
+  void keepsRevocationsWhileTheirFileIsEmptyOrAbsent() throws Exception {
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Path file =
+        Files.writeString(memberDirectory.resolve("revoked-credentials"), issued.claims().id());
+    security.reloadIfChanged();
+    Files.writeString(file, "");
+    security.reloadIfChanged();
+    assertRefused(issued.token(), "revoked");
+    Files.delete(file);
+    security.reloadIfChanged();
+    assertRefused(issued.token(), "revoked");
+
+    Files.writeString(file, "# none");
+    security.reloadIfChanged();
+    assertThat(security.authenticateClient(issued.token())).isEqualTo(issued.claims());
+  }
+
+  @Test
+  void refusesAnUntrustedCertificateWithoutAnAdvertisedHost() throws IOException {
+    Path otherMember = directory.resolve("other-member");
+    ClusterAuthority.createOrOpenAuthority(directory.resolve("other"))
+        .writeMemberDirectory(otherMember, List.of("127.0.0.1"), VALIDITY);
+    for (String file : List.of("member.crt", "member.key")) {
+      Files.move(
+          otherMember.resolve(file), memberDirectory.resolve(file), StandardCopyOption.ATOMIC_MOVE);
+    }
+    security.reloadIfChanged();
+    assertThat(security.findStatus().orElseThrow().hasReloadFailure()).isTrue();
+  }
+
+  @Test
+  void refusesACertificateWithoutClientAuthentication() throws Exception {
+    Path file = memberDirectory.resolve("member.crt");
+    var template =
+        new JcaX509CertificateHolder(security.createKeyManager().getCertificateChain("")[0]);
+    var signer =
+        new JcaContentSignerBuilder("SHA256withECDSA")
+            .build(SecurityFiles.readPrivateKey(directory.resolve("authority/ca.key")));
+    try (var writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(
+          new X509v3CertificateBuilder(template)
+              .replaceExtension(
+                  Extension.extendedKeyUsage,
+                  false,
+                  new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+              .build(signer));
+    }
+    assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig(), "127.0.0.1"))
+        .hasMessageContaining("members would reject");
+  }
+
+  @Test
+  void keepsTheKeysInUseWhileTheAuthorityIsReplaced() throws Exception {
+    var next = ClusterAuthority.createOrOpenAuthority(directory.resolve("next"));
+    String nextCertificate = Files.readString(next.getCaCertificateFile());
+    Path caFile =
+        Files.writeString(
+            memberDirectory.resolve("ca.crt"), nextCertificate, StandardOpenOption.APPEND);
+    String expectedAuthorities = Files.readString(caFile);
+    List<String> hosts = List.of("127.0.0.1");
+
+    next.writeMemberDirectory(memberDirectory, hosts, VALIDITY);
+    assertThat(caFile).hasContent(expectedAuthorities);
+
+    
+    assertThat(memberDirectory.resolve("credential.keys"))
+        .hasSameTextualContentAs(directory.resolve("authority/credential.keys"));
   }
 
   @Test
