@@ -365,7 +365,8 @@ class HttpApiTest {
     String callerKey = Files.readString(keyFile);
     Files.writeString(keyFile, "A".repeat(44) + "\n" + callerKey);
     startCluster(new SecurityConfig(member, false), "a");
-    http.credential = authority.issueCredential(Permissions.UNRESTRICTED, Duration.ofDays(1)).token();
+    http.credential =
+        authority.issueCredential(Permissions.UNRESTRICTED, Duration.ofDays(1)).token();
     assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
     Iterator<String> lines = followLog();
     assertThat(lines.next()).contains("\"payload\":\"x\"");

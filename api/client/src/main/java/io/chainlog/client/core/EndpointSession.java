@@ -67,10 +67,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private String credential = "";
 
   private String rejectedCredential = "";
-  
 
   /** The first of the consecutive rejections of {@code rejectedCredential}. */
   private long rejectionStartNanos;
+
   private boolean hasBeenReady;
   private String nodeId = "";
   private long clusterId;
@@ -430,13 +430,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   private void recordRejection(long timeNanos) {
-    if (!isRejection(lastFailure)
-        || !credential.equals(rejectedCredential)
-        ) {
+    if (!isRejection(lastFailure) || !credential.equals(rejectedCredential)) {
       rejectionStartNanos = timeNanos;
     }
     rejectedCredential = credential;
-    
   }
 
   private static boolean isRejection(@Nullable ChainlogException failure) {

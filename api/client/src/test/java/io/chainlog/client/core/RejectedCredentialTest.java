@@ -1,9 +1,5 @@
 package io.chainlog.client.core;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -21,10 +17,14 @@ import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A credential that only some members reject is a fault of theirs, such as outdated keys. */
 class RejectedCredentialTest {
@@ -68,7 +68,10 @@ class RejectedCredentialTest {
   @Test
   void doesNotCountTheRejectionsOfAnEarlierCredential(@TempDir Path directory) throws IOException {
     Path credentialFile = Files.writeString(directory.resolve("token"), "old");
-    ClientCore client = network.createGroup(ClientOptions.builder(TAIL).setCredentialFile(credentialFile), 1).createClient("truck", null);
+    ClientCore client =
+        network
+            .createGroup(ClientOptions.builder(TAIL).setCredentialFile(credentialFile), 1)
+            .createClient("truck", null);
     cluster.startEpoch(List.of(HEAD, TAIL), true);
     network.awaitResult(appendText(client, 1, "scanned")).getOffsetOrThrow();
     rejectCredentialAt("old", Set.of(HEAD, TAIL));

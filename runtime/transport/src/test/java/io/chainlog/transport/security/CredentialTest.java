@@ -383,7 +383,6 @@ class CredentialTest {
     next.writeMemberDirectory(memberDirectory, hosts, VALIDITY);
     assertThat(caFile).hasContent(expectedAuthorities);
 
-    
     assertThat(memberDirectory.resolve("credential.keys"))
         .hasSameTextualContentAs(directory.resolve("authority/credential.keys"));
   }
