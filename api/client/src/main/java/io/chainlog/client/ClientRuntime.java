@@ -5,6 +5,7 @@ import io.chainlog.client.core.CoreEnvironment;
 import io.chainlog.client.netty.NettyConnector;
 import io.chainlog.client.netty.NettyScheduler;
 import io.chainlog.client.netty.NettyTransport;
+import io.chainlog.client.netty.SslContextCache;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ public final class ClientRuntime implements AutoCloseable {
   private ClientRuntime(ClientOptions options) {
     this.options = options;
     checkCredential(options.getCredential());
-    var sslContexts = new SslContextCache(options);
+    var sslContexts = new SslContextCache(options::getTrustedAuthorities);
     transport = new NettyTransport(options.getThreadCount());
     for (EventLoop loop : transport.getEventLoops()) {
       var environment = createEnvironment(loop, sslContexts);
@@ -81,7 +82,7 @@ public final class ClientRuntime implements AutoCloseable {
    */
   public ChainlogClient createIsolatedClient(String clientId, int loopIndex) {
     EventLoop loop = getEventLoop(loopIndex);
-    var sslContexts = new SslContextCache(options);
+    var sslContexts = new SslContextCache(options::getTrustedAuthorities);
     var group = groups.get(loopIndex).createIsolatedGroup(createEnvironment(loop, sslContexts));
     isolatedGroups.put(group, loop);
     return createClient(group, clientId, null, loopIndex, false);

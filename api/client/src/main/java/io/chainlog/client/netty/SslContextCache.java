@@ -1,6 +1,6 @@
-package io.chainlog.client;
+package io.chainlog.client.netty;
 
-import io.chainlog.client.netty.NettyTransport;
+import java.util.function.Supplier;
 import io.netty.handler.ssl.SslContext;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -11,20 +11,20 @@ import org.jspecify.annotations.Nullable;
  * The TLS context of the current authorities. A change replaces the whole context, so that no
  * session of a removed authority is resumed. Thread-safe.
  */
-final class SslContextCache {
-  private final ClientOptions options;
+public final class SslContextCache {
+  private final Supplier<@Nullable List<X509Certificate>> authoritySource;
   private @Nullable List<X509Certificate> authorities;
   private @Nullable SslContext context;
 
-  SslContextCache(ClientOptions options) {
-    this.options = options;
-    authorities = options.getTrustedAuthorities();
+  public SslContextCache(Supplier<@Nullable List<X509Certificate>> authoritySource) {
+    this.authoritySource = authoritySource;
+    authorities = authoritySource.get();
     context = NettyTransport.createSslContext(authorities);
   }
 
   /** Returns null for plain text. */
-  synchronized @Nullable SslContext findContext() {
-    List<X509Certificate> current = options.getTrustedAuthorities();
+  public synchronized @Nullable SslContext findContext() {
+    List<X509Certificate> current = authoritySource.get();
     if (!Objects.equals(current, authorities)) {
       context = NettyTransport.createSslContext(current);
       authorities = current;
