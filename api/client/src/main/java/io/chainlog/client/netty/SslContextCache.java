@@ -1,10 +1,10 @@
 package io.chainlog.client.netty;
 
-import java.util.function.Supplier;
 import io.netty.handler.ssl.SslContext;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
