@@ -1,4 +1,8 @@
 package io.chainlog.controllerserver;
+import io.chainlog.cluster.admin.AdminCondition;
+import java.util.function.Supplier;
+import java.util.Collections;
+import java.time.Duration;
 
 import io.chainlog.cluster.admin.AdminRequest.ReplaceController;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -15,10 +19,34 @@ import java.util.stream.Stream;
 
 /** Runs an operator's request to replace one member of the Raft group, on the leader. */
 final class ControllerReplacement {
-  private ControllerReplacement() {}
+  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
-  static CompletableFuture<AdminResponse> replaceController(
-      RaftReplica replica, ReplaceController request) {
+  private final RaftReplica replica;
+  private final ReplaceController request;
+  private final long startNanos = System.nanoTime();
+  private final Duration timeout;
+
+  /** {@code timeMs} is the present cluster time. */
+  ControllerReplacement(
+      RaftReplica replica, ReplaceController request, AdminCondition condition, long timeMs) {
+    this.replica = replica;
+    this.request = request;
+    // The last tenth is for the answer, which must reach the command before it times out.
+    timeout =
+        condition.deadlineMs() == 0
+            ? STARTUP_TIMEOUT.plus(MEMBER_CHANGE_TIMEOUT)
+            : Duration.ofMillis(Math.max(condition.deadlineMs(), timeMs) - timeMs)
+                .dividedBy(10)
+                .multipliedBy(9);
+  }
+
+  /**
+   * {@code recordRequest} checks the request's condition and adds it to the history. It runs once
+   * the new controller has answered, so that the history omits an attempt that changed nothing.
+   */
+  CompletableFuture<AdminResponse> replaceController(
+      Supplier<CompletableFuture<AdminResponse>> recordRequest) {
     ControllerPeer added;
     try {
       added = new ControllerPeer(request.newId(), request.pollAddress(), request.raftAddress());
@@ -67,23 +95,67 @@ final class ControllerReplacement {
     if (request.preview()) {
       return CompletableFuture.completedFuture(new AdminResponse.Result(false, effects));
     }
+    if (!limitTimeout(STARTUP_TIMEOUT).isPositive()) {
+      return createExpiry();
+    }
+    Supplier<CompletableFuture<AdminResponse>> change =
+        () ->
+            recordRequest
+                .get()
+                .thenCompose(
+                    response ->
+                        response instanceof Failure
+                            ? CompletableFuture.completedFuture(response)
+                            : changeMembers(expectedMembers, members, effects));
+    if (!removed) {
+      return change.get();
+    }
     return replica
-        .changeMembers(expectedMembers, members)
+        .probeController(added, limitTimeout(STARTUP_TIMEOUT))
+        .handle(
+            (_, failure) ->
+                failure == null
+                    ? change.get()
+                    : createFailure(
+                        Code.FAILED_PRECONDITION,
+                        "controller '%s' does not answer at %s; start it with the new controller list first"
+                            .formatted(added.id(), added.raftAddress())))
+        .thenCompose(response -> response);
+  }
+
+  private CompletableFuture<AdminResponse> changeMembers(
+      List<ControllerPeer> expectedMembers, List<ControllerPeer> members, List<String> effects) {
+    Duration changeTimeout = limitTimeout(MEMBER_CHANGE_TIMEOUT);
+    if (!changeTimeout.isPositive()) {
+      return createExpiry();
+    }
+    return replica
+        .changeMembers(expectedMembers, members, changeTimeout)
         .handle(
             (_, failure) ->
                 failure == null
                     ? new AdminResponse.Result(true, effects)
-                    : describeFailure(added, failure));
+                    : describeFailure(failure));
   }
 
-  private static Failure describeFailure(ControllerPeer added, Throwable failure) {
+  private Duration limitTimeout(Duration maxTimeout) {
+    return Collections.min(List.of(maxTimeout, timeout.minusNanos(System.nanoTime() - startNanos)));
+  }
+
+  private Failure describeFailure(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof TimeoutException
-        ? new Failure(
-            Code.FAILED_PRECONDITION,
-            "controller '%s' does not answer at %s; start it with the new controller list first"
-                .formatted(added.id(), added.raftAddress()))
-        : new Failure(Code.UNAVAILABLE, "the replacement has not completed: " + cause);
+    return new Failure(
+        Code.UNAVAILABLE,
+        "the replacement has not completed, and 'chainlog cluster status' lists the controllers: "
+            + (cause instanceof TimeoutException
+                ? "controller '%s' has not copied the state in time".formatted(request.newId())
+                : cause));
+  }
+
+  private static CompletableFuture<AdminResponse> createExpiry() {
+    return createFailure(
+        Code.UNAVAILABLE,
+        "the deadline of the replacement has passed; 'chainlog cluster status' lists the controllers");
   }
 
   private static Stream<String> streamNames(ControllerPeer peer) {

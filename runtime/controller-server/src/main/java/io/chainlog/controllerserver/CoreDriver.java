@@ -69,21 +69,33 @@ final class CoreDriver implements ReplicatedState {
           if (!leading) {
             redirectHandler.accept(findLeaderAddress());
           } else if (call.request() instanceof AdminRequest.ReplaceController replacement) {
-            core.handleAdmin(
-                call,
-                response -> {
-                  if (response instanceof AdminResponse.Failure) {
-                    responseHandler.accept(response);
-                  } else {
-                    var _ =
-                        ControllerReplacement.replaceController(getReplica(), replacement)
-                            .thenAccept(responseHandler);
-                  }
-                });
+            replaceController(call, replacement, responseHandler);
           } else {
             core.handleAdmin(call, responseHandler);
           }
         });
+  }
+
+  /** The deadline of {@code call} is a cluster time, which the revision has. */
+  private void replaceController(
+      AdminCall call,
+      AdminRequest.ReplaceController request,
+      Consumer<AdminResponse> responseHandler) {
+    var _ =
+        callCore(new AdminCall(new AdminRequest.GetRevision()))
+            .thenCompose(
+                response ->
+                    response instanceof AdminResponse.Revision revision
+                        ? new ControllerReplacement(getReplica(), request, call.condition(), revision.timeMs())
+                            .replaceController(() -> callCore(call))
+                        : CompletableFuture.completedFuture(response))
+            .thenAccept(responseHandler);
+  }
+
+  private CompletableFuture<AdminResponse> callCore(AdminCall call) {
+    var response = new CompletableFuture<AdminResponse>();
+    scheduler.execute(() -> core.handleAdmin(call, response::complete));
+    return response;
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.chainlog.storage.io;
+import io.chainlog.linux.PageCache;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -142,7 +143,7 @@ public final class DiskDirectory implements StorageDirectory, Closeable {
   @Override
   public void evictCachedPages(String name) {
     if (IS_LINUX) {
-      LinuxCalls.tryEvictPages(path.resolve(name));
+      PageCache.tryEvictPages(path.resolve(name));
     }
   }
 

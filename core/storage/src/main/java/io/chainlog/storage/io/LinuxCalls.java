@@ -17,17 +17,12 @@ final class LinuxCalls {
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private static final int O_WRONLY = 1;
-  private static final int POSIX_FADV_DONTNEED = 4;
   private static final int MADV_COLLAPSE = 25;
   private static final MethodHandle OPEN =
       linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle FALLOCATE =
       linkFunction(
           "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle FADVISE =
-      linkFunction(
-          "posix_fadvise",
-          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle CLOSE =
       linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle MADVISE =
@@ -51,19 +46,6 @@ final class LinuxCalls {
       }
     } catch (Throwable e) {
       throw new IOException("cannot call fallocate for file=" + path, e);
-    }
-  }
-
-  /** Drops the clean pages of a file from the page cache. */
-  static void tryEvictPages(Path path) {
-    try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_WRONLY);
-      if (descriptor >= 0) {
-        int _ = (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-        int _ = (int) CLOSE.invokeExact(descriptor);
-      }
-    } catch (Throwable e) {
-      throw new LinkageError("cannot call posix_fadvise for file=" + path, e);
     }
   }
 

@@ -32,12 +32,13 @@ final class CommitHistoryFile implements AutoCloseable {
       throws IOException {
     this.failureHandler = failureHandler;
     file = dataDirectory.resolve("commit-history");
-    storedContent = DurableFiles.isPresent(file) ? Files.readAllBytes(file) : new byte[0];
-    byte[] payload =
-        Arrays.copyOf(storedContent, Math.max(0, storedContent.length - Integer.BYTES));
+    storedContent =
+        DurableFiles.isPresent(file)
+            ? RepeatedReads.readFile(file, CommitHistoryFile::isIntact)
+            : new byte[0];
     history =
-        Arrays.equals(appendChecksum(payload), storedContent)
-            ? CommitHistory.decodeHistory(ByteBuffer.wrap(payload))
+        isIntact(storedContent)
+            ? CommitHistory.decodeHistory(ByteBuffer.wrap(removeChecksum(storedContent)))
             : new CommitHistory();
     // In a backup of a running controller, this file can be newer than the log.
     history.truncateAfter(lastEntry);
@@ -72,6 +73,14 @@ final class CommitHistoryFile implements AutoCloseable {
       DurableFiles.writeFile(file, content);
       storedContent = content;
     }
+  }
+
+  private static boolean isIntact(byte[] content) {
+    return Arrays.equals(appendChecksum(removeChecksum(content)), content);
+  }
+
+  private static byte[] removeChecksum(byte[] content) {
+    return Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
   }
 
   private static byte[] appendChecksum(byte[] payload) {

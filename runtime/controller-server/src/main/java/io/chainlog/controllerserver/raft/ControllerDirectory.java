@@ -206,7 +206,7 @@ public final class ControllerDirectory implements Closeable {
     if (damage.isPresent()) {
       Path target = root.resolve("damaged-" + System.currentTimeMillis());
       DurableFiles.createPrivateDirectory(target);
-      damage.get().truncateSegment(target);
+      raftFiles.truncateSegment(damage.get(), target);
       LOGGER.warn("Truncated the Raft log, and kept the segment in {}: {}", target, damage.get());
     }
   }

@@ -1,4 +1,5 @@
 package io.chainlog.controllerserver.raft;
+import org.jspecify.annotations.Nullable;
 
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
@@ -29,8 +30,8 @@ public record DirectoryIdentity(String controllerId, long groupId, long restored
     if (!DurableFiles.isPresent(file)) {
       return Optional.empty();
     }
-    Matcher line = LINE.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-    if (!line.matches() || !computeChecksum(line.group(1)).equals(line.group(4))) {
+    Matcher line = matchLine(RepeatedReads.readFile(file, content -> matchLine(content) != null));
+    if (line == null) {
       return Optional.empty();
     }
     Matcher fields = FIELDS.matcher(line.group(3));
@@ -57,6 +58,11 @@ public record DirectoryIdentity(String controllerId, long groupId, long restored
             + restoredTerm;
     String line = text + " crc32c=" + computeChecksum(text) + "\n";
     DurableFiles.writeFile(file, line.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  private static @Nullable Matcher matchLine(byte[] content) {
+    Matcher line = LINE.matcher(new String(content, StandardCharsets.ISO_8859_1));
+    return line.matches() && computeChecksum(line.group(1)).equals(line.group(4)) ? line : null;
   }
 
   private static String computeChecksum(String text) {

@@ -1,4 +1,5 @@
 package io.chainlog.controllerserver.raft;
+import java.time.Duration;
 
 import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
@@ -62,8 +63,8 @@ final class PeerMonitor implements AutoCloseable {
   }
 
   /** Fails unless the process at the Raft address of {@code peer} has its id. */
-  CompletableFuture<PeerStatus> probePeer(ControllerPeer peer) throws IOException {
-    return client.queryAddress(new StatusQuery(voter.createStatus(), false, 0), peer);
+  CompletableFuture<PeerStatus> probePeer(ControllerPeer peer, Duration timeout) throws IOException {
+    return client.queryAddress(new StatusQuery(voter.createStatus(), false, 0), peer, timeout);
   }
 
   /** Returns why the filter is closed, or empty if it is open. */

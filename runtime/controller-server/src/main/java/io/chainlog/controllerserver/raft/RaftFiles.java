@@ -1,4 +1,6 @@
 package io.chainlog.controllerserver.raft;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
@@ -60,7 +62,8 @@ final class RaftFiles {
     }
   }
 
-  private record Segment(Path path, long startIndex, boolean open) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Segment(Path path, long startIndex, boolean open, byte[] content) {}
 
   /** Differs after a change of a directory. The time alone is too coarse, and a name can recur. */
   record Listing(FileTime modificationTime, List<Path> files) {}
@@ -69,6 +72,9 @@ final class RaftFiles {
   private final Path root;
   private final Path logDirectory;
   private final Path snapshotDirectory;
+
+  /** All decisions of a start use the same bytes. A change of a segment invalidates them. */
+  private final Map<Path, byte[]> segmentContents = new HashMap<>();
 
   RaftFiles(Path root) {
     this.root = root;
@@ -140,8 +146,8 @@ final class RaftFiles {
     }
     EntryId lastEntry = isSuperseded(entries, snapshotEntry) ? snapshotEntry : entries.getLast();
     if ((snapshotFile.isPresent() || !listFiles(logDirectory).isEmpty())
-        && !termFile.isEmpty()
-        && termFile.readTerm() < lastEntry.term()) {
+        && termFile.readTerm(lastEntry.term()) < lastEntry.term()
+        && !termFile.isEmpty()) {
       throw new DamagedLogException(
           "raft-meta lacks a vote, or a term of at least " + lastEntry.term());
     }
@@ -152,7 +158,7 @@ final class RaftFiles {
   State readState() throws IOException {
     EntryId lastEntry = verifyFiles();
     return new State(
-        Math.max(termFile.readTerm(), 0),
+        Math.max(termFile.readTerm(lastEntry.term()), 0),
         findLatestSnapshot().map(file -> getSnapshotEntry(file).index()).orElse(-1L),
         lastEntry);
   }
@@ -162,7 +168,7 @@ final class RaftFiles {
     List<Segment> segments = listSegments();
     return segments.isEmpty()
         ? Optional.empty()
-        : SegmentDamage.findDamage(segments.getLast().path());
+        : SegmentDamage.findDamage(segments.getLast().path(), segments.getLast().content());
   }
 
   /** Ratis keeps every snapshot that it has rejected or received in part. */
@@ -180,7 +186,7 @@ final class RaftFiles {
     deletePartialSnapshots();
     // Ratis truncates any segment that it misreads, so none may share an inode with the backup.
     for (Segment segment : listSegments()) {
-      SegmentDamage.truncateTornSuffix(segment.path());
+      SegmentDamage.truncateTornSuffix(segment.path(), segment.content());
     }
     Path membersFile = logDirectory.resolve("raft-meta.conf");
     Files.deleteIfExists(membersFile);
@@ -206,6 +212,13 @@ final class RaftFiles {
         }
       }
     }
+    segmentContents.clear();
+  }
+
+  /** Copies the segment into {@code backupDirectory}, and then truncates it at the bad entry. */
+  void truncateSegment(SegmentDamage damage, Path backupDirectory) throws IOException {
+    damage.truncateSegment(backupDirectory);
+    segmentContents.remove(damage.segment());
   }
 
   /** Returns whether no entry of {@code entries} continues the snapshot. */
@@ -233,7 +246,7 @@ final class RaftFiles {
     var entries = new ArrayList<EntryId>();
     for (Segment segment : listSegments()) {
       String name = segment.path().getFileName().toString();
-      List<EntryId> intactEntries = SegmentDamage.readIntactEntries(segment.path());
+      List<EntryId> intactEntries = SegmentDamage.parseIntactEntries(segment.content());
       if (!segment.open()
           && (intactEntries.isEmpty() || !name.endsWith("-" + intactEntries.getLast().index()))) {
         throw new DamagedLogException("segment " + name + " is truncated or damaged");
@@ -258,8 +271,13 @@ final class RaftFiles {
       Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
       if (name.matches()) {
         boolean open = name.group(1) != null;
-        if (!open || Files.size(file) > 0) {
-          segments.add(new Segment(file, Long.parseLong(name.group(open ? 1 : 2)), open));
+        byte[] content = segmentContents.get(file);
+        if (content == null) {
+          content = SegmentDamage.readSegment(file);
+          segmentContents.put(file, content);
+        }
+        if (!open || content.length > 0) {
+          segments.add(new Segment(file, Long.parseLong(name.group(open ? 1 : 2)), open, content));
         }
       }
     }

@@ -1,4 +1,5 @@
 package io.chainlog.controllerserver.raft;
+import java.time.Duration;
 
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
@@ -47,7 +48,6 @@ public final class RaftReplica implements Closeable {
       java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
 
   private static final long HANDOVER_TIMEOUT_MS = 1000;
-  private static final long MEMBER_CHANGE_TIMEOUT_MS = 30_000;
 
   /** Ratis deposes a leader that appends an entry of more than 4 MiB. */
   private static final int MAX_COMMAND_BYTES = (4 << 20) - 1024;
@@ -304,32 +304,26 @@ public final class RaftReplica implements Closeable {
         .toList();
   }
 
-  /**
-   * Changes the voters by joint consensus, once each new one has caught up. They are added as
-   * voters: a promoted listener cannot vote until the leader changes. It fails with {@link
-   * TimeoutException} if a new voter does not answer, and also fails unless the voters are still
-   * {@code expectedMembers}.
-   */
-  public CompletableFuture<Void> changeMembers(
-      List<ControllerPeer> expectedMembers, List<ControllerPeer> members) {
-    var probes = new ArrayList<CompletableFuture<?>>();
+  /** Fails unless the process at the Raft address of {@code peer} answers in time with its id. */
+  public CompletableFuture<?> probeController(ControllerPeer peer, Duration timeout) {
     try {
-      for (ControllerPeer member : members) {
-        if (!getMembers().contains(member)) {
-          probes.add(monitor.probePeer(member));
-        }
-      }
+      return monitor.probePeer(peer, timeout);
     } catch (IOException exception) {
       return CompletableFuture.failedFuture(exception);
     }
-    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-        .exceptionallyCompose(
-            failure -> CompletableFuture.failedFuture(new TimeoutException(failure.getMessage())))
-        .thenCompose(
-            _ ->
-                setConfiguration(expectedMembers, members)
-                    .orTimeout(MEMBER_CHANGE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                    .whenComplete((_, failure) -> abortMemberChange(failure)));
+  }
+
+  /**
+   * Changes the voters by joint consensus, once each new one has caught up. They are added as
+   * voters: a promoted listener cannot vote until the leader changes. It fails unless the voters
+   * are still {@code expectedMembers}. Ratis keeps the address of a new voter for good, so that
+   * must have passed {@link #probeController}.
+   */
+  public CompletableFuture<Void> changeMembers(
+      List<ControllerPeer> expectedMembers, List<ControllerPeer> members, Duration timeout) {
+    return setConfiguration(expectedMembers, members)
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete((_, failure) -> abortMemberChange(failure));
   }
 
   /** Ratis checks its own timeout only while idle, so only the end of the term aborts a change. */

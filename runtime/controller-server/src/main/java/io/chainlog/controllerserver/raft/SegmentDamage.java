@@ -28,8 +28,12 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 record SegmentDamage(Path segment, int intactLength) {
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
-  static List<EntryId> readIntactEntries(Path segment) throws IOException {
-    byte[] content = Files.readAllBytes(segment);
+  /** Wrong zeros look like the end of an open segment, so that one always gets every read. */
+  static byte[] readSegment(Path segment) throws IOException {
+    return RepeatedReads.readLongestPrefix(segment, SegmentDamage::findIntactLength);
+  }
+
+  static List<EntryId> parseIntactEntries(byte[] content) throws IOException {
     int length = findIntactLength(content);
     var entries = new ArrayList<EntryId>();
     var input = CodedInputStream.newInstance(content, 0, length);
@@ -44,15 +48,13 @@ record SegmentDamage(Path segment, int intactLength) {
 
   /**
    * Removes a torn write, which is all that follows the entries of a segment without damage. The
-   * result is a new file, so {@link RaftBackup} keeps the entries if this or Ratis misreads them.
+   * result is a new file, so {@link RaftBackup} keeps the entries if Ratis misreads them.
    */
-  static void truncateTornSuffix(Path segment) throws IOException {
-    byte[] content = Files.readAllBytes(segment);
+  static void truncateTornSuffix(Path segment, byte[] content) throws IOException {
     DurableFiles.writeFile(segment, Arrays.copyOf(content, findIntactLength(content)));
   }
 
-  static Optional<SegmentDamage> findDamage(Path segment) throws IOException {
-    byte[] content = Files.readAllBytes(segment);
+  static Optional<SegmentDamage> findDamage(Path segment, byte[] content) {
     int position = findIntactLength(content);
     int checksumPosition = findChecksumPosition(content, position);
     boolean isDamaged =

@@ -24,14 +24,20 @@ import org.apache.ratis.util.MD5FileUtil;
 record SnapshotFile(LogEntryProto configurationEntry, ByteString coreState) {
   /** Reads and verifies {@code file}. */
   static SnapshotFile readSnapshot(Path file) throws IOException {
-    byte[] content = Files.readAllBytes(file);
     Path checksumFile = MD5FileUtil.getDigestFileForFile(file.toFile()).toPath();
-    // The format is that of md5sum(1). The parser of Ratis takes an I/O error for an absent file.
-    if (!DurableFiles.isPresent(checksumFile)
-        || !new String(Files.readAllBytes(checksumFile), StandardCharsets.ISO_8859_1)
-            .strip()
-            .equals(computeDigest(content) + " *" + file.getFileName())) {
+    // The parser of Ratis takes an I/O error for an absent file.
+    if (!DurableFiles.isPresent(checksumFile)) {
+      throw new DamagedLogException("snapshot " + file + " has no checksum");
+    }
+    byte[] checksum = Files.readAllBytes(checksumFile);
+    byte[] content = Files.readAllBytes(file);
+    // Either read may be the wrong one.
+    for (int readCount = 1; !matchesChecksum(file, content, checksum); readCount++) {
+      if (readCount == RepeatedReads.MAX_READ_COUNT) {
       throw new DamagedLogException("snapshot " + file + " does not match its checksum");
+      }
+      checksum = RepeatedReads.readFromDisk(checksumFile);
+      content = RepeatedReads.readFromDisk(file);
     }
     var input = new ByteArrayInputStream(content);
     return new SnapshotFile(LogEntryProto.parseDelimitedFrom(input), ByteString.readFrom(input));
@@ -75,6 +81,13 @@ record SnapshotFile(LogEntryProto configurationEntry, ByteString coreState) {
     DurableFiles.syncPath(file.resolveSibling("."));
     DurableFiles.writeFile(file, content);
     return digest;
+  }
+
+  /** The format of {@code checksum} is that of md5sum(1). */
+  private static boolean matchesChecksum(Path file, byte[] content, byte[] checksum) {
+    return new String(checksum, StandardCharsets.ISO_8859_1)
+        .strip()
+        .equals(computeDigest(content) + " *" + file.getFileName());
   }
 
   private static MD5Hash computeDigest(byte[] content) {

@@ -1,4 +1,5 @@
 package io.chainlog.controllerserver.raft;
+import java.time.Duration;
 
 import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
@@ -24,7 +25,6 @@ import org.apache.ratis.server.RaftServer;
 /** Sends a status query to several controllers at once. */
 final class StatusClient implements AutoCloseable {
   static final String PROBE_ID_PREFIX = "probe@";
-  private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final RaftServer server;
@@ -64,14 +64,14 @@ final class StatusClient implements AutoCloseable {
   }
 
   /** Queries a controller that is no member yet, and may still be starting. */
-  CompletableFuture<PeerStatus> queryAddress(StatusQuery query, ControllerPeer peer) {
+  CompletableFuture<PeerStatus> queryAddress(StatusQuery query, ControllerPeer peer, Duration timeout) {
     // Ratis keeps the first address of an id, so an unverified address gets an id of its own.
     var channelId = RaftPeerId.valueOf(PROBE_ID_PREFIX + peer.raftAddress());
     server
         .getServerRpc()
         .addRaftPeers(
             RaftPeer.newBuilder().setId(channelId).setAddress(peer.raftAddress()).build());
-    long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT_NANOS;
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     return CompletableFuture.supplyAsync(
         () -> {
           while (true) {
@@ -87,7 +87,7 @@ final class StatusClient implements AutoCloseable {
             }
           }
         },
-        executor);
+        executor).orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.chainlog.controllerserver.raft;
+import java.io.ByteArrayInputStream;
 
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
@@ -27,9 +28,12 @@ final class TermFile {
     retainedFile = logDirectory.resolve("raft-meta.retained");
   }
 
-  /** Returns the stored term, or -1 if the file is absent or malformed. */
-  long readTerm() throws IOException {
-    return parseTerm(file);
+  /**
+   * Returns the stored term, or -1 if the file is absent or malformed. A term below {@code minTerm}
+   * may be a wrong read, and is read again.
+   */
+  long readTerm(long minTerm) throws IOException {
+    return readTerm(file, minTerm);
   }
 
   /** Makes a version with at least {@code term} durable, or throws if Ratis has not written one. */
@@ -40,7 +44,7 @@ final class TermFile {
     for (long idleMs = 0; ; ) {
       Files.deleteIfExists(link);
       DurableFiles.linkOrCopyFile(file, link);
-      if (parseTerm(link) >= term) {
+      if (parseTerm(Files.readAllBytes(link)) >= term) {
         break;
       }
       idleMs = DurableFiles.isPresent(file.resolveSibling("raft-meta.tmp")) ? 0 : idleMs + 1;
@@ -63,7 +67,7 @@ final class TermFile {
   void repairEmptyFile(long lastEntryTerm) throws IOException {
     if (isEmpty()) {
       String content =
-          "term=" + Math.max(parseTerm(retainedFile), lastEntryTerm) + "\nvotedFor=-\n";
+          "term=" + Math.max(readTerm(retainedFile, lastEntryTerm), lastEntryTerm) + "\nvotedFor=-\n";
       DurableFiles.writeFile(file, content.getBytes(StandardCharsets.US_ASCII));
     }
   }
@@ -72,14 +76,20 @@ final class TermFile {
     return DurableFiles.isPresent(file) && Files.size(file) == 0;
   }
 
-  private static long parseTerm(Path path) throws IOException {
+  private static long readTerm(Path path, long minTerm) throws IOException {
+    return DurableFiles.isPresent(path)
+        ? parseTerm(RepeatedReads.readFile(path, content -> parseTerm(content) >= minTerm))
+        : NO_TERM;
+  }
+
+  private static long parseTerm(byte[] content) {
     var properties = new Properties();
-    try (InputStream input = Files.newInputStream(path)) {
-      properties.load(input);
+    try {
+      properties.load(new ByteArrayInputStream(content));
       return properties.containsKey("votedFor")
           ? Long.parseLong(properties.getProperty("term", ""))
           : NO_TERM;
-    } catch (NoSuchFileException | IllegalArgumentException _) {
+    } catch (IOException | IllegalArgumentException _) {
       return NO_TERM;
     }
   }

@@ -1,4 +1,8 @@
 package io.chainlog.controllerserver.raft;
+import java.nio.file.StandardCopyOption;
+import java.io.FileOutputStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -379,6 +383,42 @@ class DamagedDirectoryTest {
 
       Files.delete(file);
       Files.move(savedFile, file);
+      group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  /** A FIFO returns the zeros, and the intact file replaces it before that read ends. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log_inprogress_\\d+", "raft-meta", "snapshot\\.\\d+_\\d+", "snapshot.*md5", "identity"
+      })
+  void keepsLogAfterWrongReadAtStart(String pattern) throws Exception {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5);
+      group.stopAll();
+      Path file = findFile(root, pattern);
+      Path savedFile = Files.move(file, root.resolve("saved"));
+      assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+      var wrongRead =
+          new FutureTask<Path>(
+              () -> {
+                try (var output = new FileOutputStream(file.toFile())) {
+                  output.write(new byte[(int) Files.size(savedFile)]);
+                  return Files.move(savedFile, file, StandardCopyOption.ATOMIC_MOVE);
+                }
+              });
+      Thread.ofPlatform().daemon().start(wrongRead);
+
+      try (var directory =
+          ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", true)) {
+        assertThat(directory.getVerifiedLastEntry().index())
+            .isGreaterThan(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 4);
+      }
+
+      assertThat(wrongRead.get(10, TimeUnit.SECONDS)).isRegularFile();
       group.startAll();
       group.assertNothingLost();
     }

@@ -1,4 +1,5 @@
 package io.chainlog.controllerserver.raft;
+import java.util.concurrent.ExecutionException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -117,7 +118,7 @@ class LivenessTest {
       TestGroup.waitUntil(() -> group.getReplica("new").replica.getStatus().waitReason().isEmpty());
       lagging.isolated = true;
       RaftReplica leader = group.getReplica(leaderId).replica;
-      leader.changeMembers(leader.getMembers(), group.peers).get();
+      leader.changeMembers(leader.getMembers(), group.peers, Duration.ofSeconds(30)).get();
       group.stopReplica(removedId);
       group.commitCommands(1);
       group.stopReplica(leaderId);
@@ -229,15 +230,14 @@ class LivenessTest {
           FreePorts.createPeers(2).stream()
               .map(peer -> new ControllerPeer("c3", peer.pollAddress(), peer.raftAddress()))
               .toList();
-      var wrongMembers = new ArrayList<>(group.peers);
-      wrongMembers.add(candidates.getFirst());
       group.peers.add(candidates.getLast());
       group.startAll();
       RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
 
-      assertThatThrownBy(leader.changeMembers(leader.getMembers(), wrongMembers)::get)
-          .hasCauseInstanceOf(TimeoutException.class);
-      leader.changeMembers(leader.getMembers(), group.peers).get();
+      assertThatThrownBy(leader.probeController(candidates.getFirst(), Duration.ofSeconds(20))::get)
+          .isInstanceOf(ExecutionException.class);
+      leader.probeController(candidates.getLast(), Duration.ofSeconds(20)).get();
+      leader.changeMembers(leader.getMembers(), group.peers, Duration.ofSeconds(30)).get();
 
       group.assertNothingLost();
     }

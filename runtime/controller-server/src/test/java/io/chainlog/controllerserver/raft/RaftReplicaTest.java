@@ -61,7 +61,7 @@ class RaftReplicaTest {
       group.peers.replaceAll(peer -> peer.id().equals(dead) ? FreePorts.createPeer("new") : peer);
       group.startReplica("new");
       RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
-      leader.changeMembers(leader.getMembers(), group.peers).get();
+      leader.changeMembers(leader.getMembers(), group.peers, Duration.ofSeconds(30)).get();
       group.assertNothingLost();
       group.stopReplica(group.waitForLeader());
       group.assertNothingLost();
@@ -167,11 +167,11 @@ class RaftReplicaTest {
       group.peers.replaceAll(
           peer -> peer.id().equals(removedId) ? FreePorts.createPeer("new") : peer);
       group.startReplica("new");
-      leader.changeMembers(formerMembers, group.peers).get();
+      leader.changeMembers(formerMembers, group.peers, Duration.ofSeconds(30)).get();
 
       List<ControllerPeer> staleMembers =
           formerMembers.stream().filter(group.peers::contains).toList();
-      assertThatThrownBy(leader.changeMembers(formerMembers, staleMembers)::get)
+      assertThatThrownBy(leader.changeMembers(formerMembers, staleMembers, Duration.ofSeconds(30))::get)
           .hasMessageContaining("SetConfigurationException");
 
       assertThat(leader.getMembers()).containsExactlyInAnyOrderElementsOf(group.peers);

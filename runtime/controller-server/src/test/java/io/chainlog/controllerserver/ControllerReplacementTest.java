@@ -1,0 +1,91 @@
+package io.chainlog.controllerserver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.chainlog.cluster.admin.AdminCondition;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerPeer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import io.chainlog.cluster.admin.ControllerStatus; import io.chainlog.cluster.control.ControlMessage; import io.chainlog.transport.security.SecurityConfig; 
+
+@Timeout(120)
+class ControllerReplacementTest {
+  @TempDir Path root;
+  private final List<ControllerPeer> peers = FreePorts.createPeers(3);
+  private final Map<String, ControllerServer> servers = new TreeMap<>();
+
+  @BeforeEach
+  void startServers() throws IOException {
+    for (ControllerPeer peer : peers) {
+      startServer(peer.id());
+    }
+  }
+
+  @AfterEach
+  void stopServers() {
+    servers.values().forEach(ControllerServer::close);
+  }
+
+  @Test
+  void neitherAppliesNorRecordsReplacementWhoseControllerStartsAfterDeadline() throws Exception {
+    ControllerStatus leader =
+        listControllers().stream().filter(ControllerStatus::leader).findAny().orElseThrow();
+    String oldId = leader.id().equals("c0") ? "c1" : "c0";
+    ControllerPeer added = FreePorts.createPeer("new");
+    long deadlineMs = System.currentTimeMillis() + 2000;
+    try (var client = new ControlClient(leader.address())) {
+      client.sendMessage(
+          new ControlMessage.AdminRequest(
+              1,
+              AdminJson.encodeRequest(
+                  createReplacement(oldId, added), new AdminCondition(1, 0, deadlineMs))));
+      await().until(() -> System.currentTimeMillis() > deadlineMs);
+      peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
+      startServer(added.id());
+
+      assertThat(client.receiveMessage().toString()).doesNotContain("\"applied\":true");
+    }
+
+    assertThat(listControllers()).extracting(ControllerStatus::id).contains(oldId);
+    assertThat(askLeader(new AdminRequest.GetHistory()))
+        .isEqualTo(new AdminResponse.History(List.of()));
+  }
+
+  private static AdminRequest createReplacement(String oldId, ControllerPeer added) {
+    return new AdminRequest.ReplaceController(
+        oldId, added.id(), added.raftAddress(), added.pollAddress(), false);
+  }
+
+  private void startServer(String id) throws IOException {
+    var config =
+        new ControllerConfig(
+            id, root.resolve(id), List.copyOf(peers), "", "", SecurityConfig.LOOPBACK_ONLY);
+    servers.put(id, ControllerServer.startServer(config));
+  }
+
+  private AdminResponse askLeader(AdminRequest request) {
+    return await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> ControlClient.askLeader(peers, request), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private List<ControllerStatus> listControllers() {
+    return ((AdminResponse.Status) askLeader(new AdminRequest.GetStatus(0))).status().controllers();
+  }
+}
