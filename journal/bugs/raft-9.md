@@ -4,9 +4,11 @@
 - **Symptom:** After one EIO at a start, controllers demanded a restore.
 - **Cause:** Every exception counted as damage. Ratis also truncated a misread closed segment through the hard link of the backup.
 - **Fix:** Files are parsed from memory, only `DamagedLogException` sets a log aside, and an I/O error ends the start. No segment
-  shares an inode with the backup. A verification that reads wrong bytes without an error still counts as damage: there is no
-  second read past the page cache.
+  shares an inode with the backup. A file that fails its check is read up to 16 times past the page cache, as on the nodes. So is
+  every open segment, because wrong zeros look like its end. All decisions of a start use the same bytes of a segment.
 - **Test:** `DamagedDirectoryTest.keepsLogWithPeersAfterReadErrorAtStart` (segment, term, snapshot, checksum) and
-  `restoresClosedSegmentThatIsTruncatedDuringStart` failed without the fix.
-- **Rerun:** Its scripts passed in one run each.
-- **Cost:** A start rewrites the closed segments too.
+  `restoresClosedSegmentThatIsTruncatedDuringStart` failed without the fix. So did `keepsLogAfterWrongReadAtStart` for a
+  segment, a snapshot, its checksum and the identity; its case for the term failed only because the former code did not read the FIFO.
+- **Rerun:** Its scripts passed in one run each. A script with three wrong reads during the verification failed before the repeated
+  reads, and passed with them. The script for the closed segment can no longer inject its fault, which needs a read of a linked file.
+- **Cost:** A start rewrites the closed segments too, and reads the open one 16 times.
