@@ -1,20 +1,20 @@
 package io.chainlog.controllerserver;
-import io.chainlog.cluster.admin.AdminCondition;
-import java.util.function.Supplier;
-import java.util.Collections;
-import java.time.Duration;
 
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest.ReplaceController;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.AdminResponse.Code;
 import io.chainlog.cluster.admin.AdminResponse.Failure;
 import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.raft.RaftReplica;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs an operator's request to replace one member of the Raft group, on the leader. */

@@ -86,7 +86,8 @@ final class CoreDriver implements ReplicatedState {
             .thenCompose(
                 response ->
                     response instanceof AdminResponse.Revision revision
-                        ? new ControllerReplacement(getReplica(), request, call.condition(), revision.timeMs())
+                        ? new ControllerReplacement(
+                                getReplica(), request, call.condition(), revision.timeMs())
                             .replaceController(() -> callCore(call))
                         : CompletableFuture.completedFuture(response))
             .thenAccept(responseHandler);

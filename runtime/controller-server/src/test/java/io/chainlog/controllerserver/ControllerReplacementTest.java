@@ -7,8 +7,11 @@ import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerPeer;
+import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import io.chainlog.cluster.admin.ControllerStatus; import io.chainlog.cluster.control.ControlMessage; import io.chainlog.transport.security.SecurityConfig; 
 
 @Timeout(120)
 class ControllerReplacementTest {

@@ -1,10 +1,10 @@
 package io.chainlog.storage.io;
-import io.chainlog.linux.PageCache;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.chainlog.linux.PageCache;
 import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;

@@ -4,7 +4,6 @@ import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Executors;

@@ -1,16 +1,15 @@
 package io.chainlog.controllerserver.raft;
-import org.jspecify.annotations.Nullable;
 
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a controller directory's {@code identity} file: one line of text with a checksum.

@@ -1,11 +1,11 @@
 package io.chainlog.controllerserver.raft;
-import java.time.Duration;
 
 import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -63,7 +63,8 @@ final class PeerMonitor implements AutoCloseable {
   }
 
   /** Fails unless the process at the Raft address of {@code peer} has its id. */
-  CompletableFuture<PeerStatus> probePeer(ControllerPeer peer, Duration timeout) throws IOException {
+  CompletableFuture<PeerStatus> probePeer(ControllerPeer peer, Duration timeout)
+      throws IOException {
     return client.queryAddress(new StatusQuery(voter.createStatus(), false, 0), peer, timeout);
   }
 

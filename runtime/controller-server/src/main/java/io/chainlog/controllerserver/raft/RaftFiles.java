@@ -1,6 +1,4 @@
 package io.chainlog.controllerserver.raft;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
@@ -12,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;

@@ -1,5 +1,4 @@
 package io.chainlog.controllerserver.raft;
-import java.time.Duration;
 
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
@@ -8,7 +7,7 @@ import io.chainlog.transport.security.SecurityContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

@@ -34,7 +34,7 @@ record SnapshotFile(LogEntryProto configurationEntry, ByteString coreState) {
     // Either read may be the wrong one.
     for (int readCount = 1; !matchesChecksum(file, content, checksum); readCount++) {
       if (readCount == RepeatedReads.MAX_READ_COUNT) {
-      throw new DamagedLogException("snapshot " + file + " does not match its checksum");
+        throw new DamagedLogException("snapshot " + file + " does not match its checksum");
       }
       checksum = RepeatedReads.readFromDisk(checksumFile);
       content = RepeatedReads.readFromDisk(file);

@@ -1,11 +1,11 @@
 package io.chainlog.controllerserver.raft;
-import java.time.Duration;
 
 import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -64,7 +64,8 @@ final class StatusClient implements AutoCloseable {
   }
 
   /** Queries a controller that is no member yet, and may still be starting. */
-  CompletableFuture<PeerStatus> queryAddress(StatusQuery query, ControllerPeer peer, Duration timeout) {
+  CompletableFuture<PeerStatus> queryAddress(
+      StatusQuery query, ControllerPeer peer, Duration timeout) {
     // Ratis keeps the first address of an id, so an unverified address gets an id of its own.
     var channelId = RaftPeerId.valueOf(PROBE_ID_PREFIX + peer.raftAddress());
     server
@@ -73,21 +74,22 @@ final class StatusClient implements AutoCloseable {
             RaftPeer.newBuilder().setId(channelId).setAddress(peer.raftAddress()).build());
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     return CompletableFuture.supplyAsync(
-        () -> {
-          while (true) {
-            try {
-              return queryPeer(server, query, channelId, peer.id());
-            } catch (IOException exception) {
-              // Resets the backoff of the channel for the next attempt.
-              server.getServerRpc().handleException(channelId, exception, true);
-              if (System.nanoTime() - deadlineNanos > 0 || executor.isShutdown()) {
-                throw new UncheckedIOException(exception);
+            () -> {
+              while (true) {
+                try {
+                  return queryPeer(server, query, channelId, peer.id());
+                } catch (IOException exception) {
+                  // Resets the backoff of the channel for the next attempt.
+                  server.getServerRpc().handleException(channelId, exception, true);
+                  if (System.nanoTime() - deadlineNanos > 0 || executor.isShutdown()) {
+                    throw new UncheckedIOException(exception);
+                  }
+                  LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+                }
               }
-              LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
-            }
-          }
-        },
-        executor).orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            },
+            executor)
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   @Override

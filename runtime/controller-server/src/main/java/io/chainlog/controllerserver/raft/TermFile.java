@@ -1,12 +1,10 @@
 package io.chainlog.controllerserver.raft;
-import java.io.ByteArrayInputStream;
 
 import io.chainlog.platform.DurableFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -67,7 +65,9 @@ final class TermFile {
   void repairEmptyFile(long lastEntryTerm) throws IOException {
     if (isEmpty()) {
       String content =
-          "term=" + Math.max(readTerm(retainedFile, lastEntryTerm), lastEntryTerm) + "\nvotedFor=-\n";
+          "term="
+              + Math.max(readTerm(retainedFile, lastEntryTerm), lastEntryTerm)
+              + "\nvotedFor=-\n";
       DurableFiles.writeFile(file, content.getBytes(StandardCharsets.US_ASCII));
     }
   }

@@ -1,8 +1,4 @@
 package io.chainlog.controllerserver.raft;
-import java.nio.file.StandardCopyOption;
-import java.io.FileOutputStream;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.FutureTask;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainlog.controllerserver.ControllerRecovery;
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.transport.HostPort;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -392,7 +392,11 @@ class DamagedDirectoryTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "log_inprogress_\\d+", "raft-meta", "snapshot\\.\\d+_\\d+", "snapshot.*md5", "identity"
+        "log_inprogress_\\d+",
+        "raft-meta",
+        "snapshot\\.\\d+_\\d+",
+        "snapshot.*md5",
+        "identity"
       })
   void keepsLogAfterWrongReadAtStart(String pattern) throws Exception {
     try (var group = new TestGroup(root, 1)) {

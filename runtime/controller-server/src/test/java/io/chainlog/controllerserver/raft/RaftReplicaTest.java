@@ -171,7 +171,8 @@ class RaftReplicaTest {
 
       List<ControllerPeer> staleMembers =
           formerMembers.stream().filter(group.peers::contains).toList();
-      assertThatThrownBy(leader.changeMembers(formerMembers, staleMembers, Duration.ofSeconds(30))::get)
+      assertThatThrownBy(
+              leader.changeMembers(formerMembers, staleMembers, Duration.ofSeconds(30))::get)
           .hasMessageContaining("SetConfigurationException");
 
       assertThat(leader.getMembers()).containsExactlyInAnyOrderElementsOf(group.peers);
