@@ -112,15 +112,15 @@ final class ControllerReplacement {
     }
     return replica
         .probeController(added, limitTimeout(STARTUP_TIMEOUT))
-        .handle(
-            (_, failure) ->
-                failure == null
+        .handle((_, failure) -> failure == null)
+        .thenCompose(
+            hasAnswered ->
+                hasAnswered
                     ? change.get()
                     : createFailure(
                         Code.FAILED_PRECONDITION,
                         "controller '%s' does not answer at %s; start it with the new controller list first"
-                            .formatted(added.id(), added.raftAddress())))
-        .thenCompose(response -> response);
+                            .formatted(added.id(), added.raftAddress())));
   }
 
   private CompletableFuture<AdminResponse> changeMembers(
