@@ -1,8 +1,14 @@
-# K10
+# K10: a retry is appended again after a rebuild or a lost range
 
-- Found by: a model developer, and reproduced by a model tester.
-- Symptom: A retry of a trimmed entry is appended again after `node rebuild`, or after a lost range without ids.
-- Cause: The rebuild ignores `ids` files, whose index ids only the lost checkpoint maps to logs.
-- Fix: **Open**, not attempted for lack of time. Storing the log id in each run would fix the rebuild. If no copy of an entry or its id is left, a retry and a new request meet the same disks, so no fix exists.
-- Test: CheckpointRebuildTest.keepsIdsOfTrimmedEntries, an expected failure.
-- Script: Not run.
+- **Found by:** A model developer, and reproduced by a model tester.
+- **Symptom:** A retry of a trimmed entry was appended again after `node rebuild`. So is one of a lost range without ids.
+- **Cause:** The rebuild ignored `ids` files, whose index ids only the lost checkpoint mapped to logs.
+- **Fix:** Each run names the log of each of its replicas, and `ClientRunSalvage` imports the clients' highest ids. Exact ids would
+  be unsound: a run can be absent, and an entry can be lost instead of trimmed. Taking the highest ids of all logs needs no new row,
+  but would refuse the new ids of a client that counts separately for each log, as Kafka producers do.
+- **Open:** If no copy of an entry or its id is left, a retry and a new request meet the same disks. Refusing one means refusing
+  every new request for ever, so no fix exists. Runs of format 2 name no log until an append or a merge.
+- **Test:** `CheckpointRebuildTest.keepsIdsOfTrimmedEntries`, which failed before the fix. The open part is the expected failure
+  `ClientIndexTest.recognizesRetryAfterEveryCopyOfItsIdIsLost`.
+- **Rerun:** `rebuild_forgets_trimmed_ids.py` passes. `lost_range_expires_unused_ids.py --retry` still fails.
+- **Cost:** One row for each log in each run. After a rebuild, unused ids below a client's highest get `REQUEST_UNDECIDABLE`.

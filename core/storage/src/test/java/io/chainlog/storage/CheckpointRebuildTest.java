@@ -16,7 +16,6 @@ import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.RangeSet;
 import io.chainlog.storage.memory.MemoryDirectory;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,13 +117,15 @@ final class CheckpointRebuildTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K10", message = "the id of a trimmed entry")
   void keepsIdsOfTrimmedEntries(@TempDir Path directory) throws IOException {
     fixture.appendUpTo(getLog(), 5);
     endStreamFile();
     fixture.appendUpTo(getLog(), 10);
     getLog().commitTo(10);
     getLog().trimTo(5);
+    LogStore otherLog = fixture.store.openLog(0);
+    fixture.appendUpTo(otherLog, 30);
+    otherLog.commitTo(30);
     fixture.runFor(10_000);
     for (String name : fixture.disk.listFiles()) {
       Files.write(directory.resolve(name), fixture.disk.copyWrittenBytes(name));
@@ -139,7 +140,10 @@ final class CheckpointRebuildTest {
 
     assertThat(fixture.findRequest(getLog(), "c", 2))
         .as("the id of a trimmed entry")
-        .isNotEqualTo(new LookupResult.Absent());
+        .isEqualTo(new LookupResult.Undecidable());
+    assertThat(fixture.findRequest(getLog(), "c", 20))
+        .as("an id that only another log has")
+        .isEqualTo(new LookupResult.Absent());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.chainlog.storage;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -203,6 +204,19 @@ final class ClientIndexTest {
     assertThat(findRequest(joiner, "c", 2)).isEqualTo(new LookupResult.Undecidable());
     assertThat(findRequest(joiner, "c", 3)).isEqualTo(new LookupResult.Undecidable());
     assertThat(findRequest(joiner, "c", 5)).isEqualTo(ABSENT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K10", message = "an id of which no copy is left")
+  void recognizesRetryAfterEveryCopyOfItsIdIsLost() {
+    commitId(2);
+    joinLog();
+    trimAll(joiner);
+
+    getLog(joiner).abandonRequestIds(0, 1);
+    joiner.runUntil(getLog(joiner)::hasDeduplicationState);
+
+    assertThat(findRequest(joiner, "c", 2)).as("an id of which no copy is left").isNotEqualTo(ABSENT);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.chainlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
@@ -80,7 +79,6 @@ final class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "regression-3", message = "the durable epoch")
   void startsNewEpochIfDiskFillsBeforeFirstReserve() {
     assertStartsEpochWithoutFreeSpace(4000);
   }

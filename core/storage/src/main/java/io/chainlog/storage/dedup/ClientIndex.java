@@ -1,5 +1,6 @@
 package io.chainlog.storage.dedup;
 
+import java.util.Map;
 import io.chainlog.storage.format.Hashing;
 import io.chainlog.storage.format.StoreFile;
 import java.util.ArrayDeque;
@@ -203,7 +204,7 @@ public final class ClientIndex {
    * Returns the ids in memory as a run in {@code file}, or null if there are none, and evicts the
    * older generation of a full cache. The ids stay searchable until {@link #completeCheckpoint}.
    */
-  public @Nullable FrozenIds startCheckpoint(StoreFile file) {
+  public @Nullable FrozenIds startCheckpoint(StoreFile file, Map<Integer, Integer> logIdsByIndexId) {
     if (isCacheFull()) {
       previousCache = cache;
       cache = new ClientCache();
@@ -216,7 +217,7 @@ public final class ClientIndex {
         ? null
         : new FrozenIds(
             new ClientRun(file, frozen.estimateRunBytes()),
-            new ClientRunWriter(file, frozen.freezeRanges()));
+            new ClientRunWriter(file, frozen.freezeRanges()).withLogIds(logIdsByIndexId));
   }
 
   public void completeCheckpoint(@Nullable FrozenIds written) {

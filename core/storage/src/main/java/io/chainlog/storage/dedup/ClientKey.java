@@ -20,7 +20,9 @@ final class ClientKey implements Comparable<ClientKey> {
     /** The committed ids. */
     EXACT(1, 2),
     /** Up to the highest id that a removed entry whose id is unknown may have had. */
-    UNDECIDABLE(1, 3);
+    UNDECIDABLE(1, 3),
+    /** The replica's log id, for a rebuild: without a checkpoint, nothing else maps an index id. */
+    LOG_ID(2, 4);
 
     private final byte section;
     private final byte code;

@@ -1,5 +1,6 @@
 package io.chainlog.storage.dedup;
 
+import java.util.Map;
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.TreeFileWriter;
@@ -97,5 +98,11 @@ public final class ClientRunWriter {
     }
     progress = current;
     return false;
+  }
+
+  /** Returns a writer whose run also names the log of each replica that has rows in it. */
+  public ClientRunWriter withLogIds(Map<Integer, Integer> logIdsByIndexId) {
+    return new ClientRunWriter(
+        file, () -> new LogIdInserter(sourceFactory.openSource(), logIdsByIndexId));
   }
 }

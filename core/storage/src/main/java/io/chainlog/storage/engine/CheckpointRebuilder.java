@@ -1,5 +1,7 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.storage.dedup.ClientRunSalvage;
+import java.util.Objects;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.Frame;
@@ -47,7 +49,7 @@ public final class CheckpointRebuilder {
   /**
    * Reads {@code dataFiles} twice, and changes none of them.
    *
-   * @param dataFiles all files of {@code directory}: at least one, and all of one storage id
+   * @param dataFiles all data files of {@code directory}: at least one, and all of one storage id
    * @param assumesComplete whether the replicas lacked no range, and no data file is lost or
    *     damaged
    * @throws IOException if a read fails, because the checkpoint would omit intact entries
@@ -68,6 +70,9 @@ public final class CheckpointRebuilder {
       rebuilder.collectEvidence(file);
       checkedDirectory.checkReadsSucceeded(List.of(file.name()));
     }
+    ClientRunSalvage salvage = rebuilder.readClientRuns();
+    // The former runs stay until the first start, and a second rebuild would read both.
+    rebuilder.state.nextIndexId = salvage.getNextIndexId();
     for (int logId : logIds) {
       rebuilder.createLog(logId, assumesComplete);
     }
@@ -75,6 +80,7 @@ public final class CheckpointRebuilder {
       rebuilder.indexFile(file);
       checkedDirectory.checkReadsSucceeded(List.of(file.name()));
     }
+    rebuilder.writeClientRuns(salvage, random);
     Recovery.writeFirstCheckpoint(directory, rebuilder.state, random);
     return rebuilder.state.logs.values().stream()
         .map(
@@ -108,6 +114,35 @@ public final class CheckpointRebuilder {
       if (frame.type() != RecordType.REPEAT) {
         previousFrame = frame;
       }
+    }
+  }
+
+  /** Only the former runs know the ids of trimmed entries. */
+  private ClientRunSalvage readClientRuns() throws IOException {
+    var salvage = new ClientRunSalvage(directory);
+    long[] runNumbers =
+        directory.listFiles().stream()
+            .map(StoreFile::parseName)
+            .filter(Objects::nonNull)
+            .filter(file -> file.storageId() == state.storageId && file.isClientRun())
+            .mapToLong(StoreFile::number)
+            .distinct()
+            .sorted()
+            .toArray();
+    for (long number : runNumbers) {
+      salvage.addRun(state.getFile(StoreFile.Kind.CLIENT_RUN, number));
+    }
+    return salvage;
+  }
+
+  private void writeClientRuns(ClientRunSalvage salvage, RandomGenerator random) throws IOException {
+    // The new runs must not take the names of the former ones.
+    state.startGeneration(random);
+    for (LogState log : state.logs.values()) {
+      state.clients.replaceRuns(
+          List.of(),
+          salvage.writeRuns(
+              log.logId, log.clients.indexId, () -> state.allocateFile(StoreFile.Kind.CLIENT_RUN)));
     }
   }
 

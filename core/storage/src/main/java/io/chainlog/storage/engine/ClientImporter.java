@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import java.util.Map;
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.OffsetRange;
@@ -166,7 +167,7 @@ final class ClientImporter {
         return;
       }
       var writer =
-          ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows());
+          ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows()).withLogIds(Map.of(clients.indexId, state.logId));
       runtime
           .tasks()
           .runRead(

@@ -8,7 +8,6 @@ import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * Merges the runs of the client index, and rewrites them after damage to one copy or the deletion
@@ -47,10 +46,7 @@ final class ClientMerger {
 
   void startMerges() {
     Set<Integer> previousIndexIds = indexIds;
-    indexIds =
-        storeState.logs.values().stream()
-            .map(log -> log.clients.indexId)
-            .collect(Collectors.toSet());
+    indexIds = storeState.getLogIdsByIndexId().keySet();
     if (!indexIds.containsAll(previousIndexIds)) {
       storeState.clients.getRuns().forEach(selector::requestRewrite);
     }
@@ -95,7 +91,7 @@ final class ClientMerger {
 
     var reader = new ClientRunReader(runtime.directory(), inputs);
     StoreFile outputFile = storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
-    ClientRunWriter writer = ClientRunWriter.prepareMerge(outputFile, reader, indexIds);
+    ClientRunWriter writer = ClientRunWriter.prepareMerge(outputFile, reader, indexIds).withLogIds(storeState.getLogIdsByIndexId());
     writeRun(reader, writer, _ -> finishMerge(inputs, writer.getRun()));
   }
 

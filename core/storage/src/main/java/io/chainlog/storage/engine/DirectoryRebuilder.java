@@ -22,7 +22,7 @@ public final class DirectoryRebuilder {
   private DirectoryRebuilder() {}
 
   /**
-   * Links or copies the data files into {@code outputDirectory}, and writes their checkpoint there.
+   * Links or copies the data and id files into {@code outputDirectory}, and writes their checkpoint there.
    * {@code sourceDirectory} is unchanged, so it keeps every batch that the rebuild omits.
    *
    * @param storageId the prefix of the files' names, or null if all have the same
@@ -34,12 +34,17 @@ public final class DirectoryRebuilder {
       boolean assumesComplete,
       Path outputDirectory)
       throws IOException {
-    List<StoreFile> dataFiles = selectDataFiles(sourceDirectory, storageId);
+    List<StoreFile> files = listFiles(sourceDirectory);
+    List<StoreFile> dataFiles = selectDataFiles(sourceDirectory, files, storageId);
+    long sourceStorageId = dataFiles.getFirst().storageId();
     if (DurableFiles.isPresent(outputDirectory)) {
       throw new IOException("outputDirectory=" + outputDirectory + " already exists");
     }
     try (var output = DiskDirectory.openDirectory(outputDirectory)) {
-      for (StoreFile file : dataFiles) {
+      for (StoreFile file : files) {
+        if (file.storageId() != sourceStorageId || !(file.isDataFile() || file.isClientRun())) {
+          continue;
+        }
         // A link is safe, because a store neither writes an indexed file nor truncates a linked
         // one.
         DurableFiles.linkOrCopyFile(
@@ -86,22 +91,26 @@ public final class DirectoryRebuilder {
         : null;
   }
 
-  private static List<StoreFile> selectDataFiles(Path directory, @Nullable String storageId)
-      throws IOException {
-    TreeMap<String, List<StoreFile>> filesByStorageId;
+  private static List<StoreFile> listFiles(Path directory) throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
-      filesByStorageId =
-          paths
-              .sorted()
-              .map(path -> StoreFile.parseName(path.getFileName().toString()))
-              .filter(Objects::nonNull)
-              .filter(StoreFile::isDataFile)
-              .collect(
-                  Collectors.groupingBy(
-                      file -> HexFormat.of().toHexDigits(file.storageId()),
-                      TreeMap::new,
-                      Collectors.toList()));
+      return paths
+          .sorted()
+          .map(path -> StoreFile.parseName(path.getFileName().toString()))
+          .filter(Objects::nonNull)
+          .toList();
     }
+  }
+
+  private static List<StoreFile> selectDataFiles(
+      Path directory, List<StoreFile> allFiles, @Nullable String storageId) throws IOException {
+    TreeMap<String, List<StoreFile>> filesByStorageId =
+        allFiles.stream()
+            .filter(StoreFile::isDataFile)
+            .collect(
+                Collectors.groupingBy(
+                    file -> HexFormat.of().toHexDigits(file.storageId()),
+                    TreeMap::new,
+                    Collectors.toList()));
     if (storageId == null && filesByStorageId.size() == 1) {
       return filesByStorageId.firstEntry().getValue();
     }

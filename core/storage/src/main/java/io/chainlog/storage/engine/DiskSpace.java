@@ -77,8 +77,7 @@ final class DiskSpace {
   /** Allocates what compaction needs to free a disk that another program has filled. */
   void adjustReserve(long storedBytes) {
     // A restart needs one step for its checkpoint and markers, before which no read is served.
-    long minBytes = storedBytes == 0 ? 0 : directory.getStepBytes();
-    long targetBytes = Math.max(minBytes, Math.min(reservedBytes, storedBytes) / 2);
+    long targetBytes = Math.max(directory.getStepBytes(), Math.min(reservedBytes, storedBytes) / 2);
     if (!isDiskFull()) {
       tasks.runAction(
           StorageExecutor.TaskQueue.BACKGROUND,

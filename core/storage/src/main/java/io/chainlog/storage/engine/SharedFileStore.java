@@ -138,6 +138,7 @@ public final class SharedFileStore implements NodeStore {
       checkpoints.requestCheckpoint(Priority.NOW);
       checkpointer.startCheckpointIfDue();
       tickTimer.setDelay(TICK_NANOS);
+      adjustReserve();
       scheduleFileChecks();
     }
   }
@@ -303,10 +304,13 @@ public final class SharedFileStore implements NodeStore {
             () -> {
               compactor.searchFiles();
               scrubber.startChecks();
-              space.adjustReserve(
-                  logs.values().stream().mapToLong(SharedFileLog::getStoredBytes).sum());
+              adjustReserve();
               scheduleFileChecks();
             });
+  }
+
+  private void adjustReserve() {
+    space.adjustReserve(logs.values().stream().mapToLong(SharedFileLog::getStoredBytes).sum());
   }
 
   private Listener getListener() {

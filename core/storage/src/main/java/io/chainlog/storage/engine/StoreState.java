@@ -1,5 +1,7 @@
 package io.chainlog.storage.engine;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.chainlog.storage.dedup.ClientIndex;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintIndex;
@@ -102,6 +104,11 @@ final class StoreState {
     nextIndexId = Math.max(nextIndexId, logClients.indexId + 1);
     logs.put(logId, log);
     return log;
+  }
+
+  Map<Integer, Integer> getLogIdsByIndexId() {
+    return logs.values().stream()
+        .collect(Collectors.toMap(log -> log.clients.indexId, log -> log.logId));
   }
 
   void deleteLog(int logId) {

@@ -84,6 +84,10 @@ public record StoreFile(long storageId, Kind kind, long number, String name) {
     return kind == Kind.STREAM || kind == Kind.COPY;
   }
 
+  public boolean isClientRun() {
+    return kind == Kind.CLIENT_RUN || kind == Kind.CLIENT_RUN_MIRROR;
+  }
+
   /** Returns the index of a data file, or the mirror of a checkpoint or of a client file. */
   public StoreFile getCompanion() {
     Kind companionKind =
