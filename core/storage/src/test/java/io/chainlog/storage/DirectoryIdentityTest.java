@@ -101,6 +101,17 @@ final class DirectoryIdentityTest {
     assertThatThrownBy(() -> extractBackup(backup)).hasMessageContaining("storageIds=");
   }
 
+  @Test
+  void refusesBackupThatLacksALogOfTheCurrentStore() {
+    MemoryDirectory backup = replaceDisk(1);
+    fixture.store.deleteLog(1);
+    fixture.store.openLog(1);
+    fixture.appendUpTo(fixture.store.openLog(2), 5);
+    fixture.runFor(5000);
+
+    assertThatThrownBy(() -> extractBackup(backup)).hasMessageContaining("storageIds=");
+  }
+
   /** Returns the earlier disk, which has more checkpoints than its replacement. */
   private MemoryDirectory replaceDisk(long epoch) {
     for (int count = 1; count <= 9; count++) {

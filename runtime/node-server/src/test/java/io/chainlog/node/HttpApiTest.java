@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -497,6 +498,21 @@ class HttpApiTest {
       socket.setSoTimeout(30_000);
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .containsSubsequence("\"offset\":0", "\"offset\":1");
+    }
+  }
+
+  @Test
+  void sendsLargeResponsesToAClientThatHalfCloses() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String payload = "x".repeat(1_000_000);
+    String append =
+        "POST " + APPEND + "1 HTTP/1.1\r\nConnection: close\r\nContent-Length: 1000000\r\n\r\n";
+    assertThat(sendRaw(append + payload)).contains("\"offset\":0");
+    try (Socket socket = startRawRequest(("GET " + LOG + "entries?from=0 HTTP/1.1\r\n\r\n").repeat(8))) {
+      socket.shutdownOutput();
+      socket.setSoTimeout(30_000);
+      String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(Pattern.compile("x{1000000}").matcher(responses).results().count()).isEqualTo(8);
     }
   }
 

@@ -187,9 +187,12 @@ public final class StreamFailure {
   }
 
   private boolean endsAppend(Destination target, @Nullable TopicLayout layout) {
-    return topicSuffix != null
-        ? topicSuffix.endsAppend(target, layout)
-        : destination.equals(layout == null ? target : layout.selectLog(target));
+    if (topicSuffix != null) {
+      return topicSuffix.endsAppend(target, layout);
+    }
+    // The topic that replaces a deleted one can map the same key to another index.
+    return (successorFailure != null && successorFailure.getErrorCode() == ErrorCode.UNKNOWN_TOPIC)
+        || destination.equals(layout == null ? target : layout.selectLog(target));
   }
 
   /** A running callback may be waiting for a lock under which another thread still appends. */

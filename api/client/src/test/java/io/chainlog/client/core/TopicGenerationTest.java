@@ -173,4 +173,16 @@ class TopicGenerationTest implements SubscriptionListener {
     network.awaitAll(results);
     assertThat(results).noneMatch(result -> result.join().isAcknowledged());
   }
+
+  @Test
+  void failsAppendOfAKeyWhoseIndexDiffersInTheNewTopic() {
+    StreamFailure seen = StreamFailure.createSentinel();
+    var cause = new ChainlogException(ErrorCode.UNKNOWN_TOPIC, "deleted");
+    seen.addFailure("writer", LOG, cause, null);
+
+    assertThat(
+            seen.findUnseenFailure(
+                "writer", new LogName(LOG.topic(), 3), new TopicLayout(2, 4, KeyHashType.CRC32C)))
+        .isSameAs(cause);
+  }
 }

@@ -1,29 +1,24 @@
 package io.chainlog.replication.copy;
 
+import io.chainlog.replication.dedup.HolderDirectory;
 import io.chainlog.cluster.ChainConfiguration;
-import io.chainlog.cluster.ChainMember;
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.storage.LogStore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 
-/** Asks the other members for the {@link TrimBoundary} of entries that this replica never held. */
+/** Asks the other holders for the {@link TrimBoundary} of entries that this replica never held. */
 public final class TrimBoundaryCopier {
   private static final long PENDING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final LogStore log;
-  private final NodeIdentity identity;
-  private final BiConsumer<NodeIdentity, PeerMessage> sender;
+  private final HolderDirectory holders;
   private long lastQueryNanos;
   private long lastQueryEpoch;
 
-  public TrimBoundaryCopier(
-      LogStore log, NodeIdentity identity, BiConsumer<NodeIdentity, PeerMessage> sender) {
+  public TrimBoundaryCopier(LogStore log, HolderDirectory holders) {
     this.log = log;
-    this.identity = identity;
-    this.sender = sender;
+    this.holders = holders;
   }
 
   public void handleTick(ChainConfiguration chain, long nowNanos) {
@@ -37,10 +32,7 @@ public final class TrimBoundaryCopier {
       var query =
           new PeerMessage.RangeQuery(
               log.getLogId(), chain.epoch(), nowNanos, log.getPositionAt(log.getCommitOffset()));
-      chain.members().stream()
-          .map(ChainMember::identity)
-          .filter(member -> !member.nodeId().equals(identity.nodeId()))
-          .forEach(member -> sender.accept(member, query));
+      holders.listHolders().forEach(holder -> holders.sendMessage(holder, query));
     }
   }
 

@@ -93,7 +93,7 @@ final class Replica {
     this.reads = parts.createReadService();
     this.copier = parts.createRangeCopier();
     this.copySource = parts.createCopySource();
-    this.boundaryCopier = new TrimBoundaryCopier(log, node.getIdentity(), node::sendMessage);
+    this.boundaryCopier = parts.createTrimBoundaryCopier();
     this.confirmations = new CopyConfirmations(log, node::getNowNanos, node::sendMessage);
     this.retention = parts.createRetentionTracker();
   }

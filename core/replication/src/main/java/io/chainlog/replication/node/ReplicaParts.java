@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.replication.copy.TrimBoundaryCopier;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.replication.LogAppender;
 import io.chainlog.replication.RequestRefuser;
@@ -107,6 +108,10 @@ final class ReplicaParts {
   CopySource createCopySource() {
     return new CopySource(
         log, node, node.getScheduler(), node.getWorkScheduler(), node.getBulkPacer());
+  }
+
+  TrimBoundaryCopier createTrimBoundaryCopier() {
+    return new TrimBoundaryCopier(log, holders);
   }
 
   RetentionTracker createRetentionTracker() {

@@ -73,7 +73,10 @@ final class LogSweeper {
   }
 
   void trimToBoundary(long offset) {
-    if (raiseTrimOffset(offset) >= offset) {
+    if (state.segments.findSegment(offset - 1) != null) {
+      // This may be the last copy of the entry whose fingerprint the boundary needs.
+      trimTo(offset);
+    } else if (raiseTrimOffset(offset) >= offset) {
       raiseStartOffset(offset);
     }
   }

@@ -26,14 +26,19 @@ final class StoreOrder {
                     .toList()));
   }
 
+  /**
+   * A new disk's replica has a low epoch until it has joined, so a log that only {@code other} has
+   * may be the newest.
+   */
   private static boolean isLater(StoreState state, StoreState other) {
     boolean hasHigherEpoch = false;
-    for (LogState log : state.logs.values()) {
-      LogState otherLog = other.logs.get(log.logId);
-      int order =
-          otherLog == null
-              ? 0
-              : Long.compare(log.history.getLastEpoch(), otherLog.history.getLastEpoch());
+    for (LogState otherLog : other.logs.values()) {
+      LogState log = state.logs.get(otherLog.logId);
+      long otherEpoch = otherLog.history.getLastEpoch();
+      if (otherEpoch == 0) {
+        continue;
+      }
+      int order = log == null ? -1 : Long.compare(log.history.getLastEpoch(), otherEpoch);
       if (order < 0) {
         return false;
       }

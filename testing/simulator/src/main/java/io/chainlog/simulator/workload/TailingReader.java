@@ -56,6 +56,10 @@ final class TailingReader implements SubscriptionListener {
   @Override
   public void handleError(ChainlogException error) {
     OffsetRange lost = log.findLostRange(nextOffset);
+    if (lost == null && nextOffset > 0) {
+      // A position cannot be compared if the entry before it was given up.
+      lost = log.findLostRange(nextOffset - 1);
+    }
     if (error.getErrorCode() == ErrorCode.OFFSET_LOST && lost != null) {
       nextOffset = lost.toOffset();
       cluster.getLoop().schedule(0, this::startReading);

@@ -283,7 +283,11 @@ class DataLossScenarioTest extends Scenario {
         });
     waitUntil("D has copied the log", () -> getReplica(nodeD).getMissingRanges().isEmpty());
 
-    assertThat(offsets).startsWith(3L).endsWith(0L);
+    assertThat(offsets).startsWith(3L);
+    // The first three entries can be several batches.
+    assertThat(offsets.stream().dropWhile(offset -> offset >= 3).toList())
+        .startsWith(0L)
+        .allMatch(offset -> offset < 3);
   }
 
   /** Delivers the report of an active member whose entries all have an unknown epoch. */

@@ -1,5 +1,7 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.simulator.fault.RecordDamage;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -74,6 +76,26 @@ class TrimScenarioTest extends Scenario {
 
     assertThat(getReplica(nodeC).getLastTimestampMs())
         .isEqualTo(log.getEntry(2).batch().getTimestampMs());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void describesLastTrimmedEntryThatOnlyAFormerMemberHeld() {
+    startChain(4);
+    runFor(3000);
+    RecordBatch batch = log.getEntry(2).batch();
+    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::crashProcess);
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      RecordDamage.damageEntry(node.getDirectory(), LOG_ID, 2, loop.getRandom());
+      node.recordEntryDamage();
+      node.startProcess();
+    }
+    trimLog(3);
+    waitUntil("the spare node is a member", () -> getMembers().size() == 3 && !getMembers().contains(nodeC));
+    nodeC.startProcess();
+    runFor(70_000);
+
+    assertThat(getReplica(nodeA).getTrimBoundary().fingerprint())
+        .isEqualTo(EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(2)));
   }
 
   private void trimLog(long offset) {
