@@ -1,12 +1,12 @@
 package io.chainlog.storage;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.TestBatches.Entry;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -216,7 +216,9 @@ final class ClientIndexTest {
     getLog(joiner).abandonRequestIds(0, 1);
     joiner.runUntil(getLog(joiner)::hasDeduplicationState);
 
-    assertThat(findRequest(joiner, "c", 2)).as("an id of which no copy is left").isNotEqualTo(ABSENT);
+    assertThat(findRequest(joiner, "c", 2))
+        .as("an id of which no copy is left")
+        .isNotEqualTo(ABSENT);
   }
 
   @Test

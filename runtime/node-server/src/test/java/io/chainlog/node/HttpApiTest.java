@@ -1,6 +1,5 @@
 package io.chainlog.node;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -508,7 +508,8 @@ class HttpApiTest {
     String append =
         "POST " + APPEND + "1 HTTP/1.1\r\nConnection: close\r\nContent-Length: 1000000\r\n\r\n";
     assertThat(sendRaw(append + payload)).contains("\"offset\":0");
-    try (Socket socket = startRawRequest(("GET " + LOG + "entries?from=0 HTTP/1.1\r\n\r\n").repeat(8))) {
+    try (Socket socket =
+        startRawRequest(("GET " + LOG + "entries?from=0 HTTP/1.1\r\n\r\n").repeat(8))) {
       socket.shutdownOutput();
       socket.setSoTimeout(30_000);
       String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);

@@ -1,8 +1,8 @@
 package io.chainlog.replication.copy;
 
-import io.chainlog.replication.dedup.HolderDirectory;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.replication.dedup.HolderDirectory;
 import io.chainlog.storage.LogStore;
 import java.util.concurrent.TimeUnit;
 

@@ -1,6 +1,5 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.replication.copy.TrimBoundaryCopier;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.replication.LogAppender;
 import io.chainlog.replication.RequestRefuser;
@@ -15,6 +14,7 @@ import io.chainlog.replication.chain.ReferenceRole;
 import io.chainlog.replication.copy.CopyServices;
 import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
+import io.chainlog.replication.copy.TrimBoundaryCopier;
 import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.replication.read.ReadService;
 import io.chainlog.replication.read.ReadServices;

@@ -1,11 +1,11 @@
 package io.chainlog.storage.dedup;
 
-import java.util.Map;
 import io.chainlog.storage.format.Hashing;
 import io.chainlog.storage.format.StoreFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,7 +204,8 @@ public final class ClientIndex {
    * Returns the ids in memory as a run in {@code file}, or null if there are none, and evicts the
    * older generation of a full cache. The ids stay searchable until {@link #completeCheckpoint}.
    */
-  public @Nullable FrozenIds startCheckpoint(StoreFile file, Map<Integer, Integer> logIdsByIndexId) {
+  public @Nullable FrozenIds startCheckpoint(
+      StoreFile file, Map<Integer, Integer> logIdsByIndexId) {
     if (isCacheFull()) {
       previousCache = cache;
       cache = new ClientCache();

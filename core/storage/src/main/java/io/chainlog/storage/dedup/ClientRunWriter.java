@@ -1,12 +1,12 @@
 package io.chainlog.storage.dedup;
 
-import java.util.Map;
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.TreeFileWriter;
 import io.chainlog.storage.format.TreeRow;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

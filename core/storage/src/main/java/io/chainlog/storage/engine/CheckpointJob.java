@@ -44,7 +44,9 @@ final class CheckpointJob {
     state.logs.values().forEach(log -> log.clients.startCheckpoint(log.commitOffset));
     var logs = state.logs.values().stream().map(Checkpoint.LogSnapshot::copyLog).toList();
     state.logs.values().forEach(log -> log.segments.takeNewRuns().forEach(this::reserveIndexRows));
-    this.frozenIds = state.clients.startCheckpoint(state.allocateFile(Kind.CLIENT_RUN), state.getLogIdsByIndexId());
+    this.frozenIds =
+        state.clients.startCheckpoint(
+            state.allocateFile(Kind.CLIENT_RUN), state.getLogIdsByIndexId());
     var clientRuns = new ArrayList<>(state.clients.getRuns());
     if (frozenIds != null) {
       clientRuns.add(frozenIds.run());

@@ -1,9 +1,8 @@
 package io.chainlog.storage.engine;
 
-import io.chainlog.storage.dedup.ClientRunSalvage;
-import java.util.Objects;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.dedup.ClientRunSalvage;
 import io.chainlog.storage.format.Frame;
 import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.RecordType;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -135,7 +135,8 @@ public final class CheckpointRebuilder {
     return salvage;
   }
 
-  private void writeClientRuns(ClientRunSalvage salvage, RandomGenerator random) throws IOException {
+  private void writeClientRuns(ClientRunSalvage salvage, RandomGenerator random)
+      throws IOException {
     // The new runs must not take the names of the former ones.
     state.startGeneration(random);
     for (LogState log : state.logs.values()) {

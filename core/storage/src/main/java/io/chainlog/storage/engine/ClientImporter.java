@@ -1,6 +1,5 @@
 package io.chainlog.storage.engine;
 
-import java.util.Map;
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.OffsetRange;
@@ -15,6 +14,7 @@ import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +167,8 @@ final class ClientImporter {
         return;
       }
       var writer =
-          ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows()).withLogIds(Map.of(clients.indexId, state.logId));
+          ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows())
+              .withLogIds(Map.of(clients.indexId, state.logId));
       runtime
           .tasks()
           .runRead(

@@ -91,7 +91,9 @@ final class ClientMerger {
 
     var reader = new ClientRunReader(runtime.directory(), inputs);
     StoreFile outputFile = storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
-    ClientRunWriter writer = ClientRunWriter.prepareMerge(outputFile, reader, indexIds).withLogIds(storeState.getLogIdsByIndexId());
+    ClientRunWriter writer =
+        ClientRunWriter.prepareMerge(outputFile, reader, indexIds)
+            .withLogIds(storeState.getLogIdsByIndexId());
     writeRun(reader, writer, _ -> finishMerge(inputs, writer.getRun()));
   }
 

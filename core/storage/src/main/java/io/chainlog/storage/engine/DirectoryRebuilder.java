@@ -22,8 +22,8 @@ public final class DirectoryRebuilder {
   private DirectoryRebuilder() {}
 
   /**
-   * Links or copies the data and id files into {@code outputDirectory}, and writes their checkpoint there.
-   * {@code sourceDirectory} is unchanged, so it keeps every batch that the rebuild omits.
+   * Links or copies the data and id files into {@code outputDirectory}, and writes their checkpoint
+   * there. {@code sourceDirectory} is unchanged, so it keeps every batch that the rebuild omits.
    *
    * @param storageId the prefix of the files' names, or null if all have the same
    */

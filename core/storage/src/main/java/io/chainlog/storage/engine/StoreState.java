@@ -1,7 +1,5 @@
 package io.chainlog.storage.engine;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.chainlog.storage.dedup.ClientIndex;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintIndex;
@@ -15,10 +13,12 @@ import io.chainlog.storage.index.Segment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -205,12 +205,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     int byteCount = response.content().capacity();
     outputAccount.chargeBytes(byteCount);
     if (isInputClosed) {
-      // Netty 4.2 removes a socket without read interest from epoll, and then fails a partial write.
+      // Netty 4.2 removes a socket without read interest from epoll, and then fails a partial
+      // write.
       // A new registration adds it again.
       channel
           .deregister()
           .addListener(
-              _ -> channel.eventLoop().register(channel).addListener(_ -> writeResponse(response, byteCount)));
+              _ ->
+                  channel
+                      .eventLoop()
+                      .register(channel)
+                      .addListener(_ -> writeResponse(response, byteCount)));
     } else {
       writeResponse(response, byteCount);
     }

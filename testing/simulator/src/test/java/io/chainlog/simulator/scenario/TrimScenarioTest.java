@@ -1,7 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.simulator.fault.RecordDamage;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -13,6 +11,8 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.RecordDamage;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** What replicas know and do that have missed a trim or the entries before it. */
@@ -90,7 +90,9 @@ class TrimScenarioTest extends Scenario {
       node.startProcess();
     }
     trimLog(3);
-    waitUntil("the spare node is a member", () -> getMembers().size() == 3 && !getMembers().contains(nodeC));
+    waitUntil(
+        "the spare node is a member",
+        () -> getMembers().size() == 3 && !getMembers().contains(nodeC));
     nodeC.startProcess();
     runFor(70_000);
 
