@@ -50,6 +50,7 @@ final class CommandSubmitter {
   private final long leadershipId;
   private final PublishedState published;
   private final List<PendingDecision> pendingDecisions = new ArrayList<>();
+  private boolean mayFollowRollback;
   private int pipelinedCount;
   private long submitTimeMs;
   private long commitTimeMs;
@@ -64,6 +65,7 @@ final class CommandSubmitter {
     this.published = published;
     this.clock = clock;
     leadershipId = environment.generateRandomLong();
+    mayFollowRollback = environment.isDirectoryCopied() || !environment.isLogCurrent();
   }
 
   void submitChanges(
@@ -113,7 +115,8 @@ final class CommandSubmitter {
               changes.subList(0, count),
               commitOffsets,
               count == changes.size() ? finalScope : partScope,
-              recordsTime);
+              recordsTime,
+              mayFollowRollback);
       byte[] bytes = StateCodec.encodeCommand(command);
       if (bytes.length <= MAX_COMMAND_BYTES || count <= 1) {
         if (count > 0) {
@@ -145,6 +148,7 @@ final class CommandSubmitter {
     if (command.leadershipId() == leadershipId && command.sequence() > committedSequence) {
       committedSequence = command.sequence();
       commitTimeMs = nowMs;
+      mayFollowRollback = false;
     }
     published.publishCommit(committedSequence, state.getTable());
   }

@@ -15,6 +15,8 @@ import io.chainlog.controller.admin.MaintenanceOperations;
 import io.chainlog.controller.admin.RequestCounts;
 import io.chainlog.controller.admin.StaleStateGuard;
 import io.chainlog.controller.admin.StatusBuilder;
+import io.chainlog.controller.admin.TablePropagation;
+import io.chainlog.controller.admin.TopicOperations;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.NodeRegistry;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +57,9 @@ final class Leadership {
   /** After this long without a leader, no head admits appends, and the cluster may be a copy. */
   private static final long COLD_START_GAP_MS = 3000;
 
+  private static final AdminResponse NO_MAJORITY =
+      AdminQueue.createUnavailable("the controller leader has not confirmed its majority");
+
   private record EarlyPoll(PollConnection connection, Poll poll) {}
 
   /**
@@ -75,7 +81,7 @@ final class Leadership {
   private final AdminQueue adminQueue;
   private final RequestCounts requestCounts;
   private final StaleStateGuard guard;
-  private final boolean isDirectoryCopied;
+  private final DelayedActions delayedCalls = new DelayedActions();
 
   /** Null until the leadership has started. */
   private @Nullable Reconciler reconciler;
@@ -97,7 +103,7 @@ final class Leadership {
     this.state = state;
     this.requestCounts = requestCounts;
     guard = new StaleStateGuard(state);
-    isDirectoryCopied = environment.isDirectoryCopied();
+
     published = new PublishedState(state.getTable(), scheduler::getMonotonicNanos);
     clock = new ClockEstimator(scheduler::getWallClockMillis, state::getRecordedTimeMs);
     submitter = new CommandSubmitter(environment, state, published, clock);
@@ -115,6 +121,7 @@ final class Leadership {
       reconciler.getRegistry().revokeResponders();
     }
     submitter.abandonDecisions();
+    delayedCalls.runAllActions();
     adminQueue.abandonCalls();
   }
 
@@ -199,8 +206,7 @@ final class Leadership {
   void handleAdmin(AdminCall call, Consumer<AdminResponse> callback) {
     long nowMs = readClockMs();
     if (reconciler == null || nowMs - submitter.getCommitTimeMs() > MAJORITY_TIMEOUT_MS) {
-      callback.accept(
-          AdminQueue.createUnavailable("the controller leader has not confirmed its majority"));
+      callback.accept(NO_MAJORITY);
       return;
     }
     switch (call.request()) {
@@ -218,10 +224,63 @@ final class Leadership {
       case AdminRequest.GetHistory _ ->
           callback.accept(new AdminResponse.History(state.getAdminChanges()));
       default -> {
-        adminQueue.addCall(call, callback, nowMs);
+        queueCall(
+            call,
+            TopicOperations.mayKeepMore(call.request(), state)
+                ? response -> respondOnceSynced(response, callback)
+                : callback,
+            nowMs);
         decideNext(nowMs);
       }
     }
+  }
+
+  /**
+   * A submitted change cannot be withdrawn, and commits whenever a majority returns. One with a
+   * deadline therefore waits until a no-op has committed after its arrival.
+   */
+  private void queueCall(AdminCall call, Consumer<AdminResponse> callback, long nowMs) {
+    long sequence = call.condition().deadlineMs() == 0 ? 0 : published.getNextSequence();
+    if (sequence > 0) {
+      submitter.submitChanges(List.of(), nowMs);
+    }
+    BooleanSupplier isConfirmed = () -> published.getCommittedSequence() >= sequence;
+    delayedCalls.addAction(
+        () ->
+            isConfirmed.getAsBoolean()
+                && (guard.isHalted() || !viewPropagation().delaysRequest(call.request())),
+        () -> {
+          if (isConfirmed.getAsBoolean()) {
+            adminQueue.addCall(call, callback, eventTimeMs);
+          } else {
+            callback.accept(NO_MAJORITY);
+          }
+        },
+        nowMs);
+  }
+
+  /** Restored controllers would apply the former limits, unless a node knows that they changed. */
+  private void respondOnceSynced(AdminResponse response, Consumer<AdminResponse> callback) {
+    if (!(response instanceof AdminResponse.Result)) {
+      callback.accept(response);
+      return;
+    }
+    long version = state.getTableVersion();
+    BooleanSupplier isSynced = () -> viewPropagation().findSyncedVersion() >= version;
+    delayedCalls.addAction(
+        isSynced,
+        () ->
+            callback.accept(
+                isSynced.getAsBoolean()
+                    ? response
+                    : AdminQueue.createUnavailable(
+                        "the limits are in force, but a restore of the controllers could undo them, because "
+                            + viewPropagation().formatSyncWait(version))),
+        eventTimeMs);
+  }
+
+  private TablePropagation viewPropagation() {
+    return new TablePropagation(state, getReconciler().getObserver(), eventTimeMs);
   }
 
   private AdminOutcome planCall(AdminCall call, long nowMs) {
@@ -269,15 +328,12 @@ final class Leadership {
     if (isAccepted) {
       submitter.resolveDecisions(command, nowMs);
     }
+    delayedCalls.runDueActions(nowMs);
     decideNext(nowMs);
   }
 
   private void submitStart(long nowMs) {
-    ClusterSettings settings = skipEpochsOfColdStart(nowMs);
-    if (isDirectoryCopied) {
-      settings = settings.withRestore(settings.restore().withAwaitsNodes(true));
-    }
-    var changes = new ArrayList<>(planSettings(settings));
+    var changes = new ArrayList<>(planSettings(skipEpochsOfColdStart(nowMs)));
     changes.add(new Change.StartLeadership(environment.generateRandomLong()));
     submitter.submitChanges(
         changes,
@@ -344,6 +400,10 @@ final class Leadership {
       reconciler.handleTick(nowMs);
       submitIfIdle(
           guard.isHalted() ? guard.planChanges(nowMs) : planSettings(state.getSettings()), nowMs);
+      if (!guard.isHalted()) {
+        submitIfIdle(viewPropagation().planChanges(), nowMs);
+      }
+      delayedCalls.runDueActions(nowMs);
       if (clock.getEstimate().hostCount() > 0) {
         submitIfIdle(MaintenanceOperations.planExpiries(state, clock.getTimeMs(nowMs)), nowMs);
       }

@@ -1,14 +1,20 @@
 package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.AdminCondition;
+import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.TopicNames;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Delayed, repeated and concurrent admin requests, and their record. */
@@ -94,5 +100,38 @@ class AdminConditionTest {
         "DeleteTopic");
     assertThat(cluster.listTopics().getFirst().logIds()).containsExactly(1);
     assertThat(cluster.listTopics().getFirst().topicId()).isNotEqualTo(deleted.topicId());
+  }
+
+  @Test
+  void submitsNoChangeIfMajorityIsLostAtItsArrival() {
+    cluster.commitDelayMs = 10_000;
+    cluster.core.handleAdmin(new AdminCall(LIMIT, condition, ""), _ -> {});
+    cluster.runFor(6000);
+    cluster.commitDelayMs = 5;
+    cluster.runFor(10_000);
+
+    assertThat(getRetentionBytes()).isZero();
+  }
+
+  @Test
+  void refusesRevisionFromBeforeAdoption() {
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    cluster.runFor(5000);
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false));
+    cluster.waitUntilWhole(10_000);
+
+    cluster.assertRefusal(
+        cluster.sendAdmin(
+            new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false),
+            new AdminCondition(0, base.revision(), 0)),
+        "is based on revision");
+  }
+
+  @Test
+  void refusesMisspelledKeyOfCondition() {
+    String json = AdminJson.encodeRequest(LIMIT, condition).replace("base_revision", "revision");
+
+    assertThatThrownBy(() -> AdminJson.decodeRequest(json))
+        .hasMessageContaining("unknown keys [\"revision\"]");
   }
 }

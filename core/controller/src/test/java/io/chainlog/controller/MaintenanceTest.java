@@ -143,4 +143,37 @@ class MaintenanceTest {
           () -> cluster.getMemberIds().size() == chainLength && cluster.getStatus().whole());
     }
   }
+
+  @Test
+  void keepsDrainingMemberWhileItsReplacementIsInMaintenance() {
+    cluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
+    cluster.sendAdmin(new AdminRequest.DrainNode(tail.id, false));
+    cluster.waitUntil(5000, () -> cluster.getMemberIds().size() == 4 && cluster.getLog().active());
+    ModelNode replacement = cluster.getMember(3);
+    for (ModelNode node : List.of(middle, replacement)) {
+      assertThat(cluster.sendAdmin(createRequest(node))).isInstanceOf(AdminResponse.Result.class);
+    }
+    replacement.copyBytesPerSecond = 1 << 30;
+    cluster.runFor(5000);
+    assertThat(cluster.getMemberIds()).contains(tail.id);
+
+    cluster.sendAdmin(new AdminRequest.EndMaintenance(middle.id, ""));
+    cluster.waitUntilChain(5000, head, middle, replacement);
+  }
+
+  @Test
+  void keepsLastCompleteMemberOfShortenedChain() {
+    cluster.logBytes++;
+    cluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
+    tail.replicas.get(0).storedBytes++;
+    cluster.runFor(20);
+    cluster.sendAdmin(new AdminRequest.SetChainLength(ModelCluster.TOPIC, 1, 1, false));
+    middle.killProcess();
+    cluster.runFor(3000);
+
+    assertThat(cluster.getChanges())
+        .isNotEmpty()
+        .allMatch(change -> change.members().contains(tail.id));
+    assertThat(cluster.getMemberIds()).containsExactly(tail.id);
+  }
 }

@@ -37,6 +37,7 @@ final class ModelCluster implements ControllerEnvironment {
   long commitDelayMs = 5;
   long restoreId;
   boolean directoryCopied;
+  boolean logCurrent = true;
   long logBytes;
   long endOffset;
   long copiedBytes;
@@ -109,6 +110,11 @@ final class ModelCluster implements ControllerEnvironment {
   }
 
   @Override
+  public boolean isLogCurrent() {
+    return logCurrent;
+  }
+
+  @Override
   public long generateRandomLong() {
     return random.nextLong();
   }
@@ -119,6 +125,13 @@ final class ModelCluster implements ControllerEnvironment {
     core = new ControllerCore(scheduler, this);
     core.restoreSnapshot(snapshot);
     core.handleLeadershipGain();
+  }
+
+  /** Starts all controllers on {@code snapshot}, without telling them that it may be old. */
+  void restartControllers(byte[] snapshot) {
+    logCurrent = false;
+    replaceLeader(snapshot);
+    logCurrent = true;
   }
 
   void runFor(long durationMs) {
@@ -152,7 +165,7 @@ final class ModelCluster implements ControllerEnvironment {
     core.handleAdmin(
         new AdminCall(AdminJson.decodeRequest(json), AdminJson.decodeCondition(json), "operator"),
         responses::add);
-    waitUntil(1000, () -> !responses.isEmpty());
+    waitUntil(2000, () -> !responses.isEmpty());
     return responses.getFirst();
   }
 

@@ -72,6 +72,8 @@ final class ModelNode implements PollConnection {
   boolean majorityContact = true;
   boolean diskStalled;
   boolean cutOffFromController;
+  boolean failsCatalogWrites;
+  List<NodeIdentity> comparedHolders = List.of();
   CopyProgress.Blocker copyBlocker = CopyProgress.Blocker.NONE;
   long copyBytesPerSecond = 1L << 30;
   long capacityBytes = 1L << 50;
@@ -165,7 +167,9 @@ final class ModelNode implements PollConnection {
           && update.baseVersion() <= tableVersion
           && tableVersion < update.version()) {
         tableVersion = update.version();
-        catalog = CatalogRecord.applyUpdate(identity.storageId(), catalog, update);
+        if (!failsCatalogWrites) {
+          catalog = CatalogRecord.applyUpdate(identity.storageId(), catalog, update);
+        }
         update.nodes().forEach(node -> knownNodes.put(node.identity().nodeId(), node));
         if (update.catalog() != null) {
           update
@@ -365,7 +369,8 @@ final class ModelNode implements PollConnection {
                     List.of(),
                     replica.rebuilt,
                     replica.position,
-                    false)));
+                    false,
+                    comparedHolders)));
     var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", "", rack);
     return new Poll(
         clusterId,
@@ -384,6 +389,7 @@ final class ModelNode implements PollConnection {
         cluster.scheduler.getWallClockMillis() + clockSkewMs,
         catalog == null ? TableStamp.NONE : catalog.getStamp(),
         catalogRequested ? catalog : null,
-        warmingUp);
+        warmingUp,
+        failsCatalogWrites ? 0 : tableVersion);
   }
 }

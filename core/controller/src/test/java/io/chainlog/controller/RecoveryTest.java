@@ -2,7 +2,9 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
@@ -351,5 +353,59 @@ class RecoveryTest {
     assertThat(cluster.getStatus().warnings())
         .anyMatch(
             warning -> warning.startsWith("diverged") && warning.contains("/0 on " + spare.id));
+  }
+
+  @Test
+  void waitsForIntactMemberBehindTwoOldDisks() {
+    killChain();
+    tail.replicas.get(0).position = new LogPosition(1, 1050);
+    List.of(head, middle).forEach(ModelNode::startProcess);
+    assertWaiting("chainlog node declare-lost " + tail.id);
+
+    tail.startProcess();
+    cluster.waitUntilChain(1000, tail, head, middle);
+  }
+
+  @Test
+  void refusesLossThatHasGrownSinceItsPreview() {
+    loseAllButShortMiddle();
+    var base = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    var preview = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true);
+    cluster.sendAdmin(preview);
+    spare.killProcess();
+    cluster.endOffset = 2000;
+    tail.startProcess();
+    cluster.waitUntilWhole(20_000);
+    cluster.runFor(2000);
+    killChain();
+    middle.replicas.get(0).position = new LogPosition(1, 400);
+    middle.startProcess();
+    cluster.runFor(2000);
+    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
+
+    cluster.assertRefusal(cluster.sendAdmin(confirmation), "repeat the preview");
+    cluster.sendAdmin(preview);
+    cluster.assertRefusal(
+        cluster.sendAdmin(confirmation, new AdminCondition(0, base.revision(), 0)),
+        "is based on revision");
+    assertThat(cluster.sendAdmin(confirmation)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void givesUpNoRangeOfRunningHolderThatHeadHasNotReached() {
+    List.of(head, middle, tail).forEach(node -> node.copyBlocker = CopyProgress.Blocker.NO_SOURCE);
+    cluster.isolateFromNodes(spare);
+    var replica = new ModelNode.Replica();
+    replica.position = head.replicas.get(0).position;
+    replica.commitLag = replica.position.offset();
+    spare.replicas.put(0, replica);
+    cluster.logBytes++;
+    cluster.runFor(3000);
+    var request = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 1, true);
+    cluster.assertRefusal(cluster.sendAdmin(request), "does not wait for data");
+
+    cluster.nodes.forEach(node -> node.comparedHolders = List.of(spare.identity));
+    cluster.runFor(200);
+    assertThat(cluster.sendAdmin(request).toString()).contains("gives up 1 entries");
   }
 }

@@ -695,4 +695,92 @@ class RestoreTest {
     assertThat(cluster.getStatus().halt()).isEmpty();
     assertThat(spare.tableVersion).isZero();
   }
+
+  @Test
+  void startsNoEpochFromSnapshotWhileNodesOfLaterChainAreDown() {
+    List<ModelNode> formerMembers = List.of(head, middle);
+    formerMembers.forEach(node -> node.paused = true);
+    cluster.waitUntilChain(20_000, tail, spare);
+    List.of(tail, spare).forEach(ModelNode::killProcess);
+    cluster.restartControllers(oldSnapshot);
+    formerMembers.forEach(node -> node.paused = false);
+    cluster.runFor(5000);
+
+    assertThat(cluster.getLog().epoch()).isEqualTo(1);
+    assertThat(cluster.getStatus().halt()).contains(tail.id, spare.id, "declare-lost");
+  }
+
+  @Test
+  void resumesAfterPowerLossOnceDeadNodeIsDeclaredLost() {
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    List.of(head, middle, spare).forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().halt()).endsWith("chainlog node declare-lost " + tail.id);
+
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void waitsForNodeThatHasReturnedSinceItWasDeclaredLost() {
+    tail.killProcess();
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    byte[] backup = cluster.core.createSnapshot();
+    tail.startProcess();
+    cluster.runFor(2000);
+    tail.killProcess();
+    restoreControllers(backup);
+
+    assertRefusal(ADOPT, "declare-lost " + tail.id);
+  }
+
+  @Test
+  void keepsAdoptedHistoryWhenLostNodeReturnsWithHigherEpoch() {
+    tail.killProcess();
+    tail.replicas.get(0).position = new LogPosition(5_000_000, 1000);
+    loseControllerDisks();
+    cluster.runFor(5000);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    tail.startProcess();
+    cluster.runFor(3000);
+
+    assertThat(cluster.getStatus().halt()).isEmpty();
+    assertThat(tail.rejection).contains("an adoption has given up");
+  }
+
+  @Test
+  void adoptsLossBelowCommitOffsetOfStaleTable() {
+    cluster.endOffset = 400;
+    for (ModelNode node : List.of(head, middle, tail)) {
+      node.killProcess();
+      node.replicas.get(0).position = new LogPosition(1, 400);
+      node.startProcess();
+    }
+    cluster.runFor(3000);
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false));
+    cluster.waitUntilWhole(10_000);
+    restoreControllers(oldSnapshot);
+    cluster.sendAdmin(ADOPT);
+
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getLog().commitOffset()).isEqualTo(400);
+  }
+
+  @Test
+  void adoptsNoRemovedDirectory() {
+    spare.killProcess();
+    cluster.sendAdmin(new AdminRequest.RemoveNode(spare.id, false));
+    cluster.runFor(500);
+    loseControllerDisks();
+    spare.startProcess();
+    cluster.runFor(5000);
+    cluster.sendAdmin(ADOPT);
+    cluster.runFor(3000);
+
+    assertThat(spare.rejection).contains("was removed");
+  }
 }

@@ -7,4 +7,7 @@ public interface CatalogFile {
 
   /** Replaces the content atomically, in the background and in the order of the calls. */
   void replaceContent(byte[] content);
+
+  /** Returns whether the content of the last {@link #replaceContent}, if any, is durable. */
+  boolean isSynced();
 }

@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeDescriptor;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's copy of the controllers' committed table. Its version never decreases. */
@@ -29,6 +31,7 @@ public final class ChainTable {
   /** The only field that other threads may read. */
   private volatile long version;
 
+  private Map<Integer, List<Catalog.AcceptedLoss>> lossesByLogId = Map.of();
   private long topicGeneration;
   private long copyLimitBytesPerSecond;
 
@@ -50,6 +53,10 @@ public final class ChainTable {
     update.chains().forEach(chain -> chains.put(chain.logId(), chain));
     if (update.catalog() != null) {
       update.catalog().deletedTopics().forEach(this::deleteTopic);
+      lossesByLogId =
+          update.catalog().losses().stream()
+              .filter(loss -> !loss.ranges().isEmpty())
+              .collect(Collectors.groupingBy(Catalog.AcceptedLoss::logId));
     }
     for (TopicDescriptor topic : update.topics()) {
       for (int logId : topic.logIds()) {
@@ -102,6 +109,16 @@ public final class ChainTable {
    */
   public void addRouteListener(IntConsumer listener) {
     routeListeners.add(listener);
+  }
+
+  /** Returns the decisions that gave up ranges of the log. */
+  public List<Catalog.AcceptedLoss> listLosses(int logId) {
+    return lossesByLogId.getOrDefault(logId, List.of());
+  }
+
+  /** Until then, the controllers may have lost the disks that listed the cluster's topics. */
+  public boolean hasHadLog() {
+    return !chains.isEmpty() || !deletedTopicsByLogId.isEmpty();
   }
 
   public long getVersion() {

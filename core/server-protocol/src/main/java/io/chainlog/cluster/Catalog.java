@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param nextLogId no log has ever had this id or a higher one
  * @param deletedTopics tombstones: an operator has deleted these topics and their logs
+ * @param baseEpoch the highest epoch that an adoption or a cold start has skipped
  */
 public record Catalog(
     long topicGeneration,
@@ -16,10 +17,24 @@ public record Catalog(
     List<TopicDescriptor> deletedTopics,
     List<Node> nodes,
     List<AcceptedLoss> losses,
-    long clusterId) {
-  /** A registered data directory. {@code removed} tells that an operator has removed it. */
+    long clusterId,
+    long baseEpoch) {
+  /**
+   * A registered data directory.
+   *
+   * @param removed whether an operator has removed it
+   * @param removedStorageIds the node's earlier directories that an operator has removed
+   * @param abandonedEpoch the first epoch of the adoption that gave it up, or 0 once it has
+   *     returned
+   */
   public record Node(
-      String nodeId, long storageId, String clientAddress, String peerAddress, boolean removed) {}
+      String nodeId,
+      long storageId,
+      String clientAddress,
+      String peerAddress,
+      boolean removed,
+      List<Long> removedStorageIds,
+      long abandonedEpoch) {}
 
   /**
    * The log resumed at {@code resumePosition} in {@code epoch}, without later entries and {@code

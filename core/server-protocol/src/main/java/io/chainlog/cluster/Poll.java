@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param stamp that of the node's table, or before it has one, that of its stored catalog
  * @param catalog present only if a {@link PollReply.Halted} has asked for it
  * @param warmingUp whether the process still compiles its code, and so would delay a chain
+ * @param syncedTableVersion the highest table version whose catalog this process has synced, or 0
  */
 public record Poll(
     long clusterId,
@@ -38,7 +39,8 @@ public record Poll(
     long wallClockMs,
     TableStamp stamp,
     CatalogRecord.@Nullable Stored catalog,
-    boolean warmingUp) {
+    boolean warmingUp,
+    long syncedTableVersion) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -60,7 +62,8 @@ public record Poll(
         wallClockMs,
         stamp,
         catalog,
-        warmingUp);
+        warmingUp,
+        syncedTableVersion);
   }
 
   public Poll omitReplicas(IntPredicate isOmittedLogId) {

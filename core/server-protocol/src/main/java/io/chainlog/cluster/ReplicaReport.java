@@ -21,6 +21,7 @@ import java.util.List;
  * @param rebuilt whether its epoch history is from {@code node rebuild}, and may be inexact
  * @param endPosition the end of its log including unsynced records, which followers also receive
  * @param hasSuspectFiles whether a file that it could not read may hold one of its missing ranges
+ * @param comparedHolders while its copy has no source: the holders that have reported their ranges
  */
 public record ReplicaReport(
     int logId,
@@ -43,7 +44,8 @@ public record ReplicaReport(
     List<OffsetRange> gapRanges,
     boolean rebuilt,
     LogPosition endPosition,
-    boolean hasSuspectFiles) {
+    boolean hasSuspectFiles,
+    List<NodeIdentity> comparedHolders) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;
@@ -55,6 +57,10 @@ public record ReplicaReport(
   public static final Comparator<ReplicaReport> LENGTH_ORDER =
       Comparator.comparing(ReplicaReport::getProvenPosition)
           .thenComparing(report -> !report.rebuilt);
+
+  public long getKnownEpoch() {
+    return Math.max(epoch, durablePosition.epoch());
+  }
 
   private LogPosition getProvenPosition() {
     return rebuilt ? new LogPosition(durablePosition.epoch(), commitOffset) : durablePosition;

@@ -156,7 +156,8 @@ class ControllerServerTest {
                   System.currentTimeMillis(),
                   TableStamp.NONE,
                   null,
-                  false)));
+                  false,
+                  0)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -103,7 +103,8 @@ class CrashDetectionTest {
               System.currentTimeMillis(),
               TableStamp.NONE,
               null,
-              false);
+              false,
+              0);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

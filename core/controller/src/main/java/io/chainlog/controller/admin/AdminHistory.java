@@ -37,7 +37,8 @@ public final class AdminHistory {
       }
     }
     AdminOutcome outcome = planner.apply(call.request());
-    if (outcome.changes().isEmpty()) {
+    if (outcome.changes().isEmpty()
+        || (outcome.response() instanceof AdminResponse.Result preview && !preview.applied())) {
       return outcome;
     }
     if (condition.deadlineMs() != 0 && timeMs > condition.deadlineMs()) {
@@ -64,11 +65,16 @@ public final class AdminHistory {
         outcome.response() instanceof AdminResponse.Result result
             ? result.effects().stream().limit(MAX_RECORDED_EFFECTS).toList()
             : List.of();
+    // The lost decisions have used revisions too, but fewer than one for each millisecond.
+    long revision =
+        Math.max(
+            state.getAdminRevision() + 1,
+            call.request() instanceof AdminRequest.AdoptNodeState ? timeMs : 0);
     var changes = new ArrayList<>(outcome.changes());
     changes.add(
         new Change.RecordAdminChange(
             new AdminChange(
-                state.getAdminRevision() + 1,
+                revision,
                 timeMs,
                 condition.requestId(),
                 call.credentialId(),

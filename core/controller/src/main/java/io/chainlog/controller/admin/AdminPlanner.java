@@ -46,8 +46,12 @@ public final class AdminPlanner {
     return switch (request) {
       case AdminRequest.ListTopics _ ->
           AdminOutcome.createAnswer(new AdminResponse.Topics(state.getTopics()));
-      case AdminRequest.CreateTopic create ->
-          TopicOperations.createTopic(create, state, placement, random);
+      case AdminRequest.CreateTopic create -> {
+        if (state.findTopic(create.topic()) == null) {
+          new TablePropagation(state, observer, nowMs).checkNameReleased(create.topic());
+        }
+        yield TopicOperations.createTopic(create, state, placement, random);
+      }
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));
       case AdminRequest.DeleteTopic delete ->

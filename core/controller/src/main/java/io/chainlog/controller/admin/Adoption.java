@@ -78,10 +78,25 @@ public final class Adoption {
     catalog = observations.selectCatalog();
     nodes = observations.viewNodes(nowMs);
     knownVersion = state.getTableVersion();
-    knownEpoch = state.getSettings().restore().baseEpoch();
+    knownEpoch = findHighestEpoch(state.createCatalog());
+    state.getLogs().forEach(log -> knownEpoch = Math.max(knownEpoch, log.chain().epoch()));
+    for (NodeObservations.Observation observation : observations.listObservations()) {
+      if (observation.catalog() != null) {
+        knownEpoch = Math.max(knownEpoch, findHighestEpoch(observation.catalog().catalog()));
+      }
+    }
     nodes.stream()
         .filter(NodeView::isLive)
         .forEach(node -> recordPoll(Objects.requireNonNull(node.poll())));
+  }
+
+  /**
+   * A cold start skips any number of epochs, and perhaps only lost nodes have run in a later one.
+   */
+  private static long findHighestEpoch(Catalog catalog) {
+    return catalog.losses().stream()
+        .mapToLong(Catalog.AcceptedLoss::epoch)
+        .reduce(catalog.baseEpoch(), Math::max);
   }
 
   private void recordPoll(Poll poll) {
@@ -91,7 +106,7 @@ public final class Adoption {
       if (report.durablePosition().epoch() > 0) {
         logReports.put(poll.node().identity(), report);
       }
-      knownEpoch = Math.max(knownEpoch, HistoryConflict.getKnownEpoch(report));
+      knownEpoch = Math.max(knownEpoch, report.getKnownEpoch());
     }
   }
 
@@ -161,7 +176,8 @@ public final class Adoption {
             topicGeneration,
             knownEpoch + SKIPPED_NUMBER_COUNT,
             minLogId,
-            /* awaitsNodes= */ false);
+            /* awaitsNodes= */ false,
+            List.of());
     changes.add(
         new Change.PutSettings(
             settings
@@ -176,12 +192,14 @@ public final class Adoption {
     if (observations.hasConflict() && observations.selectNewestNode().isEmpty()) {
       effects.add(
           "No node has a catalog, so this list may be incomplete. Start every node first, because one that returns later is rejected.");
+    } else if (!observations.hasConflict() && !observations.canConfirmTable()) {
+      effects.add(
+          "Most nodes have lost their catalogs, so this list lacks any node that joined after a backup of the controllers. Start every node first.");
     }
     SortedMap<String, NodeRecord> records = observations.mergeNodeRecords();
     for (NodeView node : nodes) {
       NodeRecord known =
-          records.put(
-              node.getId(), node.isLive() ? node.node() : node.node().withUnverifiedAddress());
+          records.put(node.getId(), node.isLive() ? node.node() : abandonNode(node.node()));
       if (!node.isLive()) {
         effects.add(
             "Node %s was declared lost. Entries that only lost nodes hold are given up."
@@ -194,6 +212,12 @@ public final class Adoption {
       }
     }
     records.values().forEach(node -> changes.add(new Change.PutNode(node)));
+  }
+
+  private NodeRecord abandonNode(NodeRecord node) {
+    long epoch =
+        node.abandonedEpoch() > 0 ? node.abandonedEpoch() : knownEpoch + SKIPPED_NUMBER_COUNT + 1;
+    return node.withUnverifiedAddress().withExclusions(node.removedStorageIds(), epoch);
   }
 
   /** One of the lost decisions may have raised a limit, and a trim cannot be undone. */
@@ -211,7 +235,14 @@ public final class Adoption {
     var losses =
         new LinkedHashSet<>(
             state.hasLog(logId) ? state.getLog(logId).dataLosses() : List.<DataLoss>of());
+    long commitOffset = state.getCommitOffset(logId);
     for (Catalog.AcceptedLoss loss : knownLosses) {
+      // The log has resumed from a shorter replica since the table recorded its commit offset.
+      if (loss.ranges().isEmpty()
+          && state.hasLog(logId)
+          && loss.epoch() >= state.getLog(logId).chain().epoch()) {
+        commitOffset = Math.min(commitOffset, loss.resumePosition().offset());
+      }
       losses.removeIf(
           other -> other.epoch() == loss.epoch() && other.ranges().equals(loss.ranges()));
       losses.add(new DataLoss(loss.epoch(), loss.resumePosition(), loss.ranges(), List.of()));
@@ -232,10 +263,7 @@ public final class Adoption {
             .filter(ReplicaReport::rebuilt)
             .isPresent();
     witnesses.values().removeIf(report -> isLongestRebuilt || report.rebuilt());
-    long lastEpoch =
-        Math.max(
-            knownEpoch + SKIPPED_NUMBER_COUNT,
-            state.hasLog(logId) ? state.getLog(logId).chain().epoch() : 0);
+    long lastEpoch = knownEpoch + SKIPPED_NUMBER_COUNT;
     LogEditor editor =
         LogRecord.createLog(topic.name(), logId - topic.logIds().getFirst(), logId, 1, List.of())
             .editLog()
@@ -257,6 +285,7 @@ public final class Adoption {
               .formatted(log.formatName()));
     }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));
+    changes.add(new Change.ResetCommitOffset(logId, commitOffset));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.CoverageRule;
@@ -27,6 +28,13 @@ final class DataLossAcceptance {
 
   static AdminOutcome acceptDataLoss(
       AdminRequest.AcceptDataLoss request, ChainView view, Placement placement) {
+    for (ReplicaView holder : view.replicas().values()) {
+      if (holder.node().isJoining()) {
+        throw AdminException.rejectState(
+            "node %s has returned and may hold entries of log %s; see chainlog cluster status"
+                .formatted(holder.getId(), view.log().formatName()));
+      }
+    }
     var recovery = new RecoveryPlanner(view);
     if (view.log().isFenced()
         && view.log().referencePosition() == null
@@ -90,6 +98,11 @@ final class DataLossAcceptance {
                       ? "and no resume offset was accepted"
                       : "below the accepted offset " + request.minResumeOffset()));
     }
+    if (!request.preview() && view.log().hasRunSinceLossPreview()) {
+      throw AdminException.rejectState(
+          "log %s has run since the last preview, and may now lose more entries; repeat the preview"
+              .formatted(view.log().formatName()));
+    }
     NodeIdentity identity =
         survivor == null ? findEmptyNode(view, placement) : survivor.getIdentity();
     LostRanges lost =
@@ -118,10 +131,15 @@ final class DataLossAcceptance {
       effects.add(
           "--yes requires --resume-offset %d%s."
               .formatted(position.offset(), formatLostEntriesFlag(lost)));
+      // The resume offset does not show how many entries follow it.
+      LogRecord previewed = view.log().editLog().recordLossPreview().buildLog();
+      return new AdminOutcome(
+          previewed.equals(view.log()) ? List.of() : List.of(new Change.PutLog(previewed, null)),
+          new AdminResponse.Result(false, effects));
     }
     long commitOffset = Math.min(position.offset(), view.recordedCommitOffset());
     return AdminOutcome.createResult(
-        request.preview(),
+        false,
         List.of(
             new Change.PutLog(log, cause),
             new Change.ResetCommitOffset(view.getChain().logId(), commitOffset)),

@@ -243,7 +243,7 @@ record Diagnosis(State state, String reason, String resolution) {
 
   /** Names no node that polls, and advises no loss while one of the others may be running. */
   static String formatRestartAdvice(List<NodeView> nodes) {
-    List<NodeView> downNodes = nodes.stream().filter(node -> !node.isLive()).toList();
+    List<NodeView> downNodes = nodes.stream().filter(node -> !node.isPolling()).toList();
     if (downNodes.isEmpty()) {
       return "";
     }

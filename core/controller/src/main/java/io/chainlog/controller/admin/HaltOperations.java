@@ -3,6 +3,8 @@ package io.chainlog.controller.admin;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -42,9 +44,13 @@ public final class HaltOperations {
         }
         case AdminRequest.DeclareNodeLost lost -> planLoss(lost);
         default ->
-            throw AdminException.rejectState(
-                "the controller leader has stopped deciding: %s; %s"
-                    .formatted(guard.getReason(), guard.formatAdvice(nowMs)));
+            AdminOutcome.createAnswer(
+                new AdminResponse.Failure(
+                    guard.awaitsOnlyPolls()
+                        ? AdminResponse.Code.UNAVAILABLE
+                        : AdminResponse.Code.FAILED_PRECONDITION,
+                    "the controller leader has stopped deciding: %s; %s"
+                        .formatted(guard.getReason(), guard.formatAdvice(nowMs))));
       };
     } catch (AdminException exception) {
       return AdminOutcome.createAnswer(exception.toResponse());
@@ -66,10 +72,15 @@ public final class HaltOperations {
             .filter(view -> view.getId().equals(request.node()))
             .findFirst()
             .orElseThrow(() -> AdminException.rejectNode(request.node()));
+    ClusterSettings settings = state.getSettings();
     return AdminOutcome.createResult(
         request.preview(),
-        NodeOperations.planLoss(node),
-        "No adoption waits for node %s. Entries that only lost nodes hold are given up."
-            .formatted(node.getId()));
+        List.of(
+            NodeOperations.planLoss(node),
+            new Change.PutSettings(
+                settings.withRestore(settings.restore().addLostNode(node.getId())))),
+        List.of(
+            "No adoption waits for node %s. Entries that only lost nodes hold are given up."
+                .formatted(node.getId())));
   }
 }

@@ -60,17 +60,13 @@ record HistoryConflict(Kind kind, String description) {
             "node %s knows log id %d, which the leader lacks".formatted(nodeId, report.logId()));
       }
       LogRecord log = state.getLog(report.logId());
-      if (getKnownEpoch(report) > log.chain().epoch()) {
+      if (report.getKnownEpoch() > log.chain().epoch()) {
         return new HistoryConflict(
             Kind.NEWER,
             "node %s knows epoch %d of log %s, but the leader has %d"
-                .formatted(nodeId, getKnownEpoch(report), log.formatName(), log.chain().epoch()));
+                .formatted(nodeId, report.getKnownEpoch(), log.formatName(), log.chain().epoch()));
       }
     }
     return null;
-  }
-
-  static long getKnownEpoch(ReplicaReport report) {
-    return Math.max(report.epoch(), report.durablePosition().epoch());
   }
 }

@@ -46,7 +46,7 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
       if (report == null || !holder.node().isLive()) {
         continue;
       }
-      if (!hasAskedHolders) {
+      if (!hasAskedHolders || !own.comparedHolders().contains(holder.getIdentity())) {
         List<OffsetRange> span =
             OffsetRanges.createRanges(report.startOffset(), report.durablePosition().offset());
         ranges =

@@ -8,7 +8,9 @@ import io.chainlog.controller.planning.NodeHealth;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.NodeRecord;
+import io.chainlog.controller.state.RestoreRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +43,11 @@ final class NodeObservations {
     }
 
     boolean needsCatalog() {
-      return conflict != null && catalog == null && poll.stamp().version() > 0;
+      return conflict != null && catalog == null && hasStamp();
+    }
+
+    boolean hasStamp() {
+      return poll.stamp().version() > 0;
     }
   }
 
@@ -72,9 +78,7 @@ final class NodeObservations {
 
   private boolean isLost(Observation observation, long nowMs) {
     NodeRecord node = state.findNode(observation.getNodeId());
-    return node != null
-        && node.presence() == NodeRecord.Presence.LOST
-        && !observation.isRecent(nowMs);
+    return node != null && isLostInHalt(node) && !observation.isRecent(nowMs);
   }
 
   /** Returns whether the process must send its catalog. */
@@ -161,6 +165,10 @@ final class NodeObservations {
           || entry.removed()
           || known.getIdentity().storageId() != entry.storageId()) {
         records.put(entry.nodeId(), NodeRecord.restoreNode(entry));
+      } else {
+        records.put(
+            entry.nodeId(),
+            known.withExclusions(entry.removedStorageIds(), entry.abandonedEpoch()));
       }
     }
     return records;
@@ -169,6 +177,9 @@ final class NodeObservations {
   /** Returns the nodes that the table, the newest catalog or a poll shows, in order of id. */
   List<NodeView> viewNodes(long nowMs) {
     SortedMap<String, NodeRecord> records = mergeNodeRecords();
+    if (!canConfirmTable()) {
+      records.replaceAll((_, node) -> revokeEarlierLoss(node));
+    }
     var views = new TreeMap<String, NodeView>();
     records.forEach(
         (nodeId, node) -> {
@@ -183,12 +194,57 @@ final class NodeObservations {
       NodeRecord node = records.get(nodeId);
       if (node == null) {
         node = NodeRecord.createNode(poll.node());
+      } else if (node.hasRemoved(poll.node().identity().storageId())
+          || node.hasAbandonedEpoch(poll)) {
+        continue;
       } else if (timeSinceLastPollMs < Timeouts.UNREACHABLE_MS) {
         node = node.registerProcess(poll.node());
       }
       views.put(nodeId, createView(node, poll, timeSinceLastPollMs));
     }
     return List.copyOf(views.values());
+  }
+
+  /**
+   * Returns whether no node contradicts the table, and most of its nodes may still testify to it.
+   * One of those has each catalog that {@link TablePropagation} has waited for.
+   */
+  boolean canConfirmTable() {
+    RestoreRecord restore = state.getSettings().restore();
+    if (!restore.newerState().isEmpty() || hasConflict()) {
+      return false;
+    }
+    List<NodeRecord> nodes =
+        state.getNodes().stream()
+            .filter(node -> !node.joining())
+            .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostInHalt(node))
+            .toList();
+    // The nodes of release 1.0.0 have no catalogs.
+    boolean requiresCatalog = observations.values().stream().anyMatch(Observation::hasStamp);
+    return nodes.isEmpty()
+        || state.getNextLogId() == 0
+        || 2 * nodes.stream().filter(node -> canTestify(node, requiresCatalog)).count()
+            > nodes.size();
+  }
+
+  private boolean canTestify(NodeRecord node, boolean requiresCatalog) {
+    Observation observation = observations.get(node.getIdentity().nodeId());
+    return observation == null
+        ? !isLostInHalt(node)
+        : EpochRecord.isSameStorage(node.getIdentity(), observation.poll().node().identity())
+            && (observation.hasStamp() || !requiresCatalog);
+  }
+
+  private boolean isLostInHalt(NodeRecord node) {
+    return node.presence() == NodeRecord.Presence.LOST
+        && state.getSettings().restore().lostNodeIds().contains(node.getIdentity().nodeId());
+  }
+
+  /** A node that was lost before the halt may have returned, and hold the only copy of entries. */
+  private NodeRecord revokeEarlierLoss(NodeRecord node) {
+    return node.presence() == NodeRecord.Presence.LOST && !isLostInHalt(node)
+        ? node.withPresence(NodeRecord.Presence.EXPECTED)
+        : node;
   }
 
   private static NodeView createView(

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Keeps apart a table and nodes with a {@link HistoryConflict}, because an epoch or a log id that
@@ -27,8 +28,9 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>After a restore. That halt ends by itself if every node has kept running and none knows
  *       more than the table.
- *   <li>After a leader has started on a copied directory. That halt ends by itself once every node
- *       has polled and none knows more than the table.
+ *   <li>After most controllers have restarted together, because their disks may be snapshots. That
+ *       halt ends by itself once every node has polled, most with their catalogs, and none knows
+ *       more than the table.
  *   <li>If a node proves that decisions were lost. That halt is part of the replicated state, so it
  *       outlasts both the leader and that node.
  *   <li>While most nodes have another history, as when every controller has lost its disk. A table
@@ -96,7 +98,9 @@ public final class StaleStateGuard {
     if (wasHalted != isHalted()) {
       observations.restartObservation(nowMs);
       if (isHalted()) {
-        LOGGER.error("This leader stops deciding: {}; see chainlog cluster status", getReason());
+        LOGGER
+            .atLevel(awaitsOnlyPolls() ? Level.INFO : Level.ERROR)
+            .log("This leader stops deciding: {}; see chainlog cluster status", getReason());
       }
     }
   }
@@ -176,10 +180,7 @@ public final class StaleStateGuard {
     } else if ((isRestored() || restore.awaitsNodes())
         && observations.hasObservedNodes(nowMs)
         && isTableConfirmed(nowMs)) {
-      next =
-          restore
-              .withRestoreId(isRestored() ? restoreId : restore.restoreId())
-              .withAwaitsNodes(false);
+      next = restore.confirmTable(isRestored() ? restoreId : restore.restoreId());
     }
     return next.equals(restore)
         ? List.of()
@@ -191,10 +192,20 @@ public final class StaleStateGuard {
    * restore it still counts, so that a cluster whose directories were all moved needs no command.
    */
   private boolean isTableConfirmed(long nowMs) {
-    return !observations.hasConflict()
+    return observations.canConfirmTable()
         && observations.viewNodes(nowMs).stream()
             .allMatch(
                 node -> node.isLost() || (node.isLive() && (!isRestored() || node.hasTable(1))));
+  }
+
+  /**
+   * Returns whether the halt ends without an adoption, if the missing nodes agree with the table.
+   */
+  boolean awaitsOnlyPolls() {
+    return newerState.isEmpty()
+        && !isRestored()
+        && !isOutnumbered
+        && observations.canConfirmTable();
   }
 
   NodeObservations getObservations() {
@@ -214,13 +225,16 @@ public final class StaleStateGuard {
         ? "most nodes with data have another history than the controllers: "
             + Objects.requireNonNull(foreignNodes.firstEntry().getValue().conflict()).description()
         : "the controllers %s, and their table may be older than the nodes' state"
-            .formatted(isRestored() ? "were restored" : "have started on a copied data directory");
+            .formatted(
+                isRestored()
+                    ? "were restored"
+                    : "have restarted together or on a copied data directory");
   }
 
   /** Returns what ends the halt. */
   String formatAdvice(long nowMs) {
     List<NodeView> missingNodes = observations.findMissingNodes(nowMs);
-    if (newerState.isEmpty() && !isRestored() && !isOutnumbered && !observations.hasConflict()) {
+    if (awaitsOnlyPolls()) {
       return missingNodes.isEmpty()
           ? "wait until all nodes have polled"
           : Diagnosis.formatRestartAdvice(missingNodes);

@@ -71,6 +71,7 @@ public final class StatusBuilder {
     views = observer.viewChains(nowMs);
     clockSkewsMs = clock.measureSkewsMs(nowMs);
     warnings.addAll(clock.findWarnings(nowMs).values());
+    warnings.addAll(new TablePropagation(state, observer, nowMs).listWarnings());
     state.getTopics().stream()
         .filter(TopicDescriptor::ageLimitSuspended)
         .map(RetentionRules::formatSuspension)
@@ -137,7 +138,7 @@ public final class StatusBuilder {
     if (node.isLost()) {
       return NodeStatus.State.LOST;
     }
-    if (!node.isLive()) {
+    if (!node.isPolling()) {
       return NodeStatus.State.DOWN;
     }
     if (node.isStopping()) {

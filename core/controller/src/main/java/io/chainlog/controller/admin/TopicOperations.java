@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Admin requests about a topic. */
-final class TopicOperations {
+public final class TopicOperations {
   private static final int MAX_LOGS_PER_TOPIC = 4096;
   private static final int MAX_LOGS = 16_384;
   private static final int MAX_CHAIN_LENGTH = 7;
@@ -78,6 +78,21 @@ final class TopicOperations {
     TopicDescriptor next = topic.withRetention(request.retentionBytes(), request.retentionMs());
     return AdminOutcome.createResult(
         request.preview(), new Change.PutTopic(next), formatTopic(next));
+  }
+
+  /** Returns whether the request raises a retention limit, or may repeat one that did. */
+  public static boolean mayKeepMore(AdminRequest request, ClusterState state) {
+    if (!(request instanceof AdminRequest.SetRetention set) || set.preview()) {
+      return false;
+    }
+    TopicDescriptor topic = state.findTopic(set.topic());
+    if (topic == null) {
+      return false;
+    }
+    // As an unsigned number, 0 - 1 is above every limit.
+    int sizeOrder = Long.compareUnsigned(set.retentionBytes() - 1, topic.retentionBytes() - 1);
+    int ageOrder = Long.compareUnsigned(set.retentionMs() - 1, topic.retentionMs() - 1);
+    return sizeOrder > 0 || ageOrder > 0 || (sizeOrder == 0 && ageOrder == 0);
   }
 
   static AdminOutcome setChainLength(

@@ -216,10 +216,14 @@ final class ChainPlanner {
       ReplicaView surplus =
           members.subList(1, members.size()).reversed().stream()
               .filter(this::isRetained)
+              .filter(member -> !isLastCopy(member) && !isNeededForMaintenance(member))
               .max(
                   Comparator.comparingLong(
                       m -> m.hasAllEntries() ? -1 : view.estimateBytesToCopy(m)))
-              .orElseThrow();
+              .orElse(null);
+      if (surplus == null) {
+        return;
+      }
       members.remove(surplus);
       reasons.add("%s is surplus and has the most to copy".formatted(surplus.getId()));
     }
@@ -231,9 +235,24 @@ final class ChainPlanner {
         member ->
             !member.getId().equals(leaving.getId())
                 && health.getRemovalPriority(member) != RemovalPriority.IMMEDIATE;
-    return countMembers(remains) >= view.topic().chainLength()
+    return !isNeededForMaintenance(leaving)
+        && countMembers(remains) >= view.topic().chainLength()
         && countMembers(remains.and(view::isServing).and(ReplicaView::hasAllEntries))
             >= countRequiredCopies(leaving);
+  }
+
+  private boolean isLastCopy(ReplicaView member) {
+    return member.hasAllEntries() && countMembers(ReplicaView::hasAllEntries) == 1;
+  }
+
+  /** Returns whether the log could not commit without it, once the members in maintenance stop. */
+  private boolean isNeededForMaintenance(ReplicaView leaving) {
+    long grantCount = countMembers(member -> member.node().isInMaintenance());
+    return grantCount > 0
+        && !leaving.node().isInMaintenance()
+        && leaving.node().isLive()
+        && leaving.hasAllEntries()
+        && members.size() - grantCount <= view.topic().minChainLength();
   }
 
   private int countRequiredCopies(ReplicaView leaving) {

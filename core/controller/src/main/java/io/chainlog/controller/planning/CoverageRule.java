@@ -10,29 +10,17 @@ import java.util.function.Predicate;
 /**
  * Decides which replica is certain to hold every committed entry.
  *
- * <p>A restarted disk may be older than it looks, so it is never trusted alone. Each epoch from the
- * last one known to be active to the current one needs either one member that still has the
- * incarnation named in it, or two members that still have the storage id named in it. One restarted
- * member is enough only when no other node of those epochs can contribute anything more.
+ * <p>Any number of restarted disks may be older than they look. Each epoch from the last one known
+ * to be active to the current one therefore needs one member that still has the incarnation named
+ * in it, or else the reports of all its members. Fewer are enough only when no other node of those
+ * epochs can contribute anything more.
  */
 public final class CoverageRule {
   private CoverageRule() {}
 
   /** What a process holds after it has stopped acting in every epoch before the fenced one. */
   public record Report(
-      NodeIdentity identity,
-      LogPosition position,
-      long commitOffset,
-      boolean damagedSuffix,
-      boolean tornSuffix) {
-    /**
-     * A torn suffix may be a synced entry whose sectors were zeroed. A replica without a marker may
-     * have lost every record of a log that no checkpoint listed, which leaves no log to flag.
-     */
-    private boolean mayHideDamage() {
-      return tornSuffix || position.epoch() == 0;
-    }
-  }
+      NodeIdentity identity, LogPosition position, long commitOffset, boolean damagedSuffix) {}
 
   /** The result of {@link #evaluateReports}. */
   public sealed interface Result {}
@@ -111,13 +99,8 @@ public final class CoverageRule {
       return true;
     }
     boolean haveAllReported = memberReports.size() == epoch.members().size();
-    List<Report> undamagedReports =
-        memberReports.stream().filter(report -> !report.damagedSuffix()).toList();
-    if (haveAllReported || isNoNodeMissing) {
-      return !undamagedReports.isEmpty();
-    }
-    return undamagedReports.size() >= 2
-        && !undamagedReports.stream().allMatch(Report::mayHideDamage);
+    return (haveAllReported || isNoNodeMissing)
+        && memberReports.stream().anyMatch(report -> !report.damagedSuffix());
   }
 
   private static boolean hasReported(NodeIdentity member, List<Report> reports) {

@@ -33,6 +33,15 @@ public record NodeView(
   }
 
   public boolean isLive() {
+    return isPolling() && !node.joining();
+  }
+
+  /** Returns whether it polls, and will be live once enough nodes have stored its registration. */
+  public boolean isJoining() {
+    return isPolling() && node.joining();
+  }
+
+  public boolean isPolling() {
     return poll != null && !disconnected && timeSinceLastPollMs < Timeouts.LIVE_MS && !isLost();
   }
 

@@ -260,8 +260,7 @@ public final class RecoveryPlanner {
         reporter.getIdentity(),
         getPosition(reporter),
         report == null ? 0 : report.commitOffset(),
-        report != null && report.damagedSuffix(),
-        report != null && report.tornSuffix());
+        report != null && report.damagedSuffix());
   }
 
   /** Its log may lag or differ, so it answers no client before it is active in the new epoch. */

@@ -81,10 +81,16 @@ public final class NodeRegistry {
       return "the data directory of node %s is a copy of that of node %s (storage id %016x); start it with an empty data directory"
           .formatted(nodeId, namesake, identity.storageId());
     }
-    if (node != null
-        && node.presence() == NodeRecord.Presence.REMOVED
-        && EpochRecord.isSameStorage(node.getIdentity(), identity)) {
+    if (node != null && node.hasRemoved(identity.storageId())) {
       return "node %s was removed from the cluster; it can return with an empty data directory"
+          .formatted(nodeId);
+    }
+    // With a later stamp, the node has returned in a decision that the controllers have lost.
+    if (node != null
+        && node.hasAbandonedEpoch(poll)
+        && state.getLineage().containsStamp(poll.stamp())
+        && poll.stamp().version() <= state.getTableVersion()) {
+      return "an adoption has given up node %s, and has issued its epochs again; save its entries with chainlog node dump, and start it with an empty data directory"
           .formatted(nodeId);
     }
     NodeSession unregistered = unregisteredSessions.get(identity);
@@ -203,11 +209,14 @@ public final class NodeRegistry {
     dueRegistrations.forEach(
         (nodeId, descriptor) -> {
           NodeRecord node = state.findNode(nodeId);
-          changes.add(
-              new Change.PutNode(
-                  node == null
-                      ? NodeRecord.createNode(descriptor)
-                      : node.registerProcess(descriptor)));
+          NodeRecord next =
+              node == null ? NodeRecord.createNode(descriptor) : node.registerProcess(descriptor);
+          boolean isKnown =
+              node != null
+                  && !node.joining()
+                  && node.presence() == NodeRecord.Presence.EXPECTED
+                  && EpochRecord.isSameStorage(node.getIdentity(), descriptor.identity());
+          changes.add(new Change.PutNode(next.withJoining(!isKnown && state.getNextLogId() > 0)));
         });
     dueRegistrations.clear();
     return changes;
@@ -261,8 +270,9 @@ public final class NodeRegistry {
           nodeIds.addAll(chain.holders());
           chain.learners().forEach(learner -> nodeIds.add(learner.nodeId()));
         }
-        case Change.PutNode put -> nodeIds.add(put.node().getIdentity().nodeId());
-        case Change.RecordAdminChange _ -> {}
+        case Change.PutNode put when !put.node().joining() ->
+            nodeIds.add(put.node().getIdentity().nodeId());
+        case Change.RecordAdminChange _, Change.ReleaseTopicNames _ -> {}
         default -> nodeIds.addAll(sessions.keySet());
       }
     }

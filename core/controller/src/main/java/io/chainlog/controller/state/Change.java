@@ -26,6 +26,11 @@ public sealed interface Change {
   /** Removes only a name. The same decision gives the topic's logs to other topics. */
   record UnlistTopic(String name) implements Change {}
 
+  /**
+   * Ends the reservations of deleted topics' names, which every node knows as of {@code version}.
+   */
+  record ReleaseTopicNames(long version) implements Change {}
+
   /** Stamps the table versions from this one on with the id of a new leader. */
   record StartLeadership(long leadershipId) implements Change {}
 

@@ -5,12 +5,15 @@ import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.Reconfiguration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -30,6 +33,9 @@ public final class ClusterState {
 
   /** Tombstones, by first log id. The log ids of a topic are consecutive. */
   private final NavigableMap<Integer, TopicDescriptor> deletedTopics = new TreeMap<>();
+
+  /** The table version of the deletion, by name, while some node may still resolve that name. */
+  private final NavigableMap<String, Long> reservedTopicNames = new TreeMap<>();
 
   private final Revisions revisions = new Revisions();
   private final Deque<AdminChange> adminChanges = new ArrayDeque<>();
@@ -64,6 +70,7 @@ public final class ClusterState {
     state.lineage = new Lineage(snapshot.leaderships());
     state.adminChanges.addAll(snapshot.adminChanges());
     snapshot.deletedTopics().forEach(state::deleteTopic);
+    state.reservedTopicNames.putAll(snapshot.reservedTopicNames());
     state.tableVersion = snapshot.tableVersion();
     state.commandCount = snapshot.commandCount();
 
@@ -96,7 +103,8 @@ public final class ClusterState {
         catalogVersion,
         lineage.leaderships(),
         recordedTimeMs,
-        getAdminChanges());
+        getAdminChanges(),
+        new TreeMap<>(reservedTopicNames));
   }
 
   /** Returns whether the command has changes, and the state is as they require. */
@@ -117,9 +125,14 @@ public final class ClusterState {
         commitOffsets.merge(commit.logId(), commit.offset(), Math::max);
       }
     }
-    if (!acceptsCommand(command)) {
-      return List.of();
+    List<Change> changes = acceptsCommand(command) ? applyChanges(command) : List.of();
+    if (command.mayFollowRollback() && !nodes.isEmpty()) {
+      settings = settings.withRestore(settings.restore().awaitNodes());
     }
+    return changes;
+  }
+
+  private List<Change> applyChanges(Command command) {
     List<Change> changes = revisions.recordCommand(command);
     boolean isVisible = false;
     for (Change change : changes) {
@@ -140,7 +153,9 @@ public final class ClusterState {
     return switch (change) {
       case Change.PutNode(NodeRecord node) -> {
         NodeRecord previous = findNode(node.getIdentity().nodeId());
-        yield previous == null || !previous.createCatalogEntry().equals(node.createCatalogEntry());
+        yield previous == null
+            || (node.joining() && !previous.joining())
+            || !previous.createCatalogEntry().equals(node.createCatalogEntry());
       }
       case Change.PutLog put -> {
         int logId = put.log().chain().logId();
@@ -167,13 +182,19 @@ public final class ClusterState {
       case Change.StartLeadership(long leadershipId) ->
           lineage = lineage.addLeaderships(List.of(new TableStamp(version, leadershipId)));
       case Change.RecordAdminChange(AdminChange adminChange) -> {
-        adminChanges.add(adminChange);
-        if (adminChanges.size() > MAX_ADMIN_CHANGES) {
-          adminChanges.removeFirst();
-        }
+        addAdminChange(adminChange);
         return false;
       }
-      case Change.DeleteTopic(TopicDescriptor topic) -> deleteTopic(topic);
+      case Change.DeleteTopic(TopicDescriptor topic) -> {
+        deleteTopic(topic);
+        reservedTopicNames.put(topic.name(), version);
+      }
+      case Change.ReleaseTopicNames release -> {
+        reservedTopicNames
+            .values()
+            .removeIf(deletionVersion -> deletionVersion <= release.version());
+        return false;
+      }
       case Change.UnlistTopic(String name) -> topics.remove(name);
       case Change.PutNode(NodeRecord node) ->
           nodes.put(node.getIdentity().nodeId(), new Versioned<>(node, version));
@@ -187,6 +208,28 @@ public final class ClusterState {
       }
     }
     return true;
+  }
+
+  private void addAdminChange(AdminChange change) {
+    adminChanges.add(change);
+    if (adminChanges.size() > MAX_ADMIN_CHANGES) {
+      adminChanges.removeFirst();
+    }
+  }
+
+  /** Takes a revision, so that the one that the preview printed confirms no later loss. */
+  private void expireLossPreview(LogRecord log, long timeMs) {
+    var preview = new AdminRequest.AcceptDataLoss(log.topic(), log.index(), 0, 0, true);
+    addAdminChange(
+        new AdminChange(
+            getAdminRevision() + 1,
+            timeMs,
+            0,
+            "",
+            AdminJson.formatSubject(preview),
+            AdminJson.encodeJson(preview),
+            List.of(
+                "Log %s has recovered, so this preview is outdated.".formatted(log.formatName()))));
   }
 
   private void deleteTopic(TopicDescriptor topic) {
@@ -221,6 +264,9 @@ public final class ClusterState {
     logs.put(logId, new Versioned<>(log, isVisible ? version : previous.version()));
     if (put.cause() != null) {
       history.recordReconfiguration(previous.value(), log, put.cause(), timeMs);
+    }
+    if (log.hasRunSinceLossPreview() && !previous.value().hasRunSinceLossPreview()) {
+      expireLossPreview(log, timeMs);
     }
     return isVisible;
   }
@@ -261,7 +307,8 @@ public final class ClusterState {
         List.copyOf(deletedTopics.values()),
         getNodes().stream().map(NodeRecord::createCatalogEntry).toList(),
         losses,
-        settings.clusterId());
+        settings.clusterId(),
+        settings.restore().baseEpoch());
   }
 
   public long countExpectedNodes() {
@@ -304,6 +351,15 @@ public final class ClusterState {
   public @Nullable NodeRecord findNode(String nodeId) {
     var node = nodes.get(nodeId);
     return node == null ? null : node.value();
+  }
+
+  /** Returns the table version at which the node's record last changed. */
+  public long getNodeVersion(String nodeId) {
+    return Objects.requireNonNull(nodes.get(nodeId)).version();
+  }
+
+  public Map<String, Long> getReservedTopicNames() {
+    return Collections.unmodifiableMap(reservedTopicNames);
   }
 
   /** Returns all nodes in order of id, removed ones included. */

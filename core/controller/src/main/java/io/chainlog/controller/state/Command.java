@@ -13,6 +13,9 @@ import java.util.List;
  * @param timeMs the cluster time, or the leader's wall clock if that is unknown
  * @param commitOffsets each applies only if its log is still in its epoch
  * @param recordsTime whether {@code timeMs} becomes {@link ClusterState#getRecordedTimeMs}
+ * @param mayFollowRollback whether the leader cannot rule out that the log has lost committed
+ *     commands. It applies unconditionally, because later leaders trust a log with any such
+ *     command.
  */
 public record Command(
     long leadershipId,
@@ -22,7 +25,8 @@ public record Command(
     List<Change> changes,
     List<CommitOffset> commitOffsets,
     @JsonProperty(defaultValue = "\"CLUSTER\"") Scope scope,
-    @JsonProperty(defaultValue = "true") boolean recordsTime) {
+    @JsonProperty(defaultValue = "true") boolean recordsTime,
+    @JsonProperty(defaultValue = "false") boolean mayFollowRollback) {
 
   /** What the changes depend on. All but {@code LOGS} need the state at {@code baseRevision}. */
   public enum Scope {

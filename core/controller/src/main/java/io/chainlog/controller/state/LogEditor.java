@@ -34,6 +34,7 @@ public final class LogEditor {
   private List<NodeIdentity> learners;
   private boolean requiresLeaseWait;
   private long trimOffset;
+  private long lossPreviewEpoch;
   private List<OffsetRange> lostRanges;
   private List<OffsetRange> acceptedLosses;
   private boolean outOfSpace;
@@ -60,6 +61,7 @@ public final class LogEditor {
     trimOffset = chain.trimOffset();
     referencePosition = log.referencePosition();
     move = log.move();
+    lossPreviewEpoch = log.lossPreviewEpoch();
   }
 
   /**
@@ -105,6 +107,7 @@ public final class LogEditor {
   public LogEditor resetToReplica(
       ChainMember reference, LogPosition position, LogPosition endPosition) {
     fenceEpoch().setReference(reference, position);
+    lossPreviewEpoch = 0;
     copyTargets.clear();
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
@@ -184,6 +187,11 @@ public final class LogEditor {
 
   public LogEditor addAcceptedLosses(List<OffsetRange> ranges) {
     acceptedLosses = OffsetRanges.mergeRanges(acceptedLosses, ranges);
+    return this;
+  }
+
+  public LogEditor recordLossPreview() {
+    lossPreviewEpoch = epoch;
     return this;
   }
 
@@ -268,6 +276,7 @@ public final class LogEditor {
         referencePosition,
         move,
         List.copyOf(dataLosses),
-        List.copyOf(copyTargets.values()));
+        List.copyOf(copyTargets.values()),
+        lossPreviewEpoch);
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param referencePosition in a fenced epoch that has a reference, the position that it reported
  * @param dataLosses every accepted data loss, because a replica from before it can return at any
  *     time
+ * @param lossPreviewEpoch the fenced epoch of the last unconfirmed preview of a lost end, or 0
  */
 public record LogRecord(
     String topic,
@@ -30,7 +31,8 @@ public record LogRecord(
     @Nullable LogPosition referencePosition,
     @Nullable ReplicaMove move,
     List<DataLoss> dataLosses,
-    @JsonProperty(defaultValue = "[]") List<CopyTarget> copyTargets) {
+    @JsonProperty(defaultValue = "[]") List<CopyTarget> copyTargets,
+    @JsonProperty(defaultValue = "0") long lossPreviewEpoch) {
 
   /** Returns an empty log. */
   public static LogRecord createLog(
@@ -56,7 +58,13 @@ public record LogRecord(
         null,
         null,
         List.of(),
-        List.of());
+        List.of(),
+        0);
+  }
+
+  /** Returns whether the log may have committed entries that the preview did not count. */
+  public boolean hasRunSinceLossPreview() {
+    return lossPreviewEpoch > 0 && epochs.getLast().epoch() > lossPreviewEpoch;
   }
 
   public boolean isFenced() {

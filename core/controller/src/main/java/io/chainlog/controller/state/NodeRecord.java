@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param retiredIncarnations its most recent earlier incarnations, oldest first
  * @param addressUnverified whether it has not polled since a cold start. In a restored copy of a
  *     cluster, its address is that of the original's node.
+ * @param joining whether it gets no role yet, because too few nodes have synced the catalog in
+ *     which its directory is new or has returned. Restored controllers would not wait for it.
+ * @param removedStorageIds its earlier directories that an operator has removed
+ * @param abandonedEpoch the first epoch of the adoption that gave it up, or 0 once it has returned
  */
 public record NodeRecord(
     NodeDescriptor descriptor,
@@ -21,7 +26,10 @@ public record NodeRecord(
     Presence presence,
     List<Long> retiredIncarnations,
     @JsonProperty(defaultValue = "false") boolean addressUnverified,
-    @JsonProperty(defaultValue = "null") @Nullable Maintenance maintenance) {
+    @JsonProperty(defaultValue = "null") @Nullable Maintenance maintenance,
+    @JsonProperty(defaultValue = "false") boolean joining,
+    @JsonProperty(defaultValue = "[]") List<Long> removedStorageIds,
+    @JsonProperty(defaultValue = "0") long abandonedEpoch) {
   private static final int MAX_RETIRED_INCARNATIONS = 16;
 
   /** What an operator has declared about the node's disk. */
@@ -34,7 +42,8 @@ public record NodeRecord(
   }
 
   public static NodeRecord createNode(NodeDescriptor descriptor) {
-    return new NodeRecord(descriptor, false, Presence.EXPECTED, List.of(), false, null);
+    return new NodeRecord(
+        descriptor, false, Presence.EXPECTED, List.of(), false, null, false, List.of(), 0);
   }
 
   public NodeIdentity getIdentity() {
@@ -50,28 +59,111 @@ public record NodeRecord(
       retired.removeFirst();
     }
     boolean staysDraining = draining && presence != Presence.REMOVED;
+    var removed = new ArrayList<>(removedStorageIds);
+    if (presence == Presence.REMOVED) {
+      removed.add(getIdentity().storageId());
+    }
     return new NodeRecord(
-        next, staysDraining, Presence.EXPECTED, List.copyOf(retired), false, maintenance);
+        next,
+        staysDraining,
+        Presence.EXPECTED,
+        List.copyOf(retired),
+        false,
+        maintenance,
+        false,
+        List.copyOf(removed),
+        0);
   }
 
   public NodeRecord withDraining(boolean value) {
     return new NodeRecord(
-        descriptor, value, presence, retiredIncarnations, addressUnverified, maintenance);
+        descriptor,
+        value,
+        presence,
+        retiredIncarnations,
+        addressUnverified,
+        maintenance,
+        joining,
+        removedStorageIds,
+        abandonedEpoch);
   }
 
   /** Also ends a maintenance, so that no log waits for a node that is lost. */
   public NodeRecord withPresence(Presence value) {
     return new NodeRecord(
-        descriptor, draining, value, retiredIncarnations, addressUnverified, null);
+        descriptor,
+        draining,
+        value,
+        retiredIncarnations,
+        addressUnverified,
+        null,
+        false,
+        removedStorageIds,
+        abandonedEpoch);
   }
 
   public NodeRecord withMaintenance(@Nullable Maintenance value) {
     return new NodeRecord(
-        descriptor, draining, presence, retiredIncarnations, addressUnverified, value);
+        descriptor,
+        draining,
+        presence,
+        retiredIncarnations,
+        addressUnverified,
+        value,
+        joining,
+        removedStorageIds,
+        abandonedEpoch);
   }
 
   public NodeRecord withUnverifiedAddress() {
-    return new NodeRecord(descriptor, draining, presence, retiredIncarnations, true, maintenance);
+    return new NodeRecord(
+        descriptor,
+        draining,
+        presence,
+        retiredIncarnations,
+        true,
+        maintenance,
+        joining,
+        removedStorageIds,
+        abandonedEpoch);
+  }
+
+  public NodeRecord withJoining(boolean value) {
+    return new NodeRecord(
+        descriptor,
+        draining,
+        presence,
+        retiredIncarnations,
+        addressUnverified,
+        maintenance,
+        value,
+        removedStorageIds,
+        abandonedEpoch);
+  }
+
+  public NodeRecord withExclusions(List<Long> storageIds, long epoch) {
+    return new NodeRecord(
+        descriptor,
+        draining,
+        presence,
+        retiredIncarnations,
+        addressUnverified,
+        maintenance,
+        joining,
+        storageIds,
+        epoch);
+  }
+
+  public boolean hasRemoved(long storageId) {
+    return removedStorageIds.contains(storageId)
+        || (presence == Presence.REMOVED && getIdentity().storageId() == storageId);
+  }
+
+  /** Returns whether the process has an epoch that the adopted history may have issued again. */
+  public boolean hasAbandonedEpoch(Poll poll) {
+    return abandonedEpoch > 0
+        && EpochRecord.isSameStorage(getIdentity(), poll.node().identity())
+        && poll.replicas().stream().anyMatch(report -> report.getKnownEpoch() >= abandonedEpoch);
   }
 
   /**
@@ -90,7 +182,9 @@ public record NodeRecord(
         getIdentity().storageId(),
         descriptor.clientAddress(),
         descriptor.peerAddress(),
-        presence == Presence.REMOVED);
+        presence == Presence.REMOVED,
+        removedStorageIds,
+        abandonedEpoch);
   }
 
   /** Returns the record of a node that only a catalog knows. */
@@ -105,6 +199,7 @@ public record NodeRecord(
             "");
     return createNode(descriptor)
         .withPresence(entry.removed() ? Presence.REMOVED : Presence.EXPECTED)
+        .withExclusions(entry.removedStorageIds(), entry.abandonedEpoch())
         .withUnverifiedAddress();
   }
 }

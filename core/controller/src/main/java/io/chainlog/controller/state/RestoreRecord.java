@@ -1,6 +1,8 @@
 package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Whether the table is known to be as new as the nodes' state.
@@ -12,8 +14,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param baseEpoch every running epoch since the last adoption or cold start is higher, and no lost
  *     decision's epoch is
  * @param minLogId new logs get no lower id, because a lost decision may have issued it
- * @param awaitsNodes whether a leader has started on a copied directory, and the table has not been
+ * @param awaitsNodes whether the controllers may have been rolled back, and the table has not been
  *     compared with all nodes since
+ * @param lostNodeIds the nodes that were declared lost during the present halt. Any other may have
+ *     returned in a lost decision.
  */
 public record RestoreRecord(
     long restoreId,
@@ -21,22 +25,38 @@ public record RestoreRecord(
     long topicGeneration,
     long baseEpoch,
     @JsonProperty(defaultValue = "0") int minLogId,
-    @JsonProperty(defaultValue = "false") boolean awaitsNodes) {
-  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false);
+    @JsonProperty(defaultValue = "false") boolean awaitsNodes,
+    @JsonProperty(defaultValue = "[]") List<String> lostNodeIds) {
+  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of());
 
-  public RestoreRecord withRestoreId(long value) {
-    return new RestoreRecord(value, newerState, topicGeneration, baseEpoch, minLogId, awaitsNodes);
+  public RestoreRecord confirmTable(long confirmedRestoreId) {
+    return new RestoreRecord(
+        confirmedRestoreId, newerState, topicGeneration, baseEpoch, minLogId, false, List.of());
   }
 
   public RestoreRecord withBaseEpoch(long value) {
-    return new RestoreRecord(restoreId, newerState, topicGeneration, value, minLogId, awaitsNodes);
+    return new RestoreRecord(
+        restoreId, newerState, topicGeneration, value, minLogId, awaitsNodes, lostNodeIds);
   }
 
-  public RestoreRecord withAwaitsNodes(boolean value) {
-    return new RestoreRecord(restoreId, newerState, topicGeneration, baseEpoch, minLogId, value);
+  RestoreRecord awaitNodes() {
+    return new RestoreRecord(
+        restoreId, newerState, topicGeneration, baseEpoch, minLogId, true, List.of());
+  }
+
+  public RestoreRecord addLostNode(String nodeId) {
+    return new RestoreRecord(
+        restoreId,
+        newerState,
+        topicGeneration,
+        baseEpoch,
+        minLogId,
+        awaitsNodes,
+        Stream.concat(lostNodeIds.stream(), Stream.of(nodeId)).distinct().toList());
   }
 
   public RestoreRecord withNewerState(String value) {
-    return new RestoreRecord(restoreId, value, topicGeneration, baseEpoch, minLogId, awaitsNodes);
+    return new RestoreRecord(
+        restoreId, value, topicGeneration, baseEpoch, minLogId, awaitsNodes, lostNodeIds);
   }
 }

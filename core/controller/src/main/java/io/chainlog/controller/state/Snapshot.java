@@ -28,4 +28,5 @@ public record Snapshot(
     @JsonProperty(defaultValue = "0") long catalogVersion,
     @JsonProperty(defaultValue = "[]") List<TableStamp> leaderships,
     @JsonProperty(defaultValue = "0") long recordedTimeMs,
-    @JsonProperty(defaultValue = "[]") List<AdminChange> adminChanges) {}
+    @JsonProperty(defaultValue = "[]") List<AdminChange> adminChanges,
+    @JsonProperty(defaultValue = "{}") Map<String, Long> reservedTopicNames) {}

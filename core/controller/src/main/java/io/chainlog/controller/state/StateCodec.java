@@ -12,7 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
  * StateMigration} upgrades earlier versions while they are decoded.
  */
 public final class StateCodec {
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -7,7 +7,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.controller.planning.CoverageRule.Report;
 import io.chainlog.controller.state.EpochRecord;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +29,7 @@ class CoverageRuleTest {
   }
 
   private static Report createReport(NodeIdentity identity, long epoch, long offset) {
-    return new Report(identity, new LogPosition(epoch, offset), 0, false, false);
+    return new Report(identity, new LogPosition(epoch, offset), 0, false);
   }
 
   private static CoverageRule.Result evaluateReports(List<EpochRecord> epochs, Report... reports) {
@@ -87,7 +86,7 @@ class CoverageRuleTest {
 
   @Test
   void commitOffsetOfMemberBlocksShorterReference() {
-    var ahead = new Report(createRestarted("A"), new LogPosition(1, 90), 90, false, false);
+    var ahead = new Report(createRestarted("A"), new LogPosition(1, 90), 90, false);
     assertThat(
             evaluateReports(
                 List.of(createEpoch(2, "AB")), ahead, createReport(createRestarted("B"), 2, 80)))
@@ -95,38 +94,19 @@ class CoverageRuleTest {
   }
 
   @Test
-  void reliesOnOneTornSuffixButNotOnTwoWhileMemberIsMissing() {
-    List<EpochRecord> epochs =
-        List.of(
-            new EpochRecord(
-                1, Stream.of("A", "B", "C").map(CoverageRuleTest::createOriginal).toList()));
-    var position = new LogPosition(1, 9);
-    var tornA = new Report(createRestarted("A"), position, 0, false, true);
-    var tornB = new Report(createRestarted("B"), position, 0, false, true);
-    var intactB = new Report(createRestarted("B"), position, 0, false, false);
+  void reliesOnNoRestartedDisksWhileMemberIsMissing() {
+    List<EpochRecord> epochs = List.of(createEpoch(1, "ABC"));
+    Report first = createReport(createRestarted("A"), 1, 9);
+    Report second = createReport(createRestarted("B"), 1, 9);
 
-    assertThat(CoverageRule.evaluateReports(epochs, List.of(tornA, intactB), _ -> false, 0))
-        .isInstanceOf(CoverageRule.Covered.class);
-    assertThat(CoverageRule.evaluateReports(epochs, List.of(tornA, tornB), _ -> false, 0))
-        .isInstanceOf(CoverageRule.Uncovered.class);
+    assertThat(evaluateReports(epochs, first, second))
+        .isEqualTo(new CoverageRule.Uncovered(1, List.of("C")));
+    assertThat(evaluateReports(epochs, first, second, createReport(createRestarted("C"), 1, 20)))
+        .isEqualTo(new CoverageRule.Covered(new LogPosition(1, 20)));
     assertThat(
             CoverageRule.evaluateReports(
-                epochs, List.of(tornA, tornB), member -> member.nodeId().equals("C"), 0))
-        .isInstanceOf(CoverageRule.Covered.class);
-  }
-
-  @Test
-  void reliesOnOneEmptyReplicaButNotOnTwoWhileMemberIsMissing() {
-    List<EpochRecord> epochs = List.of(createEpoch(1, "ABC"));
-    Report emptyA = createReport(createRestarted("A"), 0, 0);
-    Report emptyB = createReport(createRestarted("B"), 0, 0);
-
-    assertThat(evaluateReports(epochs, emptyA, emptyB))
-        .isEqualTo(new CoverageRule.Uncovered(1, List.of("C")));
-    assertThat(evaluateReports(epochs, emptyA, createReport(createRestarted("B"), 1, 0)))
-        .isInstanceOf(CoverageRule.Covered.class);
-    assertThat(evaluateReports(epochs, emptyA, emptyB, createReport(createRestarted("C"), 0, 0)))
-        .isInstanceOf(CoverageRule.Covered.class);
+                epochs, List.of(first, second), member -> member.nodeId().equals("C"), 0))
+        .isEqualTo(new CoverageRule.Covered(new LogPosition(1, 9)));
   }
 
   @Test
@@ -135,9 +115,7 @@ class CoverageRuleTest {
         List.of(new EpochRecord(1, List.of(createOriginal("A"), createOriginal("B"))));
     List<Report> reports =
         Stream.of("A", "B")
-            .map(
-                nodeId ->
-                    new Report(createRestarted(nodeId), new LogPosition(1, 9), 0, true, false))
+            .map(nodeId -> new Report(createRestarted(nodeId), new LogPosition(1, 9), 0, true))
             .toList();
 
     assertThat(CoverageRule.evaluateReports(epochs, reports, _ -> false, 0))
@@ -155,8 +133,8 @@ class CoverageRuleTest {
 
   /**
    * Epoch 1 has committed 10 entries. Epoch 2 has either committed 20 or nothing. Whenever every
-   * epoch has an intact member and at most one disk was rolled back, a result of covered must reach
-   * the last commit; and with all intact members reporting, there must be such a result.
+   * epoch has an intact member, a result of covered must reach the last commit; and with all intact
+   * members reporting, there must be such a result.
    */
   @Test
   void neverLosesCommittedEntryAndNeverWaitsForNothing() {
@@ -189,8 +167,7 @@ class CoverageRuleTest {
                                 condition == MemberCondition.RUNNING
                                     || condition == MemberCondition.RESTARTED
                                     || condition == MemberCondition.DOWN));
-    if (!hasSurvivors
-        || Collections.frequency(conditions.values(), MemberCondition.ROLLED_BACK) > 1) {
+    if (!hasSurvivors) {
       return false;
     }
     var first = new LogPosition(1, 10);
@@ -201,18 +178,15 @@ class CoverageRuleTest {
           LogPosition position = "ABC".contains(nodeId) ? first : LogPosition.ZERO;
           position = isSecondActive && second.contains(nodeId) ? committed : position;
           switch (condition) {
-            case RUNNING ->
-                reports.add(new Report(createOriginal(nodeId), position, 0, false, false));
-            case RESTARTED ->
-                reports.add(new Report(createRestarted(nodeId), position, 0, false, false));
+            case RUNNING -> reports.add(new Report(createOriginal(nodeId), position, 0, false));
+            case RESTARTED -> reports.add(new Report(createRestarted(nodeId), position, 0, false));
             case ROLLED_BACK, DAMAGED ->
                 reports.add(
                     new Report(
                         createRestarted(nodeId),
                         LogPosition.ZERO,
                         0,
-                        condition == MemberCondition.DAMAGED,
-                        false));
+                        condition == MemberCondition.DAMAGED));
             case WIPED -> reports.add(createReport(new NodeIdentity(nodeId, -1, 2), 0, 0));
             case DOWN -> {}
           }

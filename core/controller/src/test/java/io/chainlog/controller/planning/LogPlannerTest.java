@@ -340,7 +340,8 @@ class LogPlannerTest {
             List.of(),
             false,
             new LogPosition(markerEpoch, 10),
-            false);
+            false,
+            List.of());
     var poll =
         new Poll(
             1,
@@ -359,7 +360,8 @@ class LogPlannerTest {
             System.currentTimeMillis(),
             TableStamp.NONE,
             null,
-            false);
+            false,
+            0);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

@@ -25,7 +25,8 @@ class StateCodecFuzzTest {
                         new Change.ResetCommitOffset(3, 5)),
                     List.of(new Command.CommitOffset(3, 1, 9)),
                     Command.Scope.CLUSTER,
-                    true)),
+                    true,
+                    false)),
             StateCodec.encodeSnapshot(new ClusterState().createSnapshot()))
         .map(bytes -> Arguments.of((Object) bytes));
   }

@@ -128,6 +128,13 @@ public final class CopySources {
     return sources.get(holder);
   }
 
+  List<NodeIdentity> listHoldersWithout(List<OffsetRange> ranges) {
+    return sources.values().stream()
+        .filter(source -> OffsetRanges.intersectRanges(source.ranges(), ranges).isEmpty())
+        .map(Source::identity)
+        .toList();
+  }
+
   /** Excludes a holder whose fetch failed, until its next report. */
   void removeSource(NodeIdentity holder) {
     sources.remove(holder);

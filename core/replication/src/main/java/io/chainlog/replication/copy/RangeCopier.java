@@ -163,6 +163,11 @@ public final class RangeCopier {
                 services.scheduler().getMonotonicNanos(), copiedBytes.getTotal(), remainingBytes));
   }
 
+  /** Returns the holders whose recent reports offer none of the missing ranges. */
+  public List<NodeIdentity> listComparedHolders() {
+    return ticksWithoutSource == 0 ? List.of() : sources.listHoldersWithout(log.getMissingRanges());
+  }
+
   private void updateDeadline(List<OffsetRange> missingRanges) {
     long rate = 0;
     if (configuration == null

@@ -15,6 +15,8 @@ final class CatalogKeeper {
   private final CatalogFile file;
   private final long storageId;
   private CatalogRecord.@Nullable Stored stored;
+  private long tableVersion;
+  private long syncedTableVersion;
 
   CatalogKeeper(CatalogFile file, long storageId) {
     this.file = file;
@@ -29,13 +31,22 @@ final class CatalogKeeper {
     if (next == null) {
       return;
     }
+    // An equal catalog is written too: its version proves changes that have canceled each other.
     if (stored == null
-        || !next.catalog().equals(stored.catalog())
+        || update.catalog() != null
         || !next.lineage().equals(stored.lineage())
         || next.registrationLeadershipId() != stored.registrationLeadershipId()) {
       file.replaceContent(CatalogRecord.encodeRecord(next));
     }
     stored = next;
+    tableVersion = update.version();
+  }
+
+  long getSyncedTableVersion() {
+    if (file.isSynced()) {
+      syncedTableVersion = tableVersion;
+    }
+    return syncedTableVersion;
   }
 
   TableStamp getStamp() {

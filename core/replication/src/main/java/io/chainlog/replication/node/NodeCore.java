@@ -299,7 +299,8 @@ public final class NodeCore {
         scheduler.getWallClockMillis(),
         catalogKeeper.getStamp(),
         catalogRequested ? catalogKeeper.findCatalog() : null,
-        warmingUp);
+        warmingUp,
+        catalogKeeper.getSyncedTableVersion());
   }
 
   private void recordSync() {

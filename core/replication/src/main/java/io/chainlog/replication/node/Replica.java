@@ -351,7 +351,8 @@ final class Replica {
         log.getGapRanges(),
         log.isRebuilt(),
         log.getEndPosition(),
-        log.hasSuspectFiles());
+        log.hasSuspectFiles(),
+        copier.listComparedHolders());
   }
 
   private ChainActivity createActivity() {

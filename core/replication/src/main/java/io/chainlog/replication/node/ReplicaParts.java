@@ -37,7 +37,7 @@ final class ReplicaParts {
     this.flushRequester = flushRequester;
     this.appender = new LogAppender(log, node.getScheduler());
     this.refuser = new RequestRefuser(node.getIdentity().nodeId(), node.getTable(), log.getLogId());
-    this.holders = new TableHolderDirectory(node.getTable(), node, log.getLogId());
+    this.holders = new TableHolderDirectory(node.getTable(), node, log);
     this.requestIds =
         new RequestIdExchange(log, holders, node.getScheduler(), node::requestUrgentPoll);
     this.chainServices =

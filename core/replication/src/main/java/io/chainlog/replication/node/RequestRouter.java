@@ -190,7 +190,13 @@ final class RequestRouter {
       ClientConnection connection, int correlationId, ErrorCode code, String subject) {
     if (table.getVersion() > 0 && node.hasMajorityContact()) {
       connection.sendResponse(
-          new Response.Refused(correlationId, code, subject + " does not exist", null));
+          table.hasHadLog()
+              ? new Response.Refused(correlationId, code, subject + " does not exist", null)
+              : new Response.Refused(
+                  correlationId,
+                  ErrorCode.UNAVAILABLE,
+                  subject + " is unknown, and the controllers know no topic yet",
+                  null));
     } else {
       refuseWithoutTable(connection, correlationId);
     }

@@ -38,7 +38,15 @@ public final class AdminJson {
     if (request.path("type").asString("").equals("AdoptNodeState")) {
       request.putIfAbsent("trusted_nodes", request.arrayNode());
     }
-    return decodeJson(request.toString(), AdminRequest.class);
+    AdminRequest decoded = decodeJson(request.toString(), AdminRequest.class);
+    // A misspelled key of the condition would make the change unconditional.
+    request.remove(MAPPER.readTree(encodeRequest(decoded, AdminCondition.NONE)).propertyNames());
+    if (!request.isEmpty()) {
+      throw new MalformedDataException(
+          "invalid AdminRequest: unknown keys %.200s"
+              .formatted(encodeJson(request.propertyNames())));
+    }
+    return decoded;
   }
 
   /** Decodes a response, or throws {@link MalformedDataException}. */

@@ -62,7 +62,8 @@ public final class SyntheticNode {
         System.currentTimeMillis(),
         TableStamp.NONE,
         null,
-        false);
+        false,
+        tableVersion);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */
@@ -118,7 +119,8 @@ public final class SyntheticNode {
         List.of(),
         false,
         position,
-        false);
+        false,
+        List.of());
   }
 
   private List<Suspicion> listSuspicions() {

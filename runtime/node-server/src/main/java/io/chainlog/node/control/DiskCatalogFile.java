@@ -4,7 +4,9 @@ import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.replication.CatalogFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -35,6 +37,9 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
           Thread.ofPlatform().name("catalog-writer").daemon().factory(),
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
+  private long submittedCount;
+  private volatile long writtenCount;
+
   public DiskCatalogFile(Path dataDirectory) {
     path = dataDirectory.resolve(CatalogRecord.FILE_NAME);
   }
@@ -42,16 +47,27 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
   @Override
   public byte[] getInitialContent() {
     try {
-      return Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
-    } catch (IOException exception) {
-      LOGGER.warn("cannot read file={}: {}", path, exception.toString());
+      return Files.readAllBytes(path);
+    } catch (NoSuchFileException _) {
       return new byte[0];
+    } catch (IOException exception) {
+      // Without its catalog, the node would confirm a stale table and then overwrite the newer one.
+      throw new UncheckedIOException(
+          "cannot read file=%s: %s; if the error persists, delete the file"
+              .formatted(path, exception),
+          exception);
     }
   }
 
   @Override
   public void replaceContent(byte[] content) {
-    writer.execute(() -> writeUntilStored(content));
+    long sequence = ++submittedCount;
+    writer.execute(() -> writeUntilStored(content, sequence));
+  }
+
+  @Override
+  public boolean isSynced() {
+    return writtenCount == submittedCount;
   }
 
   @Override
@@ -61,11 +77,12 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
   }
 
   /** Retries until newer content is queued, and once more after this file is closed. */
-  private void writeUntilStored(byte[] content) {
+  private void writeUntilStored(byte[] content, long sequence) {
     boolean lastAttempt = false;
     for (boolean firstAttempt = true; ; firstAttempt = false) {
       try {
         DurableFiles.writeFile(path, content);
+        writtenCount = sequence;
         if (!firstAttempt) {
           LOGGER.info("wrote file={} after earlier failures", path);
         }

@@ -5,10 +5,27 @@ import io.chainlog.replication.CatalogFile;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog as a file of the simulated disk, so that it shares that disk's faults. */
-record SimulatedCatalogFile(MemoryDirectory directory) implements CatalogFile {
+final class SimulatedCatalogFile implements CatalogFile {
   private static final String TEMPORARY_NAME = CatalogRecord.FILE_NAME + ".tmp";
+
+  private final MemoryDirectory directory;
+  private byte @Nullable [] pendingContent;
+
+  SimulatedCatalogFile(MemoryDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Also retries a failed write, as the writer thread of a real node does. */
+  @Override
+  public boolean isSynced() {
+    if (pendingContent != null) {
+      replaceContent(pendingContent);
+    }
+    return pendingContent == null;
+  }
 
   @Override
   public byte[] getInitialContent() {
@@ -32,8 +49,9 @@ record SimulatedCatalogFile(MemoryDirectory directory) implements CatalogFile {
       }
       writeFile(CatalogRecord.FILE_NAME, content);
       directory.syncDirectory();
+      pendingContent = null;
     } catch (IOException _) {
-      // The node goes on without a current catalog.
+      pendingContent = content;
     }
   }
 

@@ -120,7 +120,8 @@ final class ControlPlaneFaults {
             wallClockMs,
             stamp,
             null,
-            false);
+            false,
+            0);
     cluster
         .getConsensus()
         .getLeader()

@@ -67,6 +67,7 @@ public final class ControllerCommand {
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    connection.recordBaseRevision();
     SilentNodeProbe.checkNodesStopped(connection, _ -> true);
     connection.sendChange(
         new AdminRequest.AdoptNodeState(

@@ -137,6 +137,7 @@ public final class LogCommand {
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
     LogName log = logOptions.getLogName();
+    connection.recordBaseRevision();
     connection.sendChange(
         new AdminRequest.TrimLog(log.topic(), log.index(), offset, change.isPreview()),
         CheckpointEffects.describeTrim(connection.connectClient(), log, offset),
@@ -169,6 +170,7 @@ public final class LogCommand {
     }
     long defaultResumeOffset = change.isPreview() ? 0 : Long.MAX_VALUE;
     LogName log = logOptions.getLogName();
+    connection.recordBaseRevision();
     SilentNodeProbe.checkNodesStopped(connection, _ -> true);
     connection.sendChange(
         new AdminRequest.AcceptDataLoss(

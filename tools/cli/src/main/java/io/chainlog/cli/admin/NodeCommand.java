@@ -125,6 +125,7 @@ public final class NodeCommand {
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    connection.recordBaseRevision();
     SilentNodeProbe.checkNodesStopped(connection, status -> status.id().equals(node));
     connection.sendChange(new AdminRequest.DeclareNodeLost(node, change.isPreview()), output);
   }

@@ -2,22 +2,41 @@ package io.chainlog.cli.admin;
 
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
-import io.chainlog.client.ChainlogClient;
-import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.NodeStatus;
-import java.time.Duration;
+import io.chainlog.protocol.FrameFormat;
+import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.RequestCodec;
+import io.chainlog.protocol.Response;
+import io.chainlog.protocol.ResponseCodec;
+import io.chainlog.transport.HostPort;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.security.NoSuchAlgorithmException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 
 /**
  * Guards the commands that give up a node's data. The controllers cannot tell a dead node from one
  * that only fails to reach them, for example after their addresses have changed.
+ *
+ * <p>The client library reports a node that refuses it like one that is absent. Here any answer
+ * counts, also that of another release, of a node at its connection limit, or with an expired
+ * certificate. No credential is sent.
  */
 final class SilentNodeProbe {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final int TIMEOUT_MS = 2000;
+  private static final int MAX_ANSWER_BYTES = 4096;
 
   private SilentNodeProbe() {}
 
@@ -27,28 +46,68 @@ final class SilentNodeProbe {
     // A node with a new id may have taken over the address of a dead one.
     List<String> pollingAddresses =
         status.nodes().stream().filter(node -> !isSilent(node)).map(NodeStatus::address).toList();
-    ClientOptions options =
-        connection
-            .createClientOptions()
-            .setClusterId(status.clusterId())
-            .setRequestTimeout(PROBE_TIMEOUT)
-            .build();
-    try (var client = ChainlogClient.connect(options, "cli")) {
-      var answers = new LinkedHashMap<NodeStatus, CompletableFuture<Boolean>>();
-      for (NodeStatus node : status.nodes()) {
-        if (filter.test(node) && !pollingAddresses.contains(node.address())) {
-          answers.put(
-              node, client.pingNode(node.address()).handle((_, failure) -> failure == null));
-        }
+    var answers = new LinkedHashMap<NodeStatus, CompletableFuture<Boolean>>();
+    for (NodeStatus node : status.nodes()) {
+      if (filter.test(node) && !pollingAddresses.contains(node.address())) {
+        answers.put(
+            node,
+            CompletableFuture.supplyAsync(
+                () -> isNodeRunning(node.id(), node.address()), Thread::startVirtualThread));
       }
-      answers.forEach(
-          (node, hasAnswered) -> {
-            if (hasAnswered.join()) {
-              throw new CommandException(
-                  "node %s is running at %s and may hold acknowledged entries; restore its connection to the controllers"
-                      .formatted(node.id(), node.address()));
-            }
-          });
+    }
+    answers.forEach(
+        (node, hasAnswered) -> {
+          if (hasAnswered.join()) {
+            throw new CommandException(
+                "node %s is running at %s and may hold acknowledged entries; restore its connection to the controllers"
+                    .formatted(node.id(), node.address()));
+          }
+        });
+  }
+
+  static boolean isNodeRunning(String nodeId, String address) {
+    ByteBuf hello = Unpooled.buffer();
+    RequestCodec.encodeRequest(new Request.Hello(0, FrameFormat.PROTOCOL_VERSION, ""), hello);
+    ByteBuf answer = exchangeBytes(address, hello);
+    return answer.isReadable()
+        ? !isWelcomeOfOtherNode(answer, nodeId)
+        : exchangeBytes(address, createTlsHello()).isReadable();
+  }
+
+  private static boolean isWelcomeOfOtherNode(ByteBuf answer, String nodeId) {
+    try {
+      return ResponseCodec.decodeResponse(answer, answer.readableBytes())
+              instanceof Response.Welcome welcome
+          && !welcome.nodeId().equals(nodeId);
+    } catch (MalformedDataException | IndexOutOfBoundsException _) {
+      return false;
+    }
+  }
+
+  private static ByteBuf createTlsHello() {
+    try {
+      SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+      engine.setUseClientMode(true);
+      ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+      engine.wrap(ByteBuffer.allocate(0), hello);
+      return Unpooled.wrappedBuffer(hello.flip());
+    } catch (NoSuchAlgorithmException | SSLException exception) {
+      throw new IllegalStateException("cannot create a TLS ClientHello", exception);
+    }
+  }
+
+  /** Returns the first bytes of the answer, or an empty buffer if there is none. */
+  private static ByteBuf exchangeBytes(String address, ByteBuf request) {
+    HostPort target = HostPort.parseAddress(address);
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(target.host(), target.port()), TIMEOUT_MS);
+      socket.setSoTimeout(TIMEOUT_MS);
+      request.readBytes(socket.getOutputStream(), request.readableBytes());
+      ByteBuf answer = Unpooled.buffer();
+      answer.writeBytes(socket.getInputStream(), MAX_ANSWER_BYTES);
+      return answer;
+    } catch (IOException _) {
+      return Unpooled.EMPTY_BUFFER;
     }
   }
 

@@ -148,6 +148,7 @@ public final class TopicCommand {
     if (retention.sizeBytes == null && retention.age == null) {
       throw new CommandException("give --retention-size, --retention-age or both");
     }
+    connection.recordBaseRevision();
     Topic topic = fetchTopic(connection, name);
     if (topic.ageLimitSuspended() && retention.age == null) {
       throw new CommandException(
@@ -180,6 +181,7 @@ public final class TopicCommand {
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    connection.recordBaseRevision();
     int minimum =
         minChainLength != null
             ? minChainLength

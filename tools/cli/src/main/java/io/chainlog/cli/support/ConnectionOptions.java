@@ -1,13 +1,16 @@
 package io.chainlog.cli.support;
 
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.launcher.AdminClient;
+import io.chainlog.launcher.AdminRequestException;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
+import io.chainlog.protocol.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +55,8 @@ public final class ConnectionOptions {
       description = "How long each request waits for the cluster. Default: 15s.")
   Duration timeout = Duration.ofSeconds(15);
 
+  private @Nullable Long baseRevision;
+
   /** Returns the local cluster, unless the command addresses a cluster only by its nodes. */
   public Optional<LocalCluster> findLocalCluster() {
     if (directory != null) {
@@ -84,6 +89,11 @@ public final class ConnectionOptions {
     return connectAdmin().fetchStatus();
   }
 
+  /** Must precede the reads on which a change is based, which then fails if they are outdated. */
+  public void recordBaseRevision() {
+    baseRevision = connectAdmin().fetchRevision().revision();
+  }
+
   /** Sends a request for a change and prints its effects. */
   public void sendChange(AdminRequest request, OutputOptions output) {
     sendChange(request, List.of(), output);
@@ -91,19 +101,49 @@ public final class ConnectionOptions {
 
   /** Also prints {@code furtherEffects}, which the controller cannot know. */
   public void sendChange(AdminRequest request, List<String> furtherEffects, OutputOptions output) {
-    AdminClient admin = connectAdmin();
-    AdminResponse.Revision base = admin.fetchRevision();
-    OptionSpec revisionOption = Objects.requireNonNull(command).findOption("--revision");
-    if (revisionOption != null && revisionOption.getValue() instanceof Long revision) {
-      base = new AdminResponse.Revision(revision, base.timeMs());
+    if (findOptionValue("--revision") instanceof Long revision) {
+      // To the controllers, 0 means that the change is unconditional.
+      if (revision < 1) {
+        throw new CommandException("--revision must be at least 1, but is " + revision);
+      }
+      baseRevision = revision;
     }
-    AdminResponse.Result result = admin.sendChange(request, base);
+    AdminClient admin = connectAdmin();
+    AdminResponse.Revision current = admin.fetchRevision();
+    var base =
+        new AdminResponse.Revision(
+            Objects.requireNonNullElse(baseRevision, current.revision()), current.timeMs());
+    AdminResponse.Result result;
+    try {
+      result = admin.sendChange(request, base);
+    } catch (AdminRequestException exception) {
+      throw exception.getCode() == AdminResponse.Code.UNAVAILABLE
+          ? reportUnknownOutcome(exception)
+          : exception;
+    } catch (ChainlogException exception) {
+      throw exception.getCode() == ErrorCode.PERMISSION_DENIED
+          ? exception
+          : reportUnknownOutcome(exception);
+    }
     List<String> effects =
         Stream.concat(result.effects().stream(), furtherEffects.stream()).toList();
     ChangeOptions.printEffects(
         new AdminResponse.Result(result.applied(), effects),
         "--yes --revision " + base.revision(),
         output);
+  }
+
+  private RuntimeException reportUnknownOutcome(RuntimeException failure) {
+    return findOptionValue("--yes") instanceof Boolean isConfirmed && !isConfirmed
+        ? failure
+        : new CommandException(
+            failure.getMessage()
+                + "; the outcome is unknown, and the change may still be applied; see 'chainlog cluster history'");
+  }
+
+  private @Nullable Object findOptionValue(String name) {
+    OptionSpec option = Objects.requireNonNull(command).findOption(name);
+    return option == null ? null : option.getValue();
   }
 
   private ClientOptions.Builder createLocalClientOptions() {
