@@ -66,8 +66,10 @@ class RecoveryTest {
     head.replicas.get(0).position = new LogPosition(1, 500);
     head.startProcess();
     tail.startProcess();
-    cluster.waitUntilChain(1000, tail, head);
-  }
+assertWaiting("declare-lost " + middle.id);
+cluster.sendAdmin(new AdminRequest.DeclareNodeLost(middle.id, false));
+
+cluster.waitUntilChain(1000, tail, head); }
 
   @Test
   void prefersIntactMembersToLongerRebuiltReplica() {

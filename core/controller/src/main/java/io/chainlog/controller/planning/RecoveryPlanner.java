@@ -50,7 +50,9 @@ public final class RecoveryPlanner {
     if (view.epochAgeMs() < Timeouts.REPORT_WAIT_MS && isReportExpected()) {
       return null;
     }
-    // The node that caused the fence may have the longest log and yet reach no other node.
+    // A rebuilt replica may prove a later commit.
+if (view.replicas().values().stream().anyMatch(holder -> holder.node().isJoining() && isUnproven(holder))) { return null; }
+// The node that caused the fence may have the longest log and yet reach no other node.
     CoverageRule.Result result = evaluateReports(replica -> rankAvoidance(replica) == 0);
     if (!(result instanceof CoverageRule.Covered)) {
       // After repeated fences, every holder may be avoided.

@@ -143,11 +143,11 @@ public final class ConsensusModel {
     if (current == null || !current.hasLeaderRole() || !reachesMajority(current)) {
       return;
     }
-    commitCommands(uncommittedCommands.size());
-    for (SimulatedController controller : controllers) {
+    boolean hasCommands = !uncommittedCommands.isEmpty();
+commitCommands(uncommittedCommands.size()); for (SimulatedController controller : controllers) {
       if (areConnected(current, controller)) {
         controller.learnLeader(current);
-        controller.applyCommittedCommands();
+        controller.applyCommittedCommands(); if (hasCommands) { controller.recordReplication(); }
       }
     }
   }
@@ -184,6 +184,8 @@ public final class ConsensusModel {
   private void installLeader(SimulatedController elected) {
     commitCommands(loop.getRandom().nextInt(uncommittedCommands.size() + 1));
     leader = elected;
+long currentCount = controllers.stream().filter(voter -> areConnected(elected, voter) && voter.hasFollowedLeader()).count();
+elected.setLogCurrent(2 * currentCount > controllers.size());
     elected.learnLeader(null);
     if (loop.drawChance(0.5)) {
       elected.applyCommittedCommands();

@@ -63,7 +63,7 @@ public final class Operator {
     this.revertsMaintenance = revertsMaintenance;
   }
 
-  /** Sets whether it ends a halt of the controllers. Otherwise a halt fails the run. */
+  /** Sets whether it ends a halt of the controllers. Otherwise a halt fails the run, unless most controllers have restarted. */
   public void setAdoptsNodeState(boolean adoptsNodeState) {
     this.adoptsNodeState = adoptsNodeState;
   }
@@ -141,12 +141,12 @@ public final class Operator {
       throw new PromiseViolationError(
           "P1", "no request justifies the trim of " + cluster.getChains());
     }
-    if (!received.halt().isEmpty() && adoptsNodeState) {
+    boolean followsRestart = received.halt().contains("have restarted together");
+if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
       received.nodes().stream()
           .filter(node -> node.state() == NodeStatus.State.DOWN && isGone(node.id()))
           .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
-      adoptNodeState(List.of());
-      return;
+      if (received.halt().contains("adopt-node-state")) { adoptNodeState(List.of()); } return;
     }
     if (!received.halt().isEmpty()) {
       throw new AssertionError("the controller halted: " + received.halt());
@@ -162,13 +162,13 @@ public final class Operator {
         throw new AssertionError("a replica was told to truncate committed entries: " + log);
       }
       if (repairsLogs && !log.resolution().isEmpty()) {
-        declareDestroyedNodesLost(log);
+        declareDestroyedNodesLost(log.resolution());
         acceptLossOfEpoch(log);
         acceptLossOfRanges(log);
       }
     }
-    if (revertsMaintenance) {
-      revertMaintenance(received);
+    if (repairsLogs) { received.warnings().forEach(this::declareDestroyedNodesLost); }
+if (revertsMaintenance) { revertMaintenance(received);
     }
   }
 
@@ -295,11 +295,10 @@ public final class Operator {
     }
   }
 
-  private void declareDestroyedNodesLost(LogStatus log) {
+  private void declareDestroyedNodesLost(String advice) {
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.isDestroyed()
-          && log.resolution().contains("node declare-lost")
-          && List.of(log.resolution().split("\\W+", -1)).contains(node.getName())) {
+          && advice.contains("node declare-lost") && List.of(advice.split("\\W+", -1)).contains(node.getName())) {
         cluster.countState(RareState.NODE_DECLARED_LOST);
         sendRequest(new AdminRequest.DeclareNodeLost(node.getName(), false));
       }

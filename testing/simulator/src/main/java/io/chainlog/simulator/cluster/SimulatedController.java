@@ -28,6 +28,11 @@ public final class SimulatedController implements ControllerEnvironment {
   private @Nullable ControllerProcess process;
   private boolean powered = true;
   private int appliedCount;
+
+/** Whether this process has applied a command that a running leader replicated. */
+private boolean hasFollowedLeader;
+
+private boolean logCurrent;
   private long wallClockStepMs;
 
   /** The leader that this process last heard from. A stale leader still names itself. */
@@ -48,7 +53,7 @@ public final class SimulatedController implements ControllerEnvironment {
     if (findProcess() == null) {
       writeTrace("start");
       powered = true;
-      appliedCount = 0;
+      appliedCount = 0; hasFollowedLeader = false;
       knownLeader = null;
       var runtime = new SimulatedProcess(cluster.getLoop());
       runtime.setWallClockStepMs(wallClockStepMs);
@@ -97,7 +102,16 @@ public final class SimulatedController implements ControllerEnvironment {
     return consensus.getRestoreId();
   }
 
-  public void pauseProcess() {
+  @Override
+public boolean isLogCurrent() { return logCurrent; }
+
+void setLogCurrent(boolean value) { logCurrent = value; }
+
+boolean hasFollowedLeader() { return hasFollowedLeader; }
+
+void recordReplication() { hasFollowedLeader = true; }
+
+public void pauseProcess() {
     writeTrace("pause");
     if (process != null) {
       process.runtime().pauseProcess();

@@ -121,7 +121,7 @@ public final class ConnectionOptions {
           ? reportUnknownOutcome(exception)
           : exception;
     } catch (ChainlogException exception) {
-      throw exception.getCode() == ErrorCode.PERMISSION_DENIED
+      throw exception.getErrorCode() == ErrorCode.PERMISSION_DENIED
           ? exception
           : reportUnknownOutcome(exception);
     }
