@@ -228,8 +228,7 @@ cluster.waitUntilChain(1000, tail, head); }
     List.of(head, spare).forEach(ModelNode::killProcess);
     cluster.sendAdmin(ACCEPT_LOSS);
     assertThat(cluster.getLog().otherReplicas()).isEmpty();
-    tail.startProcess();
-    assertWaiting("delete-replica");
+    tail.startProcess(); cluster.runFor(2000); cluster.sendAdmin(new AdminRequest.DeclareNodeLost(spare.id, false)); assertWaiting("delete-replica");
     cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
     cluster.waitUntilChain(5000, middle, tail);
   }

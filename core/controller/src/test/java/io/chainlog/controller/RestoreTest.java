@@ -34,7 +34,9 @@ class RestoreTest {
     cluster.runFor(5000);
   }
 
-  private void loseControllerDisks() {
+  private void declareDownNodesLost() { cluster.getStatus().nodes().stream().filter(node -> node.state() == NodeStatus.State.DOWN).forEach(node -> cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id(), false))); }
+
+private void loseControllerDisks() {
     cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
   }
 
@@ -276,8 +278,7 @@ class RestoreTest {
       cluster.nodes.forEach(ModelNode::killProcess);
       cluster.runFor(5000);
       cluster.replaceLeader(oldSnapshot);
-      uninformedNodes.forEach(ModelNode::startProcess);
-      cluster.runFor(5000);
+      uninformedNodes.forEach(ModelNode::startProcess); cluster.runFor(2000); declareDownNodesLost(); cluster.runFor(3000);
       assertThat(cluster.getLog().active()).isTrue();
       assertThat(cluster.getLog().epoch()).isGreaterThan(lostEpoch + 1000);
       lostEpoch = cluster.getLog().epoch();
@@ -357,7 +358,7 @@ class RestoreTest {
     cluster.replaceLeader(oldSnapshot);
     cluster.addNode();
     cluster.runFor(5000);
-    cluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
+    declareDownNodesLost(); cluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
     originalNodes.forEach(ModelNode::startProcess);
     cluster.runFor(10_000);
 
@@ -532,8 +533,7 @@ class RestoreTest {
   }
 
   private ModelNode createAndDeleteTopicOnNewNode() {
-    ModelNode node = cluster.addNode();
-    cluster.runFor(5000);
+    ModelNode node = cluster.addNode(); cluster.runFor(5000); declareDownNodesLost();
     cluster.sendAdmin(new AdminRequest.CreateTopic("temporary", 1, 1, 1, 0, 0));
     cluster.sendAdmin(new AdminRequest.DeleteTopic("temporary", false));
     cluster.runFor(500);

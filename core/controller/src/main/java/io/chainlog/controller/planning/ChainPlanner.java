@@ -327,7 +327,7 @@ final class ChainPlanner {
     boolean canAnyReport =
         identities.stream()
             .map(identity -> view.getReplica(identity).node())
-            .anyMatch(node -> node.isLive() || node.isLost());
+            .anyMatch(node -> node.isPolling() || node.isLost());
     // A head that still polls may be chosen again, and must not be fenced in a tight loop.
     boolean isHeadLive =
         view.isRegistered(identities.getFirst())
