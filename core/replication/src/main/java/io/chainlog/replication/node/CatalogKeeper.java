@@ -17,6 +17,7 @@ final class CatalogKeeper {
   private CatalogRecord.@Nullable Stored stored;
   private long tableVersion;
   private long syncedTableVersion;
+ private boolean syncPending;
 
   CatalogKeeper(CatalogFile file, long storageId) {
     this.file = file;
@@ -36,18 +37,24 @@ final class CatalogKeeper {
         || update.catalog() != null
         || !next.lineage().equals(stored.lineage())
         || next.registrationLeadershipId() != stored.registrationLeadershipId()) {
-      file.replaceContent(CatalogRecord.encodeRecord(next));
+      syncedTableVersion = getSyncedTableVersion();
+file.replaceContent(CatalogRecord.encodeRecord(next));
+ syncPending = true;
     }
     stored = next;
     tableVersion = update.version();
   }
 
-  long getSyncedTableVersion() {
-    if (file.isSynced()) {
-      syncedTableVersion = tableVersion;
-    }
-    return syncedTableVersion;
-  }
+  boolean isSyncPending() { return syncPending; }
+
+/** Returns whether the pending write has become durable since the last call. */
+boolean detectSync() {
+ if (!syncPending || !file.isSynced()) { return false; }
+ syncPending = false;
+ return true;
+}
+
+long getSyncedTableVersion() { return syncPending ? syncedTableVersion : tableVersion; }
 
   TableStamp getStamp() {
     return stored == null ? TableStamp.NONE : stored.getStamp();

@@ -318,7 +318,9 @@ public final class NodeCore {
     components.getBulkPacer().handleTick();
     long nowNanos = scheduler.getMonotonicNanos();
     replicas.values().forEach(replica -> replica.handleTick(nowNanos));
-    boolean idle = isIdle(replicas.values());
+    // A joining node, a reused topic name and a raised retention limit wait for this report.
+if (catalogKeeper.detectSync()) { poller.requestUrgentPoll(); }
+boolean idle = isIdle(replicas.values());
     poller.handleTick(idle);
     tableBarrier.handleTick();
     finishShutdownIfSafe();
@@ -327,7 +329,7 @@ public final class NodeCore {
 
   private boolean isIdle(Collection<Replica> checkedReplicas) {
     return !stopping
-        && !tableBarrier.hasWaiters()
+        && !tableBarrier.hasWaiters() && !catalogKeeper.isSyncPending()
         && !components.getHealth().hasCurrentSuspicion()
         && checkedReplicas.stream().allMatch(Replica::isIdle);
   }

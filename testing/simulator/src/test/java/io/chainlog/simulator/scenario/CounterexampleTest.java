@@ -1,4 +1,5 @@
 package io.chainlog.simulator.scenario;
+import io.chainlog.cluster.admin.AdminRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -149,8 +150,9 @@ class CounterexampleTest extends Scenario {
 
     restartNode(nodeB);
     restartNode(nodeC);
+operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
 
-    waitUntil("a head was chosen from reports", () -> getChain().requiresLeaseWait());
+ waitUntil("a head was chosen from reports", () -> getChain().requiresLeaseWait());
     assertThat(nodeA.getProcess().isActingHead(LOG_ID)).isTrue();
     appendEntries(1);
     assertRecovery();

@@ -236,7 +236,14 @@ abstract class Scenario {
                 && (SimulatedCluster.isController(from) || SimulatedCluster.isController(to)));
   }
 
-  static void restartNode(SimulatedNode node) {
+  /** Ends the waits that status attributes to destroyed machines, until {@code condition} holds. */
+void declareLostUntil(String description, BooleanSupplier condition) {
+ operator.setRepairsLogs(true);
+ waitUntil(description, condition);
+ operator.setRepairsLogs(false);
+}
+
+static void restartNode(SimulatedNode node) {
     node.crashProcess();
     node.startProcess();
   }

@@ -1,4 +1,5 @@
 package io.chainlog.simulator.scenario;
+import io.chainlog.cluster.admin.AdminRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,7 +69,7 @@ class SurvivorScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void waitsForSecondMemberWhenTheFirstReturnsWithShorterLog() {
+  void waitsForEveryMemberWhenTheFirstReturnsWithShorterLog() {
     startChain(3);
     MemoryDirectory oldDisk = nodeA.getDirectory().copySyncedState();
     appendEntries(3);
@@ -79,20 +80,39 @@ class SurvivorScenarioTest extends Scenario {
     assertAppendsWait();
 
     nodeB.startProcess();
+assertAppendsWait();
+nodeC.startProcess();
 
-    appendEntries(1);
-    assertThat(getMembers().getFirst()).isEqualTo(nodeB);
-    assertRecovery();
-  }
+appendEntries(1);
+assertThat(getMembers().getFirst()).isEqualTo(nodeB);
+assertRecovery();
+}
+
+@RepeatedTest(SEED_COUNT)
+void waitsForTheIntactMemberWhenTwoReturnWithOldDisks() {
+startChain(3);
+MemoryDirectory oldDiskA = nodeA.getDirectory().copySyncedState();
+MemoryDirectory oldDiskB = nodeB.getDirectory().copySyncedState();
+appendEntries(3);
+cluster.getNodes().forEach(SimulatedNode::losePower);
+nodeA.rollBackDisk(oldDiskA);
+nodeB.rollBackDisk(oldDiskB);
+nodeA.startProcess();
+nodeB.startProcess();
+
+assertAppendsWait();
+assertRecovery();
+}
 
   @RepeatedTest(SEED_COUNT)
-  void resumesWithoutOperatorWhenTheHeadNeverReturns() {
-    startChain(3);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
+  void resumesAfterOneCommandWhenTheHeadNeverReturns() { startChain(3); cluster.getNodes().forEach(SimulatedNode::losePower); replaceMachine(nodeA);
+nodeB.startProcess(); nodeC.startProcess();
+assertAppendsWait();
+assertThat(operator.getLogs().getFirst().resolution()).contains("node declare-lost", nodeA.getName());
 
-    replaceMachine(nodeA);
+operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
 
-    assertRecovery();
+assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -260,7 +260,7 @@ class SyncingHeadScenarioTest extends Scenario {
     blockCopies();
     network.dropMessages((_, _, message) -> isDropped.test(message));
     List<SimulatedNode> spares = List.of(cluster.addNode(), cluster.addNode());
-    waitUntil("both spares are members", () -> getMembers().containsAll(spares));
+    declareLostUntil("both spares are members", () -> getMembers().containsAll(spares));
     nodeD = getMembers().get(1);
     nodeE = getMembers().get(2);
     runFor(2_000);
