@@ -66,10 +66,11 @@ class RecoveryTest {
     head.replicas.get(0).position = new LogPosition(1, 500);
     head.startProcess();
     tail.startProcess();
-assertWaiting("declare-lost " + middle.id);
-cluster.sendAdmin(new AdminRequest.DeclareNodeLost(middle.id, false));
+    assertWaiting("declare-lost " + middle.id);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(middle.id, false));
 
-cluster.waitUntilChain(1000, tail, head); }
+    cluster.waitUntilChain(1000, tail, head);
+  }
 
   @Test
   void prefersIntactMembersToLongerRebuiltReplica() {
@@ -228,7 +229,10 @@ cluster.waitUntilChain(1000, tail, head); }
     List.of(head, spare).forEach(ModelNode::killProcess);
     cluster.sendAdmin(ACCEPT_LOSS);
     assertThat(cluster.getLog().otherReplicas()).isEmpty();
-    tail.startProcess(); cluster.runFor(2000); cluster.sendAdmin(new AdminRequest.DeclareNodeLost(spare.id, false)); assertWaiting("delete-replica");
+    tail.startProcess();
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(spare.id, false));
+    assertWaiting("delete-replica");
     cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
     cluster.waitUntilChain(5000, middle, tail);
   }

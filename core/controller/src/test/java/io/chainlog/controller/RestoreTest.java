@@ -34,9 +34,13 @@ class RestoreTest {
     cluster.runFor(5000);
   }
 
-  private void declareDownNodesLost() { cluster.getStatus().nodes().stream().filter(node -> node.state() == NodeStatus.State.DOWN).forEach(node -> cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id(), false))); }
+  private void declareDownNodesLost() {
+    cluster.getStatus().nodes().stream()
+        .filter(node -> node.state() == NodeStatus.State.DOWN)
+        .forEach(node -> cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id(), false)));
+  }
 
-private void loseControllerDisks() {
+  private void loseControllerDisks() {
     cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
   }
 
@@ -278,7 +282,10 @@ private void loseControllerDisks() {
       cluster.nodes.forEach(ModelNode::killProcess);
       cluster.runFor(5000);
       cluster.replaceLeader(oldSnapshot);
-      uninformedNodes.forEach(ModelNode::startProcess); cluster.runFor(2000); declareDownNodesLost(); cluster.runFor(3000);
+      uninformedNodes.forEach(ModelNode::startProcess);
+      cluster.runFor(2000);
+      declareDownNodesLost();
+      cluster.runFor(3000);
       assertThat(cluster.getLog().active()).isTrue();
       assertThat(cluster.getLog().epoch()).isGreaterThan(lostEpoch + 1000);
       lostEpoch = cluster.getLog().epoch();
@@ -358,7 +365,8 @@ private void loseControllerDisks() {
     cluster.replaceLeader(oldSnapshot);
     cluster.addNode();
     cluster.runFor(5000);
-    declareDownNodesLost(); cluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
+    declareDownNodesLost();
+    cluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
     originalNodes.forEach(ModelNode::startProcess);
     cluster.runFor(10_000);
 
@@ -533,7 +541,9 @@ private void loseControllerDisks() {
   }
 
   private ModelNode createAndDeleteTopicOnNewNode() {
-    ModelNode node = cluster.addNode(); cluster.runFor(5000); declareDownNodesLost();
+    ModelNode node = cluster.addNode();
+    cluster.runFor(5000);
+    declareDownNodesLost();
     cluster.sendAdmin(new AdminRequest.CreateTopic("temporary", 1, 1, 1, 0, 0));
     cluster.sendAdmin(new AdminRequest.DeleteTopic("temporary", false));
     cluster.runFor(500);

@@ -10,14 +10,19 @@ import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.CommandResult;
+import io.chainlog.systemtest.support.InterceptingProxy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** An operator's commands. Tests use distinct topics or logs. */
@@ -85,6 +90,31 @@ final class OperationsIT {
                 .get("offset")
                 .asLong())
         .isEqualTo(5000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "set-retention, --retention-age 10d, --retention-size 2GB",
+    "set-chain-length, 4, 3 --min-chain-length 3"
+  })
+  void refusesChangeWhoseReadAnotherOperatorHasOutdated(
+      String command, String arguments, String otherArguments) throws IOException {
+    String topic = "race-" + command;
+    cli.runCommand("topic create " + topic + " --logs 1 --retention-size 1GB").assertSuccess();
+    String prefix = "topic %s %s --yes ".formatted(command, topic);
+    var followsRead = new AtomicBoolean();
+    Consumer<String> interceptor =
+        request -> {
+          if (followsRead.getAndSet(request.contains("ListTopics"))) {
+            cli.runCommand(prefix + otherArguments).assertSuccess();
+          }
+        };
+
+    try (var proxy = new InterceptingProxy(cluster.getBootstrap().getFirst(), interceptor)) {
+      cli.withVariable("CHAINLOG_BOOTSTRAP", proxy.getAddress())
+          .runCommand(prefix + arguments + " --timeout 90s")
+          .assertFailure("is based on revision");
+    }
   }
 
   @Test

@@ -51,8 +51,11 @@ public final class RecoveryPlanner {
       return null;
     }
     // A rebuilt replica may prove a later commit.
-if (view.replicas().values().stream().anyMatch(holder -> holder.node().isJoining() && isUnproven(holder))) { return null; }
-// The node that caused the fence may have the longest log and yet reach no other node.
+    if (view.replicas().values().stream()
+        .anyMatch(holder -> holder.node().isJoining() && isUnproven(holder))) {
+      return null;
+    }
+    // The node that caused the fence may have the longest log and yet reach no other node.
     CoverageRule.Result result = evaluateReports(replica -> rankAvoidance(replica) == 0);
     if (!(result instanceof CoverageRule.Covered)) {
       // After repeated fences, every holder may be avoided.

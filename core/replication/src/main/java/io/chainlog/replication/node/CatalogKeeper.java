@@ -17,7 +17,7 @@ final class CatalogKeeper {
   private CatalogRecord.@Nullable Stored stored;
   private long tableVersion;
   private long syncedTableVersion;
- private boolean syncPending;
+  private boolean syncPending;
 
   CatalogKeeper(CatalogFile file, long storageId) {
     this.file = file;
@@ -38,23 +38,29 @@ final class CatalogKeeper {
         || !next.lineage().equals(stored.lineage())
         || next.registrationLeadershipId() != stored.registrationLeadershipId()) {
       syncedTableVersion = getSyncedTableVersion();
-file.replaceContent(CatalogRecord.encodeRecord(next));
- syncPending = true;
+      file.replaceContent(CatalogRecord.encodeRecord(next));
+      syncPending = true;
     }
     stored = next;
     tableVersion = update.version();
   }
 
-  boolean isSyncPending() { return syncPending; }
+  boolean isSyncPending() {
+    return syncPending;
+  }
 
-/** Returns whether the pending write has become durable since the last call. */
-boolean detectSync() {
- if (!syncPending || !file.isSynced()) { return false; }
- syncPending = false;
- return true;
-}
+  /** Returns whether the pending write has become durable since the last call. */
+  boolean detectSync() {
+    if (!syncPending || !file.isSynced()) {
+      return false;
+    }
+    syncPending = false;
+    return true;
+  }
 
-long getSyncedTableVersion() { return syncPending ? syncedTableVersion : tableVersion; }
+  long getSyncedTableVersion() {
+    return syncPending ? syncedTableVersion : tableVersion;
+  }
 
   TableStamp getStamp() {
     return stored == null ? TableStamp.NONE : stored.getStamp();

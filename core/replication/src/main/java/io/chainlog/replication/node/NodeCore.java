@@ -319,8 +319,10 @@ public final class NodeCore {
     long nowNanos = scheduler.getMonotonicNanos();
     replicas.values().forEach(replica -> replica.handleTick(nowNanos));
     // A joining node, a reused topic name and a raised retention limit wait for this report.
-if (catalogKeeper.detectSync()) { poller.requestUrgentPoll(); }
-boolean idle = isIdle(replicas.values());
+    if (catalogKeeper.detectSync()) {
+      poller.requestUrgentPoll();
+    }
+    boolean idle = isIdle(replicas.values());
     poller.handleTick(idle);
     tableBarrier.handleTick();
     finishShutdownIfSafe();
@@ -329,7 +331,8 @@ boolean idle = isIdle(replicas.values());
 
   private boolean isIdle(Collection<Replica> checkedReplicas) {
     return !stopping
-        && !tableBarrier.hasWaiters() && !catalogKeeper.isSyncPending()
+        && !tableBarrier.hasWaiters()
+        && !catalogKeeper.isSyncPending()
         && !components.getHealth().hasCurrentSuspicion()
         && checkedReplicas.stream().allMatch(Replica::isIdle);
   }

@@ -2,10 +2,13 @@ package io.chainlog.node.control;
 
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.chainlog.cluster.CatalogRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -52,6 +55,28 @@ class DiskCatalogFileTest {
       Files.delete(catalogPath);
     }
     assertArrayEquals(NEW_CONTENT, Files.readAllBytes(catalogPath));
+  }
+
+  @Test
+  void reportsSyncOnlyAfterWriteHasSucceeded() throws IOException {
+    try (var file = new DiskCatalogFile(dataDirectory)) {
+      file.replaceContent(OLD_CONTENT);
+      waitUntilStored(temporaryPath, OLD_CONTENT);
+      assertFalse(file.isSynced());
+      Files.delete(catalogPath);
+
+      await().until(file::isSynced);
+      assertArrayEquals(OLD_CONTENT, Files.readAllBytes(catalogPath));
+    }
+  }
+
+  @Test
+  void distinguishesReadErrorFromAbsentFile() throws IOException {
+    try (var file = new DiskCatalogFile(dataDirectory)) {
+      assertThrows(UncheckedIOException.class, file::getInitialContent);
+      Files.delete(catalogPath);
+      assertArrayEquals(new byte[0], file.getInitialContent());
+    }
   }
 
   @Test

@@ -67,12 +67,17 @@ public final class ConsensusModel {
    * none.
    */
   public void restoreLog(int commandCount) {
+    rollBackLog(commandCount);
+    restoreId = commandCount == 0 ? 0 : restoreCount;
+  }
+
+  /** Restarts all controllers on a snapshot of their disks, which they cannot recognize. */
+  public void rollBackLog(int commandCount) {
     controllers.forEach(controller -> controller.crashProcess(false));
     committedCommands.subList(commandCount, committedCommands.size()).clear();
     uncommittedCommands.clear();
     snapshot = null;
     restoreCount++;
-    restoreId = commandCount == 0 ? 0 : restoreCount;
     controllers.forEach(SimulatedController::startProcess);
   }
 
@@ -144,10 +149,14 @@ public final class ConsensusModel {
       return;
     }
     boolean hasCommands = !uncommittedCommands.isEmpty();
-commitCommands(uncommittedCommands.size()); for (SimulatedController controller : controllers) {
+    commitCommands(uncommittedCommands.size());
+    for (SimulatedController controller : controllers) {
       if (areConnected(current, controller)) {
         controller.learnLeader(current);
-        controller.applyCommittedCommands(); if (hasCommands) { controller.recordReplication(); }
+        controller.applyCommittedCommands();
+        if (hasCommands) {
+          controller.recordReplication();
+        }
       }
     }
   }
@@ -184,8 +193,11 @@ commitCommands(uncommittedCommands.size()); for (SimulatedController controller 
   private void installLeader(SimulatedController elected) {
     commitCommands(loop.getRandom().nextInt(uncommittedCommands.size() + 1));
     leader = elected;
-long currentCount = controllers.stream().filter(voter -> areConnected(elected, voter) && voter.hasFollowedLeader()).count();
-elected.setLogCurrent(2 * currentCount > controllers.size());
+    long currentCount =
+        controllers.stream()
+            .filter(voter -> areConnected(elected, voter) && voter.hasFollowedLeader())
+            .count();
+    elected.setLogCurrent(2 * currentCount > controllers.size());
     elected.learnLeader(null);
     if (loop.drawChance(0.5)) {
       elected.applyCommittedCommands();

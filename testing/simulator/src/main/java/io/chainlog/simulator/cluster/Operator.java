@@ -63,7 +63,10 @@ public final class Operator {
     this.revertsMaintenance = revertsMaintenance;
   }
 
-  /** Sets whether it ends a halt of the controllers. Otherwise a halt fails the run, unless most controllers have restarted. */
+  /**
+   * Sets whether it ends a halt of the controllers. Otherwise a halt fails the run, unless most
+   * controllers have restarted.
+   */
   public void setAdoptsNodeState(boolean adoptsNodeState) {
     this.adoptsNodeState = adoptsNodeState;
   }
@@ -142,11 +145,14 @@ public final class Operator {
           "P1", "no request justifies the trim of " + cluster.getChains());
     }
     boolean followsRestart = received.halt().contains("have restarted together");
-if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
+    if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
       received.nodes().stream()
           .filter(node -> node.state() == NodeStatus.State.DOWN && isGone(node.id()))
           .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
-      if (received.halt().contains("adopt-node-state")) { adoptNodeState(List.of()); } return;
+      if (received.halt().contains("adopt-node-state")) {
+        adoptNodeState(List.of());
+      }
+      return;
     }
     if (!received.halt().isEmpty()) {
       throw new AssertionError("the controller halted: " + received.halt());
@@ -167,8 +173,11 @@ if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
         acceptLossOfRanges(log);
       }
     }
-    if (repairsLogs) { received.warnings().forEach(this::declareDestroyedNodesLost); }
-if (revertsMaintenance) { revertMaintenance(received);
+    if (repairsLogs) {
+      received.warnings().forEach(this::declareDestroyedNodesLost);
+    }
+    if (revertsMaintenance) {
+      revertMaintenance(received);
     }
   }
 
@@ -298,7 +307,8 @@ if (revertsMaintenance) { revertMaintenance(received);
   private void declareDestroyedNodesLost(String advice) {
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.isDestroyed()
-          && advice.contains("node declare-lost") && List.of(advice.split("\\W+", -1)).contains(node.getName())) {
+          && advice.contains("node declare-lost")
+          && List.of(advice.split("\\W+", -1)).contains(node.getName())) {
         cluster.countState(RareState.NODE_DECLARED_LOST);
         sendRequest(new AdminRequest.DeclareNodeLost(node.getName(), false));
       }

@@ -29,10 +29,10 @@ public final class SimulatedController implements ControllerEnvironment {
   private boolean powered = true;
   private int appliedCount;
 
-/** Whether this process has applied a command that a running leader replicated. */
-private boolean hasFollowedLeader;
+  /** Whether this process has applied a command that a running leader replicated. */
+  private boolean hasFollowedLeader;
 
-private boolean logCurrent;
+  private boolean logCurrent;
   private long wallClockStepMs;
 
   /** The leader that this process last heard from. A stale leader still names itself. */
@@ -53,7 +53,8 @@ private boolean logCurrent;
     if (findProcess() == null) {
       writeTrace("start");
       powered = true;
-      appliedCount = 0; hasFollowedLeader = false;
+      appliedCount = 0;
+      hasFollowedLeader = false;
       knownLeader = null;
       var runtime = new SimulatedProcess(cluster.getLoop());
       runtime.setWallClockStepMs(wallClockStepMs);
@@ -103,15 +104,23 @@ private boolean logCurrent;
   }
 
   @Override
-public boolean isLogCurrent() { return logCurrent; }
+  public boolean isLogCurrent() {
+    return logCurrent;
+  }
 
-void setLogCurrent(boolean value) { logCurrent = value; }
+  void setLogCurrent(boolean value) {
+    logCurrent = value;
+  }
 
-boolean hasFollowedLeader() { return hasFollowedLeader; }
+  boolean hasFollowedLeader() {
+    return hasFollowedLeader;
+  }
 
-void recordReplication() { hasFollowedLeader = true; }
+  void recordReplication() {
+    hasFollowedLeader = true;
+  }
 
-public void pauseProcess() {
+  public void pauseProcess() {
     writeTrace("pause");
     if (process != null) {
       process.runtime().pauseProcess();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -75,6 +77,46 @@ class ControlPlaneScenarioTest extends Scenario {
 
     assertRecovery();
     assertThat(operator.getLogs().getFirst().topic()).isEqualTo(Operator.TOPIC);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void deniesNoTopicThroughEmptyNodeOfEmptyControllers() {
+    startChain(3);
+    cluster.getNodes().forEach(SimulatedNode::crashProcess);
+    cluster.getConsensus().restoreLog(0);
+    SimulatedNode emptyNode = cluster.addNode();
+    waitUntil("the empty node has a table", () -> emptyNode.getProcess().getCore().isReady());
+
+    Response response =
+        waitForResponse(
+            client.sendRequest(emptyNode, id -> new Request.GetTopic(id, Operator.TOPIC)));
+
+    assertThat(((Response.Refused) response).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  /**
+   * The controllers cannot tell the snapshot from a power loss, and the former members are stale.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void assignsNoOffsetAgainAfterUnannouncedRollbackOfControllers() {
+    startChain(2);
+    List<SimulatedNode> spares = List.of(cluster.addNode(), cluster.addNode());
+    runFor(2000);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      node.crashProcess();
+      appendEntries(3);
+      waitUntil("the chain is whole", operator::areChainsWhole);
+    }
+    spares.forEach(SimulatedNode::crashProcess);
+    operator.setAdoptsNodeState(true);
+
+    cluster.getConsensus().rollBackLog(commandCount);
+    nodeB.wipeDisk();
+    List.of(nodeA, nodeB).forEach(SimulatedNode::startProcess);
+
+    assertAppendsWait();
+    assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)

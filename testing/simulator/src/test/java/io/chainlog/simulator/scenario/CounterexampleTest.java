@@ -1,10 +1,10 @@
 package io.chainlog.simulator.scenario;
-import io.chainlog.cluster.admin.AdminRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.storage.memory.MemoryDirectory;
@@ -150,9 +150,9 @@ class CounterexampleTest extends Scenario {
 
     restartNode(nodeB);
     restartNode(nodeC);
-operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
 
- waitUntil("a head was chosen from reports", () -> getChain().requiresLeaseWait());
+    waitUntil("a head was chosen from reports", () -> getChain().requiresLeaseWait());
     assertThat(nodeA.getProcess().isActingHead(LOG_ID)).isTrue();
     appendEntries(1);
     assertRecovery();

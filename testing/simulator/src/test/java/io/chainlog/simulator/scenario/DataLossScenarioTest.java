@@ -19,6 +19,7 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
+import io.chainlog.storage.memory.MemoryDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -110,6 +111,30 @@ class DataLossScenarioTest extends Scenario {
     assertRecovery();
 
     assertMembersRefuse(lost);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void servesNoLostEntryAfterAdoptionOfMemberThatHasRegainedTheWholeRange() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    MemoryDirectory intactDisk = nodeA.getDirectory().copySyncedState();
+    OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
+    loseCompleteMembers();
+    waitForLostRange(lost);
+    acceptLoss(lost.countEntries(), false);
+    assertRecovery();
+    nodeA.rollBackDisk(intactDisk);
+    assertRecovery();
+    assertThat(getReplica(nodeA).getGapRanges()).isEmpty();
+    operator.setAdoptsNodeState(true);
+
+    cluster.getNodes().forEach(SimulatedNode::crashProcess);
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(nodeA))
+        .forEach(SimulatedNode::wipeDisk);
+    cluster.getConsensus().restoreLog(0);
+    assertRecovery();
+
+    assertThat(readEntries(nodeA, lost.fromOffset()).toString()).contains("OFFSET_LOST");
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -64,8 +64,8 @@ class DeduplicationScenarioTest extends Scenario {
     startChain(3);
     long skippedId = createRequestId();
     appendEntries(1_000);
- operator.setRepairsLogs(true);
- for (SimulatedNode node : List.of(nodeA, nodeB, nodeC)) {
+    operator.setRepairsLogs(true);
+    for (SimulatedNode node : List.of(nodeA, nodeB, nodeC)) {
       node.destroyMachine();
       cluster.addNode();
       assertRecovery();

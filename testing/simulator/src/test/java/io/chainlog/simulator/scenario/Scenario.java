@@ -237,13 +237,13 @@ abstract class Scenario {
   }
 
   /** Ends the waits that status attributes to destroyed machines, until {@code condition} holds. */
-void declareLostUntil(String description, BooleanSupplier condition) {
- operator.setRepairsLogs(true);
- waitUntil(description, condition);
- operator.setRepairsLogs(false);
-}
+  void declareLostUntil(String description, BooleanSupplier condition) {
+    operator.setRepairsLogs(true);
+    waitUntil(description, condition);
+    operator.setRepairsLogs(false);
+  }
 
-static void restartNode(SimulatedNode node) {
+  static void restartNode(SimulatedNode node) {
     node.crashProcess();
     node.startProcess();
   }

@@ -1,10 +1,10 @@
 package io.chainlog.simulator.scenario;
-import io.chainlog.cluster.admin.AdminRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.storage.memory.MemoryDirectory;
@@ -80,39 +80,44 @@ class SurvivorScenarioTest extends Scenario {
     assertAppendsWait();
 
     nodeB.startProcess();
-assertAppendsWait();
-nodeC.startProcess();
+    assertAppendsWait();
+    nodeC.startProcess();
 
-appendEntries(1);
-assertThat(getMembers().getFirst()).isEqualTo(nodeB);
-assertRecovery();
-}
-
-@RepeatedTest(SEED_COUNT)
-void waitsForTheIntactMemberWhenTwoReturnWithOldDisks() {
-startChain(3);
-MemoryDirectory oldDiskA = nodeA.getDirectory().copySyncedState();
-MemoryDirectory oldDiskB = nodeB.getDirectory().copySyncedState();
-appendEntries(3);
-cluster.getNodes().forEach(SimulatedNode::losePower);
-nodeA.rollBackDisk(oldDiskA);
-nodeB.rollBackDisk(oldDiskB);
-nodeA.startProcess();
-nodeB.startProcess();
-
-assertAppendsWait();
-assertRecovery();
-}
+    appendEntries(1);
+    assertThat(getMembers().getFirst()).isEqualTo(nodeB);
+    assertRecovery();
+  }
 
   @RepeatedTest(SEED_COUNT)
-  void resumesAfterOneCommandWhenTheHeadNeverReturns() { startChain(3); cluster.getNodes().forEach(SimulatedNode::losePower); replaceMachine(nodeA);
-nodeB.startProcess(); nodeC.startProcess();
-assertAppendsWait();
-assertThat(operator.getLogs().getFirst().resolution()).contains("node declare-lost", nodeA.getName());
+  void waitsForTheIntactMemberWhenTwoReturnWithOldDisks() {
+    startChain(3);
+    MemoryDirectory oldDiskA = nodeA.getDirectory().copySyncedState();
+    MemoryDirectory oldDiskB = nodeB.getDirectory().copySyncedState();
+    appendEntries(3);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    nodeA.rollBackDisk(oldDiskA);
+    nodeB.rollBackDisk(oldDiskB);
+    nodeA.startProcess();
+    nodeB.startProcess();
 
-operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
+    assertAppendsWait();
+    assertRecovery();
+  }
 
-assertRecovery();
+  @RepeatedTest(SEED_COUNT)
+  void resumesAfterOneCommandWhenTheHeadNeverReturns() {
+    startChain(3);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    replaceMachine(nodeA);
+    nodeB.startProcess();
+    nodeC.startProcess();
+    assertAppendsWait();
+    assertThat(operator.getLogs().getFirst().resolution())
+        .contains("node declare-lost", nodeA.getName());
+
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
+
+    assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)
