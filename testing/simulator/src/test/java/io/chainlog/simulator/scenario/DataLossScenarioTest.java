@@ -114,27 +114,17 @@ class DataLossScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void servesNoLostEntryAfterAdoptionOfMemberThatHasRegainedTheWholeRange() {
-    SimulatedNode nodeD = replaceTailWithoutCopy();
-    MemoryDirectory intactDisk = nodeA.getDirectory().copySyncedState();
-    OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
-    loseCompleteMembers();
-    waitForLostRange(lost);
-    acceptLoss(lost.countEntries(), false);
-    assertRecovery();
-    nodeA.rollBackDisk(intactDisk);
-    assertRecovery();
-    assertThat(getReplica(nodeA).getGapRanges()).isEmpty();
+  void servesNoLostEntryAfterAdoptionOfOnlyTheMemberThatHasRegainedIt() {
+    OffsetRange lost = regainLostRangeOnTail();
+    SimulatedNode tail = getMembers().getLast();
     operator.setAdoptsNodeState(true);
 
     cluster.getNodes().forEach(SimulatedNode::crashProcess);
-    cluster.getNodes().stream()
-        .filter(node -> !node.equals(nodeA))
-        .forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().stream().filter(node -> !node.equals(tail)).forEach(SimulatedNode::wipeDisk);
     cluster.getConsensus().restoreLog(0);
     assertRecovery();
 
-    assertThat(readEntries(nodeA, lost.fromOffset()).toString()).contains("OFFSET_LOST");
+    assertThat(readEntries(tail, lost.fromOffset()).toString()).contains("OFFSET_LOST");
   }
 
   @RepeatedTest(SEED_COUNT)
