@@ -58,9 +58,10 @@ groups:
           summary: "No controller leads, so appends wait. /ready of each controller gives the reason."
       - alert: ChainlogControllerHalted
         expr: chainlog_cluster_halted == 1
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The controller leader has stopped deciding, because a node knows a newer state."
+          summary: "The controller leader waits for a node or an adoption, and appends fail. 'chainlog cluster status' names the node and the command."
       - alert: ChainlogDiskFull
         expr: chainlog_node_disk_full == 1
         labels: {severity: critical}
