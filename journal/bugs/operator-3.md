@@ -6,7 +6,7 @@
 - **Fix:** A change with a deadline is submitted only after a no-op has committed since its arrival. A command that times out says
   that its outcome is unknown, and names `cluster history`.
 - **Test:** `AdminConditionTest.submitsNoChangeIfMajorityIsLostAtItsArrival` failed without the fix.
-- **Rerun:** Its scripts passed in one run each.
+- **Rerun:** The script of `topic delete` passed in one run.
 - **Cost:** One more consensus round for each change.
 - **Remaining assumption:** none can close the last window. An appended entry commits whenever a majority returns, and the client
   cannot learn that before then.
