@@ -95,7 +95,7 @@ final class OperationsIT {
   @ParameterizedTest
   @CsvSource({
     "set-retention, --retention-age 10d, --retention-size 2GB",
-    "set-chain-length, 4, 3 --min-chain-length 3"
+    "set-chain-length, 2, 3 --min-chain-length 3"
   })
   void refusesChangeWhoseReadAnotherOperatorHasOutdated(
       String command, String arguments, String otherArguments) throws IOException {
