@@ -19,7 +19,6 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
-import io.chainlog.storage.memory.MemoryDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
