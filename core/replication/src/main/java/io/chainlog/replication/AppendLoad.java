@@ -6,6 +6,7 @@ public final class AppendLoad {
   private static final int MAX_SPARSE_BYTES = 8 << 10;
 
   private long uncommittedBytes;
+  private boolean closed;
 
   /** Returns whether a further entry is bulk traffic, which has the lower priority. */
   public boolean isBulk(int entryBytes) {
@@ -14,5 +15,14 @@ public final class AppendLoad {
 
   public void addBytes(int byteCount) {
     uncommittedBytes += byteCount;
+  }
+
+  /** Lets the heads drop the connection's appends that they have not admitted. */
+  public void markClosed() {
+    closed = true;
+  }
+
+  public boolean isClosed() {
+    return closed;
   }
 }

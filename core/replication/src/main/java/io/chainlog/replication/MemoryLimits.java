@@ -51,6 +51,11 @@ public record MemoryLimits(long maxHeapBytes) {
     return getBytes(Part.RESPONSES);
   }
 
+  /** A subscription takes about 400 bytes, so these take a tenth of the heap. */
+  public long getSubscriptionCount() {
+    return maxHeapBytes / 4096;
+  }
+
   private long getBytes(Part part) {
     return new MemoryBudget(maxHeapBytes).getBytes(part);
   }

@@ -98,8 +98,8 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
-  public boolean isPeerWritable(String nodeId) {
-    return peerSender.isWritable(nodeId);
+  public boolean isPeerWritable(NodeIdentity target) {
+    return peerSender.isWritable(target);
   }
 
   @Override

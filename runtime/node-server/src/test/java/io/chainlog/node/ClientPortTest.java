@@ -48,6 +48,26 @@ class ClientPortTest {
   }
 
   @Test
+  void refusesIdsOutsideTheirRange() throws IOException {
+    byte[] entry = createAppend(LOG_ID, "truck", 2, 10).entry();
+    client.exchangeRequest(createAppend(LOG_ID, "truck", 1, 10));
+    for (Request request :
+        List.of(
+            new Request.GetHighestRequestId(1, LOG_ID, ""),
+            new Request.GetHighestRequestId(1, LOG_ID, "ä".repeat(128)),
+            new Request.GetHighestRequestId(1, LOG_ID, "a".repeat(16_350)),
+            new Request.FindRequest(1, LOG_ID, "a".repeat(16_350), 0),
+            new Request.FindRequest(1, LOG_ID, "truck", -1),
+            new Request.FindRequest(1, LOG_ID, "truck", Long.MIN_VALUE),
+            new Request.AppendGroup(1, LOG_ID, Long.MIN_VALUE, entry),
+            new Request.Append(1, LOG_ID, -2, entry))) {
+      assertRefused(client.exchangeRequest(request), ErrorCode.INVALID_ARGUMENT);
+    }
+    assertThat(client.exchangeRequest(new Request.FindRequest(1, LOG_ID, "a".repeat(255), Long.MAX_VALUE)))
+        .isEqualTo(new Response.QueryResult(1, -1));
+  }
+
+  @Test
   void acknowledgesPipelinedAppendsOfAllSizesInOrder() throws IOException {
     int[] payloadSizes = {0, 1, 1024, 20_000, 130_000, 131_072, MAX_PAYLOAD_BYTES, 16};
     int appendCount = 600;

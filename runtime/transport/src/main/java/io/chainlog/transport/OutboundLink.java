@@ -18,6 +18,9 @@ public abstract class OutboundLink {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The kernel of a hung process still accepts connections. */
+  private static final long HANDSHAKE_TIMEOUT_SECONDS = 5;
+
   private enum State {
     DISCONNECTED,
     CONNECTING,
@@ -87,7 +90,12 @@ public abstract class OutboundLink {
       return;
     }
     if (state == State.READY && channel != null) {
+      boolean hasBacklog = channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
       for (ByteBuf buffer; (buffer = buffers.pollFirst()) != null; ) {
+        if (hasBacklog) {
+          // Netty keeps the whole buffer until it is sent, and the limits count only its frames.
+          buffer.capacity(buffer.writerIndex());
+        }
         var _ = channel.write(buffer, channel.voidPromise());
       }
       fullBufferBytes = 0;
@@ -136,11 +144,18 @@ public abstract class OutboundLink {
                         .channel()
                         .closeFuture()
                         .addListener(_ -> loop.execute(this::handleFailure));
+                var _ = loop.schedule(() -> closeUnlessReady(connected.channel()), HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
                 handleConnect(connected.channel());
               } else {
                 loop.execute(this::handleFailure);
               }
             });
+  }
+
+  private void closeUnlessReady(Channel connectedChannel) {
+    if (connectedChannel.isOpen() && !connectedChannel.equals(channel)) {
+      var _ = connectedChannel.close();
+    }
   }
 
   private void handleFailure() {

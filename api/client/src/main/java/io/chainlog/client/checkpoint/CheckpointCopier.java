@@ -31,8 +31,22 @@ public final class CheckpointCopier {
    * kept.
    */
   public CompletableFuture<Long> copyCurrentValues(long startOffset, long endOffset) {
-    return CheckpointTable.readRange(client, log, startOffset, endOffset)
-        .thenCombine(client.getLogCount(log.topic()), this::checkRegisters)
+    if (startOffset >= endOffset) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    return CheckpointTable.readFirstPage(client, log, startOffset, endOffset)
+        .thenCompose(
+            page -> {
+              // The continuation must not keep the page's values in memory.
+              long nextOffset = page.getNextOffset();
+              return copyPage(page)
+                  .thenCompose(count -> copyCurrentValues(nextOffset, endOffset).thenApply(laterCount -> count + laterCount));
+            });
+  }
+
+  private CompletableFuture<Long> copyPage(CheckpointTable page) {
+    return client.getLogCount(log.topic())
+        .thenApply(logCount -> checkRegisters(page, logCount))
         .thenCompose(
             values ->
                 Futures.mapConcurrently(

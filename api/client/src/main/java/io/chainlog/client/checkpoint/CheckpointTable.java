@@ -23,9 +23,12 @@ final class CheckpointTable {
   private final long startOffset;
   private final Map<String, NewEntry> values = new HashMap<>();
 
+  private long nextOffset;
+
   private CheckpointTable(LogName log, long startOffset) {
     this.log = log;
     this.startOffset = startOffset;
+    this.nextOffset = startOffset;
   }
 
   /** Reads the whole log, and starts again if a compaction trims it meanwhile. */
@@ -40,10 +43,16 @@ final class CheckpointTable {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /** Reads one page of {@code [startOffset, endOffset)}, which bounds the table's bytes. */
+  static CompletableFuture<CheckpointTable> readFirstPage(
+      ChainlogClient client, LogName log, long startOffset, long endOffset) {
+    return new CheckpointTable(log, startOffset).addPage(client, endOffset);
+  }
+
   /** Reads {@code [startOffset, endOffset)}. */
   static CompletableFuture<CheckpointTable> readRange(
       ChainlogClient client, LogName log, long startOffset, long endOffset) {
-    return new CheckpointTable(log, startOffset).addEntries(client, startOffset, endOffset);
+    return new CheckpointTable(log, startOffset).addEntries(client, endOffset);
   }
 
   /** Unlike {@code entry}, the copy does not keep a batch in memory. */
@@ -73,21 +82,27 @@ final class CheckpointTable {
     return startOffset;
   }
 
+  long getNextOffset() {
+    return nextOffset;
+  }
+
   /** Returns the values by client id. */
   Map<String, NewEntry> getValues() {
     return values;
   }
 
   private CompletableFuture<CheckpointTable> addEntries(
-      ChainlogClient client, long fromOffset, long endOffset) {
-    if (fromOffset >= endOffset) {
-      return CompletableFuture.completedFuture(this);
-    }
-    return readPage(
-            client, log, fromOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - fromOffset))
-        .thenCompose(
+      ChainlogClient client, long endOffset) {
+    return nextOffset >= endOffset
+        ? CompletableFuture.completedFuture(this)
+        : addPage(client, endOffset).thenCompose(unused -> addEntries(client, endOffset));
+  }
+
+  private CompletableFuture<CheckpointTable> addPage(ChainlogClient client, long endOffset) {
+    return readPage(client, log, nextOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - nextOffset))
+        .thenApply(
             result -> {
-              if (result.nextOffset() == fromOffset) {
+              if (result.nextOffset() == nextOffset) {
                 throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
               }
               for (LogEntry entry : result.entries()) {
@@ -96,7 +111,8 @@ final class CheckpointTable {
                     copyEntry(log, entry),
                     (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
               }
-              return addEntries(client, result.nextOffset(), endOffset);
+              nextOffset = result.nextOffset();
+ return this;
             });
   }
 }

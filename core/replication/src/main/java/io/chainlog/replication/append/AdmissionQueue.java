@@ -1,5 +1,7 @@
 package io.chainlog.replication.append;
 
+import java.util.List;
+import java.util.function.Consumer;
 import io.chainlog.replication.ClientConnection;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -74,6 +76,21 @@ final class AdmissionQueue {
     for (int count = bulkFlows.size(); count > 0; count--) {
       Flow flow = bulkFlows.remove();
       (flow.isNextAppendBulk() ? bulkFlows : sparseFlows).add(flow);
+    }
+  }
+
+  /** Removes the appends of closed connections. */
+  void removeAbandonedAppends(Consumer<HeldAppend> action) {
+    for (ArrayDeque<Flow> list : List.of(sparseFlows, bulkFlows)) {
+      for (int count = list.size(); count > 0; count--) {
+        Flow flow = list.remove();
+        if (flow.appends.element().isAbandoned()) {
+          flows.remove(flow.appends.element().connection);
+          flow.appends.forEach(action);
+        } else {
+          list.add(flow);
+        }
+      }
     }
   }
 

@@ -17,6 +17,9 @@ public final class AppendBudget {
     private final long reserveBytes;
     private long nodeBytes;
 
+    /** The part of {@code nodeBytes} in logs below the threshold. */
+    private long smallLogBytes;
+
     Limit(long logLimitBytes, long nodeLimitBytes, long reserveBytes) {
       this.logLimitBytes = logLimitBytes;
       this.nodeLimitBytes = nodeLimitBytes;
@@ -51,8 +54,24 @@ public final class AppendBudget {
               && limit.nodeBytes < limit.nodeLimitBytes / 4 * 3;
     }
 
+    /** Logs that stay below the threshold have an allowance that no large append can take. */
+    boolean hasSmallLogCapacity(int byteCount) {
+      return logBytes + byteCount < RESERVE_THRESHOLD_BYTES && limit.smallLogBytes < limit.reserveBytes / 2;
+    }
+
+    /** A client that waits for a lookup must leave capacity to the log's other clients. */
+    boolean exceedsClientShare(int clientBytes) {
+      return clientBytes >= limit.logLimitBytes / 3;
+    }
+
+    private long getSmallLogBytes() {
+      return logBytes < RESERVE_THRESHOLD_BYTES ? logBytes : 0;
+    }
+
     void addBytes(long byteCount) {
+      limit.smallLogBytes -= getSmallLogBytes();
       logBytes += byteCount;
+      limit.smallLogBytes += getSmallLogBytes();
       limit.nodeBytes += byteCount;
     }
 

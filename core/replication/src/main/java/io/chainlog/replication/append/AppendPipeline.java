@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
@@ -55,6 +56,11 @@ public final class AppendPipeline {
   }
 
   public void handleAppend(ClientConnection connection, AppendView append) {
+    if (append.getPreviousRequestId() < Request.NO_REQUEST_ID) {
+      services.refuser().refuseAppend(connection, append, Stage.ARRIVAL, ErrorCode.INVALID_ARGUMENT,
+          "previousRequestId=" + append.getPreviousRequestId() + " must be at least -1");
+      return;
+    }
     if (connection.getDroppedAppends().checkFollowsDrop(Stage.ARRIVAL, append)) {
       // The first refusal had the route and the cause, and thousands can follow it.
       connection.sendResponse(
@@ -76,9 +82,7 @@ public final class AppendPipeline {
       return;
     }
     long nowNanos = services.scheduler().getMonotonicNanos();
-    if (bulk
-        ? !heldAccount.hasBulkCapacity() || waiting.exceedsBulkDelay(connection, nowNanos)
-        : !heldAccount.hasCapacity()) {
+    if (!canHoldAppend(connection, append, bulk) || (bulk && waiting.exceedsBulkDelay(connection, nowNanos))) {
       services
           .refuser()
           .refuseAppend(
@@ -99,8 +103,25 @@ public final class AppendPipeline {
     }
   }
 
-  /** Frees memory that the last appends did not need. */
+  private boolean canHoldAppend(ClientConnection connection, AppendView append, boolean bulk) {
+    int backlogBytes = clientQueues.getBacklogBytes(append);
+    if (heldAccount.exceedsClientShare(backlogBytes)) {
+      return false;
+    }
+    return heldAccount.hasSmallLogCapacity(append.getEntryLength())
+        || (bulk || connection.getAppendLoad().isBulk(backlogBytes)
+            ? heldAccount.hasBulkCapacity()
+            : heldAccount.hasCapacity());
+  }
+
+  private void releaseAppend(HeldAppend held) {
+    heldAccount.addBytes(-held.getByteCount());
+  }
+
+  /** Frees the held appends of closed connections, and memory that the last appends did not need. */
   public void handleTick() {
+    waiting.removeAbandonedAppends(this::releaseAppend);
+    clientQueues.removeAbandonedAppends(this::releaseAppend);
     sequencer.shrinkUnusedBuffer();
   }
 
@@ -180,7 +201,7 @@ public final class AppendPipeline {
             held.connection, held.append, held.ownLookup, held.predecessorLookup, isDiskFull());
     if (outcome == AppendAdmission.Outcome.FINISHED) {
       timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
-      heldAccount.addBytes(-held.getByteCount());
+      releaseAppend(held);
     }
     return outcome;
   }

@@ -118,6 +118,7 @@ final class AppendSequencer {
 
   /** Otherwise every log would keep a buffer of the size of its last batch. */
   void shrinkUnusedBuffer() {
+    entries.shrinkCapacity();
     if (!hasOpenBatch() && openBuffer.length > RETAINED_BUFFER_BYTES) {
       openBuffer = new byte[RETAINED_BUFFER_BYTES];
     }

@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import java.util.HashMap;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.Ticks;
 import io.chainlog.storage.LogStore;
@@ -25,6 +26,9 @@ final class ClientQueues {
   private final Function<HeldAppend, AppendAdmission.Outcome> admitter;
   private final Map<String, ArrayDeque<HeldAppend>> queues = new LinkedHashMap<>();
 
+  /** By client id, the bytes in its queue behind the first append. */
+  private final Map<String, Integer> backlogBytes = new HashMap<>();
+
   /** The clients whose first append has no lookup in progress. */
   private final LinkedHashSet<String> readyClientIds = new LinkedHashSet<>();
 
@@ -42,6 +46,10 @@ final class ClientQueues {
     return !queues.isEmpty() && queues.containsKey(append.getClientId());
   }
 
+  int getBacklogBytes(AppendView append) {
+    return backlogBytes.isEmpty() ? 0 : backlogBytes.getOrDefault(append.getClientId(), 0);
+  }
+
   boolean hasReadyClient() {
     return !readyClientIds.isEmpty();
   }
@@ -53,6 +61,8 @@ final class ClientQueues {
     queue.add(held);
     if (queue.size() == 1) {
       admitFirstAppend(clientId);
+    } else {
+      addBacklogBytes(clientId, held.getByteCount());
     }
   }
 
@@ -65,6 +75,32 @@ final class ClientQueues {
     queues.values().forEach(queue -> queue.forEach(action));
     queues.clear();
     readyClientIds.clear();
+    backlogBytes.clear();
+  }
+
+  /** Removes the appends of closed connections. The lookup results of the others stay valid. */
+  void removeAbandonedAppends(Consumer<HeldAppend> action) {
+    queues.forEach(
+        (clientId, queue) -> {
+          queue.stream().filter(HeldAppend::isAbandoned).forEachOrdered(action);
+          if (!queue.removeIf(HeldAppend::isAbandoned)) {
+            return;
+          }
+          backlogBytes.remove(clientId);
+          addBacklogBytes(clientId, queue.stream().skip(1).mapToInt(HeldAppend::getByteCount).sum());
+          if (queue.isEmpty() || queue.element().lookupPending) {
+            readyClientIds.remove(clientId);
+          } else {
+            readyClientIds.add(clientId);
+            services.flushRequester().run();
+          }
+        });
+    queues.values().removeIf(ArrayDeque::isEmpty);
+  }
+
+  private void addBacklogBytes(String clientId, int byteCount) {
+    backlogBytes.merge(clientId, byteCount, Integer::sum);
+    backlogBytes.remove(clientId, 0);
   }
 
   private void admitFirstAppend(String clientId) {
@@ -75,8 +111,11 @@ final class ClientQueues {
         queue.remove();
         if (queue.isEmpty()) {
           queues.remove(clientId);
-        } else if (!queue.element().lookupPending) {
-          readyClientIds.addFirst(clientId);
+        } else {
+          addBacklogBytes(clientId, -queue.element().getByteCount());
+          if (!queue.element().lookupPending) {
+            readyClientIds.addFirst(clientId);
+          }
         }
       }
       case NEEDS_OWN_LOOKUP -> {

@@ -28,4 +28,9 @@ final class HeldAppend {
         + OVERHEAD_BYTES
         + (append.getEntryCount() - 1) * GROUP_ENTRY_BYTES;
   }
+
+  /** Its client cannot learn the outcome, so it must repeat the append in any case. */
+  boolean isAbandoned() {
+    return connection.getAppendLoad().isClosed();
+  }
 }

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class UncommittedEntries {
   static final long NOT_FOUND = -1;
   private static final int INITIAL_CAPACITY = 16;
+  
+  /** A larger ring shrinks at a commit, because many logs can grow theirs within one tick. */
+  private static final int MAX_RETAINED_CAPACITY = 16 << 10;
+
   private static final byte[] NO_BUFFER = new byte[0];
 
   interface Visitor {
@@ -60,7 +64,7 @@ final class UncommittedEntries {
   /** Gives the append the next offset. Its entry was copied to {@code buffer[entryIndex]}. */
   void addEntry(ClientConnection connection, AppendView append, byte[] buffer, int entryIndex) {
     if (endOffset - firstOffset == slots.length) {
-      doubleCapacity();
+      resizeRing(2 * slots.length);
     }
     Slot slot = getSlot(endOffset);
     slot.connection = connection;
@@ -144,7 +148,17 @@ final class UncommittedEntries {
       slot.connection = null;
       slot.buffer = NO_BUFFER;
     }
+    shrinkRing(MAX_RETAINED_CAPACITY);
     return byteCount;
+  }
+
+  int getCapacity() {
+    return slots.length;
+  }
+
+  /** Frees unused slots, which no budget counts. */
+  void shrinkCapacity() {
+    shrinkRing(INITIAL_CAPACITY);
   }
 
   void abandonEntries(Visitor visitor) {
@@ -170,13 +184,20 @@ final class UncommittedEntries {
     buckets[bucketIndex] = offset;
   }
 
-  private void doubleCapacity() {
-    var grown = new Slot[2 * slots.length];
-    for (long offset = firstOffset; offset < firstOffset + grown.length; offset++) {
-      grown[(int) offset & (grown.length - 1)] = offset < endOffset ? getSlot(offset) : new Slot();
+  private void shrinkRing(int minCapacity) {
+    int capacity = Math.max(minCapacity, 4 * Integer.highestOneBit((int) (endOffset - firstOffset)));
+    if (capacity < slots.length) {
+      resizeRing(capacity);
     }
-    slots = grown;
-    buckets = new long[grown.length];
+  }
+
+  private void resizeRing(int capacity) {
+    var resized = new Slot[capacity];
+    for (long offset = firstOffset; offset < firstOffset + resized.length; offset++) {
+      resized[(int) offset & (resized.length - 1)] = offset < endOffset ? getSlot(offset) : new Slot();
+    }
+    slots = resized;
+    buckets = new long[resized.length];
     Arrays.fill(buckets, NOT_FOUND);
     for (long offset = firstOffset; offset < endOffset; offset++) {
       linkSlot(offset);

@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.replication.SubscriptionLimit;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -35,6 +36,7 @@ final class NodeComponents implements PeerMessenger {
   private final AppendBudget appendBudget;
   private final FollowerBudget followerBudget;
   private final ByteBudget readAheadBudget;
+  private final SubscriptionLimit subscriptionLimit;
   private final PeerHealthMonitor health;
   private final BulkPacer bulkPacer;
   private final WorkScheduler workScheduler;
@@ -60,6 +62,7 @@ final class NodeComponents implements PeerMessenger {
         new FollowerBudget(
             memoryLimits.getFollowerBytes(),
             () -> store.getLogs().stream().mapToLong(LogStore::getUncommittedBytes).sum());
+    this.subscriptionLimit = new SubscriptionLimit(memoryLimits.getSubscriptionCount());
     this.appendBudget = new AppendBudget(memoryLimits);
     this.readAheadBudget = new ByteBudget(memoryLimits.getReadAheadBytes());
     this.health =
@@ -122,6 +125,10 @@ final class NodeComponents implements PeerMessenger {
     return readAheadBudget;
   }
 
+  SubscriptionLimit getSubscriptionLimit() {
+    return subscriptionLimit;
+  }
+
   PeerHealthMonitor getHealth() {
     return health;
   }
@@ -152,7 +159,7 @@ final class NodeComponents implements PeerMessenger {
 
   @Override
   public boolean isPeerWritable(NodeIdentity target) {
-    return environment.isPeerWritable(target.nodeId());
+    return environment.isPeerWritable(target);
   }
 
   private final class MonitorEnvironment implements PeerHealthMonitor.Environment {

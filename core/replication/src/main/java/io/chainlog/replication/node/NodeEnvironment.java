@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
@@ -21,7 +22,7 @@ public interface NodeEnvironment {
   /**
    * Returns whether the queue of messages other than copies for the node is below its soft limit.
    */
-  boolean isPeerWritable(String nodeId);
+  boolean isPeerWritable(NodeIdentity target);
 
   /**
    * Returns the longest time for which a connection to a peer, other than for copies, has had

@@ -86,6 +86,7 @@ final class ReplicaParts {
             requestIds,
             holders::getAcceptedLosses,
             node.getReadAheadBudget(),
+ node.getSubscriptionLimit(),
             flushRequester));
   }
 

@@ -106,6 +106,7 @@ final class RequestRouter {
   }
 
   void handleClientClose(ClientConnection connection) {
+    connection.getAppendLoad().markClosed();
     routeWatchers.handleClientClose(connection);
     for (int logId :
         Objects.requireNonNullElse(subscribedLogIds.remove(connection), Set.<Integer>of())) {

@@ -1,5 +1,6 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.protocol.RequestRules;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.replication.ClientConnection;
@@ -34,6 +35,11 @@ public final class ReadService {
 
   public void handleRequest(ClientConnection connection, Request.LogRequest request) {
 
+    String violation = RequestRules.findViolation(request);
+    if (violation != null) {
+      services.refuser().refuseRequest(connection, request.correlationId(), ErrorCode.INVALID_ARGUMENT, violation);
+      return;
+    }
     switch (request) {
       case Request.GrantCredit grant ->
           subscriptions.grantCredit(connection, grant.correlationId(), grant.creditBytes());
@@ -66,7 +72,7 @@ public final class ReadService {
 
   private void addSubscription(ClientConnection connection, Request.Subscribe request) {
     subscriptions.removeSubscription(connection, request.correlationId());
-    if (subscriptions.getCount() >= MAX_SUBSCRIPTION_COUNT) {
+    if (subscriptions.getCount() >= MAX_SUBSCRIPTION_COUNT || !services.subscriptionLimit().hasCapacity(connection)) {
       refusals.refuseTemporarily(connection, request.correlationId(), ErrorCode.OVERLOADED);
       return;
     }

@@ -1,5 +1,6 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.replication.SubscriptionLimit;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.Scheduler;
@@ -25,4 +26,5 @@ public record ReadServices(
     RequestIdExchange requestIds,
     Supplier<List<OffsetRange>> acceptedLosses,
     ByteBudget readAheadBudget,
+    SubscriptionLimit subscriptionLimit,
     Runnable flushRequester) {}

@@ -67,6 +67,7 @@ final class SubscriptionTable {
     visitOrder.add(subscription);
     active.add(subscription);
     work.addSubscriptions(1);
+    services.subscriptionLimit().addSubscriptions(subscription.getConnection(), 1);
   }
 
   void grantCredit(ClientConnection connection, int correlationId, int creditBytes) {
@@ -95,6 +96,7 @@ final class SubscriptionTable {
     tailing.remove(subscription);
     active.remove(subscription);
     work.addSubscriptions(-1);
+    services.subscriptionLimit().addSubscriptions(connection, -1);
   }
 
   private void removeSubscription(ReplicaSubscription subscription) {

@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
@@ -9,6 +10,17 @@ import org.junit.jupiter.api.Test;
 
 final class AdmissionQueueTest {
   private final AdmissionQueue queue = new AdmissionQueue();
+
+  @Test
+  void dropsOnlyTheAppendsOfClosedConnections() {
+    addAppends(3, 10).getAppendLoad().markClosed();
+    RecordingConnection open = addAppends(1, 10);
+    var dropped = new ArrayList<HeldAppend>();
+    queue.removeAbandonedAppends(dropped::add);
+    assertThat(dropped).hasSize(3);
+    assertThat(queue.pollAppend(true).connection).isSameAs(open);
+    assertThat(queue.isEmpty()).isTrue();
+  }
 
   @Test
   void servesSparseConnectionBeforeAnEarlierBacklog() {

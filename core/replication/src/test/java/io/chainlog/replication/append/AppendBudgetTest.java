@@ -23,6 +23,20 @@ final class AppendBudgetTest {
   }
 
   @Test
+  void admitsSmallAppendAfterLargeAppendsOfOtherLogsHaveUsedTheReserve() {
+    var budget = new AppendBudget(new MemoryLimits(128 << 20));
+    while (budget.held.openAccount().hasCapacity()) {
+      budget.held.openAccount().addBytes(8 << 20);
+    }
+    assertThat(budget.held.openAccount().hasSmallLogCapacity(1 << 20)).isFalse();
+    long byteCount = 0;
+    for (; budget.held.openAccount().hasSmallLogCapacity(APPEND_BYTES); byteCount += APPEND_BYTES) {
+      budget.held.openAccount().addBytes(APPEND_BYTES);
+    }
+    assertThat(byteCount).isEqualTo(1 << 20);
+  }
+
+  @Test
   void boundsTheSumOfOneLargeAppendInEachLog() {
     var budget = new AppendBudget(new MemoryLimits(128 << 20));
     int admittedCount = 0;

@@ -47,6 +47,22 @@ class UncommittedEntriesTest {
       };
 
   @Test
+  void freesTheSlotsOfCommittedEntries() {
+    var entries = new UncommittedEntries(0);
+    var append = new AppendView();
+    for (int requestId = 0; requestId <= 100_000; requestId++) {
+      byte[] entry = EntryFormat.encodeEntry(new byte[] {'a'}, requestId, new byte[0]);
+      entries.addEntry(connection, append.wrapEntry(0, 0, -1, entry, 0), entry, 0);
+    }
+    entries.acknowledgeEntries(100_000);
+    assertThat(entries.getCapacity()).isLessThan(20_000);
+    entries.shrinkCapacity();
+    assertThat(entries.getCapacity()).isLessThan(100);
+    assertThat(entries.findOffset(append, 100_000)).isEqualTo(100_000);
+    assertThat(entries.findOffset(append, 99_999)).isEqualTo(UncommittedEntries.NOT_FOUND);
+  }
+
+  @Test
   void agreesWithAMapWhileTheRingGrowsAndWraps() {
     var random = new Random(1);
     long firstOffset = Integer.MAX_VALUE - 5000L;

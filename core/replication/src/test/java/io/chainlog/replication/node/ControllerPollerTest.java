@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.cluster.NodeIdentity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.NodeDescriptor;
@@ -22,7 +23,7 @@ class ControllerPollerTest {
     public void sendToPeer(NodeDescriptor target, PeerMessage message) {}
 
     @Override
-    public boolean isPeerWritable(String nodeId) {
+    public boolean isPeerWritable(NodeIdentity target) {
       return true;
     }
 

@@ -43,6 +43,11 @@ public record MemoryBudget(long maxHeapBytes) {
     return new MemoryBudget(Runtime.getRuntime().maxMemory());
   }
 
+  /** Returns the direct memory for the responses that native clients have not read. */
+  public long getUnsentResponseBytes() {
+    return maxHeapBytes / 4;
+  }
+
   public long getBytes(Part part) {
     return maxHeapBytes / HEAP_SHARE_COUNT * part.shareCount;
   }

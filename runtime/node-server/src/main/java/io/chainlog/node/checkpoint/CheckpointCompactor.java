@@ -104,7 +104,7 @@ public final class CheckpointCompactor implements AutoCloseable {
           try {
             compactLog(clientSupplier.get(), log);
             failedLogIndexes.remove(logIndex);
-          } catch (ChainlogException e) {
+          } catch (RuntimeException e) {
             failedLogIndexes.add(logIndex);
             LOGGER.warn("Cannot compact log {}: {}", log, e.getMessage());
           }

@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.node.runtime.NodeInstrumentation;
@@ -40,8 +41,9 @@ public final class ClientListener {
     var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());
     var barrier = new RoundBarrier();
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
-    loops =
-        nodeLoops.stream()
+    var unsentBytes = new AtomicLong();
+ long unsentLimitBytes = MemoryBudget.getProcessBudget().getUnsentResponseBytes();
+    loops = nodeLoops.stream()
             .map(
                 loop ->
                     new ClientLoop(
@@ -50,6 +52,7 @@ public final class ClientListener {
                         dispatcher,
                         transitBudget,
                         new InputBudget(inputBytes),
+ new ResponseBudget(unsentBytes, unsentLimitBytes, nodeLoops.size()),
                         new RoundPacer(
                             runtime.config().roundInterval().toNanos(),
                             nodeLoops.size(),

@@ -46,7 +46,7 @@ final class ClientLoop {
   private final SessionChecker sessionChecker;
   private final EventCounts<ErrorCode> refusals;
   private final List<ClientChannel> dirtyChannels = new ArrayList<>();
-  private final ResponseBudget responseBudget = new ResponseBudget();
+  private final ResponseBudget responseBudget;
   private final InputBudget inputBudget;
   private final ReadQuantum readQuantum = new ReadQuantum();
   private final ReaderOutput readerOutput = new ReaderOutput();
@@ -73,7 +73,8 @@ final class ClientLoop {
       RequestDispatcher dispatcher,
       TransitBudget transitBudget,
       InputBudget inputBudget,
-      RoundPacer pacer,
+ ResponseBudget responseBudget,
+ RoundPacer pacer,
       RoundBarrier barrier) {
 
     this.coreLoop = runtime.coreLoop();
@@ -82,6 +83,7 @@ final class ClientLoop {
     this.dispatcher = dispatcher;
     this.transitBudget = transitBudget;
     this.inputBudget = inputBudget;
+    this.responseBudget = responseBudget;
     this.pacer = pacer;
     this.requests = new RequestHandoff(coreLoop, dispatcher);
     this.barrier = barrier.addParticipant(requests::notifyCore);
@@ -271,6 +273,7 @@ final class ClientLoop {
   }
 
   private void closeStalledConnections() {
+    responseBudget.enforceBudget();
     inputBudget.closeStalledConnections(System.nanoTime());
     loop.schedule(STALL_CHECK_INTERVAL_NANOS, this::closeStalledConnections);
   }

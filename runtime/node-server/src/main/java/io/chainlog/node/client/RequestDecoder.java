@@ -1,6 +1,5 @@
 package io.chainlog.node.client;
 
-import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
@@ -24,20 +23,15 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
   static final int MAX_REQUEST_BYTES = 16 << 10;
 
   /**
-   * A payload up to this size reaches the head although it exceeds the node's limit, because it may
+   * An append up to this size reaches the head although it exceeds the node's limit, because it may
    * be the retry of an entry that was stored under a higher limit.
    */
-  private static final int MAX_RETRY_PAYLOAD_BYTES =
-      (int)
-          Math.min(
-              EntryFormat.MAX_PAYLOAD_BYTES,
-              MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HELD_APPENDS) / 5);
+  private static final int MAX_APPEND_BYTES = EntryFormat.MAX_PAYLOAD_BYTES + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
 
   private final ClientLoop loop;
   private final ClientChannel client;
   private final EntryValidator validator;
   private final InputBudget.Account inputAccount;
-  private final int maxFrameBytes;
 
   /** The rest of an oversized append, which is discarded as it arrives. */
   private long skipBytes;
@@ -49,9 +43,6 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     this.client = client;
     this.validator = new EntryValidator(client.getSession().credential().permissions());
     this.inputAccount = inputBudget.openAccount(this);
-    this.maxFrameBytes =
-        Math.max(client.getMaxPayloadBytes(), MAX_RETRY_PAYLOAD_BYTES)
-            + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
   }
 
   @Override
@@ -139,10 +130,10 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
 
   private boolean decodeAppend(ByteBuf input) {
     long declaredBytes = FrameFormat.LENGTH_BYTES + input.getUnsignedInt(input.readerIndex());
-    if (declaredBytes > maxFrameBytes) {
+    if (declaredBytes > MAX_APPEND_BYTES) {
       return refuseOversizedAppend(input, declaredBytes);
     }
-    int frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes);
+    int frameBytes = FrameFormat.findFrameBytes(input, MAX_APPEND_BYTES);
     if (frameBytes < 0) {
       if (declaredBytes > MAX_REQUEST_BYTES) {
         inputAccount.recordInput(input.readableBytes(), (int) declaredBytes, System.nanoTime());

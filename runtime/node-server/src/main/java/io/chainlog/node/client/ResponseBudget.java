@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
@@ -9,6 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Bounds the responses that the clients of one loop have not read. A connection's own limit does
  * not bound their sum, so past the budget the connections with the most unsent bytes are closed.
+ * The loops share a limit too, above which each may keep only an equal share of it.
  */
 final class ResponseBudget {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResponseBudget.class);
@@ -18,7 +20,20 @@ final class ResponseBudget {
   private static final long CHECK_INTERVAL_BYTES = 4 << 20;
 
   private final Set<ClientChannel> backloggedClients = new HashSet<>();
+  private final AtomicLong nodeBytes;
+  private final long nodeLimitBytes;
+  private final long shareBytes;
   private long uncheckedBytes;
+
+  /** This loop's part of {@code nodeBytes}, as of its last check. */
+  private long loopBytes;
+
+  /** All {@code loopCount} loops pass the same {@code nodeBytes}. */
+  ResponseBudget(AtomicLong nodeBytes, long nodeLimitBytes, int loopCount) {
+    this.nodeBytes = nodeBytes;
+    this.nodeLimitBytes = nodeLimitBytes;
+    this.shareBytes = nodeLimitBytes / loopCount;
+  }
 
   void recordResponse(ClientChannel client, int byteCount) {
     if (client.getUnsentBytes() == 0) {
@@ -26,7 +41,7 @@ final class ResponseBudget {
     }
     backloggedClients.add(client);
     uncheckedBytes += byteCount;
-    if (uncheckedBytes >= CHECK_INTERVAL_BYTES) {
+    if (uncheckedBytes >= Math.min(CHECK_INTERVAL_BYTES, shareBytes / 4)) {
       uncheckedBytes = 0;
       enforceBudget();
     }
@@ -36,20 +51,30 @@ final class ResponseBudget {
     backloggedClients.remove(client);
   }
 
-  private void enforceBudget() {
+  private boolean isExceeded() {
+    return loopBytes > BUDGET_BYTES || (loopBytes > shareBytes && nodeBytes.get() > nodeLimitBytes);
+  }
+
+  private void setLoopBytes(long byteCount) {
+    nodeBytes.addAndGet(byteCount - loopBytes);
+    loopBytes = byteCount;
+  }
+
+  /** Also runs periodically, so that the other loops see a backlog that has drained. */
+  void enforceBudget() {
     // Closing a connection would fail responses that the socket can still take.
     backloggedClients.forEach(client -> client.getChannel().flush());
     backloggedClients.removeIf(client -> client.getUnsentBytes() == 0);
-    long totalBytes = backloggedClients.stream().mapToLong(ClientChannel::getUnsentBytes).sum();
-    if (totalBytes <= BUDGET_BYTES) {
+    setLoopBytes(backloggedClients.stream().mapToLong(ClientChannel::getUnsentBytes).sum());
+    if (!isExceeded()) {
       return;
     }
     Comparator<ClientChannel> order = Comparator.comparingLong(ClientChannel::getUnsentBytes);
     for (ClientChannel client : backloggedClients.stream().sorted(order.reversed()).toList()) {
-      if (totalBytes <= BUDGET_BYTES) {
+      if (!isExceeded()) {
         return;
       }
-      totalBytes -= client.getUnsentBytes();
+      setLoopBytes(loopBytes - client.getUnsentBytes());
       LOGGER.warn(
           "Closing client {}, which does not read its responses: unsentBytes={}",
           client.getChannel().remoteAddress(),

@@ -44,9 +44,9 @@ public final class PeerSender {
     }
   }
 
-  public boolean isWritable(String nodeId) {
-    for (PeerLink link : links.getOrDefault(nodeId, List.of())) {
-      if (link.getQueuedBytes() >= SOFT_LIMIT_BYTES) {
+  public boolean isWritable(NodeIdentity target) {
+    for (PeerLink link : links.getOrDefault(target.nodeId(), List.of())) {
+      if (link.getTarget().equals(target) && link.getQueuedBytes() >= SOFT_LIMIT_BYTES) {
         return false;
       }
     }

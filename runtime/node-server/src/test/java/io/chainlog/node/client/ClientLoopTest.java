@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.node.TestLoops;
@@ -41,6 +42,9 @@ class ClientLoopTest {
   private static final ClientSession SESSION =
       new ClientSession("", Credential.UNRESTRICTED, 0, 0, ProtocolOptions.ALL, 1 << 20);
 
+  private static final long NODE_LIMIT_BYTES = 1 << 30;
+
+ private final AtomicLong nodeUnsentBytes = new AtomicLong();
   private final NodeLoop nodeLoop = TestLoops.createLoop();
   private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
@@ -61,6 +65,7 @@ class ClientLoopTest {
           null,
           transitBudget,
           new InputBudget(1),
+ new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),
           new RoundPacer(0, 1, 0),
           new RoundBarrier());
   private final SocketChannel channel = EventLoops.createSocketChannel();
@@ -88,6 +93,15 @@ class ClientLoopTest {
   void closeSocket() throws IOException {
     socket.close();
     nodeLoop.close();
+  }
+
+  @Test
+  void closesClientAboveTheShareOfItsLoopWhileOtherLoopsUseTheNodeLimit() throws Exception {
+    nodeUnsentBytes.addAndGet(NODE_LIMIT_BYTES);
+    for (int id = 0; id < 100_000; id++) {
+      submitAcknowledgement(id);
+    }
+    assertThat(channel.closeFuture().await(READ_TIMEOUT_MS)).isTrue();
   }
 
   @Test

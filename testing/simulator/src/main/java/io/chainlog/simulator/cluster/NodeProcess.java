@@ -139,8 +139,8 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   }
 
   @Override
-  public boolean isPeerWritable(String nodeId) {
-    return getChannels(nodeId).replication.getBlockedCount() < PEER_SOFT_LIMIT_MESSAGES;
+  public boolean isPeerWritable(NodeIdentity target) {
+    return getChannels(target.nodeId()).replication.getBlockedCount() < PEER_SOFT_LIMIT_MESSAGES;
   }
 
   @Override
