@@ -73,6 +73,12 @@ public final class LogEntry {
     return ByteBuffer.wrap(batch.getBytes(), payloadIndex, getPayloadLength()).slice();
   }
 
+  /** Returns a copy of the stored bytes; see {@link EntryFormat}. */
+  public byte[] copyEncodedEntry() {
+    byte[] bytes = batch.getBytes();
+    return Arrays.copyOfRange(bytes, entryIndex, entryIndex + EntryFormat.getEntryLength(bytes, entryIndex));
+  }
+
   @Override
   public String toString() {
     return "entry(offset=%d, clientId=%s, requestId=%d, payloadBytes=%d)"

@@ -1,10 +1,17 @@
 package io.chainlog.server;
 
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 
 /** The lifecycle of a process that runs one server in the foreground. */
 public final class ServerProcess {
+  private static final Duration ERROR_OUTPUT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Keeps a signal that follows a failure from giving status 0. */
+  private static volatile boolean failed;
+
   private ServerProcess() {}
 
   /** Blocks until a server has stopped, and throws if it failed. */
@@ -14,11 +21,12 @@ public final class ServerProcess {
   }
 
   /**
-   * Blocks until the server fails, and then halts with status 1. SIGTERM or SIGINT closes the
+   * Blocks until the server fails or an exception ends any thread, and then halts with status 1. SIGTERM or SIGINT closes the
    * server and halts with status 0.
    */
   public static void runUntilSignal(AutoCloseable server, Termination termination) {
     Runtime runtime = Runtime.getRuntime();
+    Thread.setDefaultUncaughtExceptionHandler(ServerProcess::haltAfterThreadFailure);
     // Halting replaces the status 143 that the JVM would report for an orderly stop.
     runtime.addShutdownHook(
         new Thread(
@@ -26,9 +34,9 @@ public final class ServerProcess {
                 runtime.halt(
                     runReportingFailure(
                         () -> {
-                          server.close();
-                          LoggingConfigurator.flushLog();
-                          return 0;
+                          // A thread may fail on a resource that the stop has closed.
+ Thread.setDefaultUncaughtExceptionHandler(null);
+ server.close(); LoggingConfigurator.flushLog(); return failed ? 1 : 0;
                         })),
             "shutdown"));
     int status =
@@ -70,9 +78,32 @@ public final class ServerProcess {
     try {
       return action.call();
     } catch (Exception | Error e) {
-      LoggingConfigurator.flushLog();
-      System.err.println(ErrorMessages.formatErrorLine(e));
+      reportFailure(e);
       return 1;
+    }
+  }
+
+  private static void haltAfterThreadFailure(Thread thread, Throwable failure) {
+    try {
+      LoggerFactory.getLogger(ServerProcess.class).error("Thread {} failed", thread.getName(), failure);
+      reportFailure(new IllegalStateException("internal error in thread=" + thread.getName() + ": " + failure, failure));
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  /** Returns although standard error is blocked. */
+  private static void reportFailure(Throwable failure) {
+    failed = true;
+    LoggingConfigurator.flushLog();
+    try {
+      Thread.ofPlatform()
+          .name("error-output")
+          .daemon()
+          .start(() -> System.err.println(ErrorMessages.formatErrorLine(failure)))
+          .join(ERROR_OUTPUT_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -1,5 +1,11 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.HashMap;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.ReadPosition;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
@@ -17,12 +23,10 @@ import java.util.concurrent.CompletableFuture;
 public final class CheckpointCopier {
   private final ChainlogClient client;
   private final LogName log;
-  private final CheckpointTopic topic;
 
   public CheckpointCopier(ChainlogClient client, LogName log) {
     this.client = client;
     this.log = log;
-    this.topic = new CheckpointTopic(client, log.topic());
   }
 
   /**
@@ -34,50 +38,54 @@ public final class CheckpointCopier {
     if (startOffset >= endOffset) {
       return CompletableFuture.completedFuture(0L);
     }
-    return CheckpointTable.readFirstPage(client, log, startOffset, endOffset)
+    int maxEntries = (int) Math.min(Integer.MAX_VALUE, endOffset - startOffset);
+    return CheckpointTable.readPage(client, log, startOffset, maxEntries)
         .thenCompose(
             page -> {
-              // The continuation must not keep the page's values in memory.
-              long nextOffset = page.getNextOffset();
-              return copyPage(page)
+              // Only one page is in memory at a time, so the continuation must not refer to it.
+              long nextOffset = page.nextOffset();
+              if (nextOffset == startOffset) {
+                throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
+              }
+              return copyPage(page.entries())
                   .thenCompose(count -> copyCurrentValues(nextOffset, endOffset).thenApply(laterCount -> count + laterCount));
             });
   }
 
-  private CompletableFuture<Long> copyPage(CheckpointTable page) {
-    return client.getLogCount(log.topic())
-        .thenApply(logCount -> checkRegisters(page, logCount))
-        .thenCompose(
-            values ->
-                Futures.mapConcurrently(
-                    List.copyOf(values.entrySet()),
-                    value -> copyIfCurrent(value.getKey(), value.getValue())))
+  private CompletableFuture<Long> copyPage(List<LogEntry> entries) {
+    return client
+        .getLogCount(log.topic())
+        .thenCompose(logCount -> Futures.mapConcurrently(selectNewestValues(entries, logCount), this::copyIfCurrent))
         .thenApply(results -> results.stream().filter(isCopied -> isCopied).count());
   }
 
-  private Map<String, NewEntry> checkRegisters(CheckpointTable table, int logCount) {
-    for (String clientId : table.getValues().keySet()) {
+  private List<LogEntry> selectNewestValues(List<LogEntry> entries, int logCount) {
+    var values = new HashMap<String, LogEntry>();
+    for (LogEntry entry : entries) {
+      String clientId = entry.getClientId();
       if (!CheckpointRules.isRegister(clientId, log.index(), logCount)) {
         throw new ChainlogException(
             ErrorCode.INVALID_ARGUMENT,
-            "log %s holds an entry that is not a checkpoint, with clientId=%s at or after offset=%d"
-                .formatted(log, clientId, table.getStartOffset()));
+            "log %s holds an entry that is not a checkpoint, with clientId=%s at offset=%d"
+                .formatted(log, clientId, entry.getOffset()));
       }
+      values.merge(clientId, entry, BinaryOperator.maxBy(Comparator.comparingLong(LogEntry::getRequestId)));
     }
-    return table.getValues();
+    return List.copyOf(values.values());
   }
 
-  private CompletableFuture<Boolean> copyIfCurrent(String clientId, NewEntry value) {
+  /** Copies the stored bytes, because not every stored header can be encoded again. */
+  private CompletableFuture<Boolean> copyIfCurrent(LogEntry value) {
     return client
-        .getHighestRequestId(log, clientId)
+        .getHighestRequestId(log, value.getClientId())
         .thenCompose(
-            highestId ->
-                highestId > value.requestId()
-                    ? CompletableFuture.completedFuture(false)
-                    : topic.writeRegister(
-                        clientId,
-                        value.requestId() + 1,
-                        value.payload(),
-                        value.extension().headers()));
+            highestId -> {
+              if (highestId > value.getRequestId()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              byte[] copy = value.copyEncodedEntry();
+              EntryFormat.setRequestId(copy, 0, value.getRequestId() + 1);
+              return CheckpointTopic.detectConflict(client.appendGroup(log, value.getRequestId(), copy));
+            });
   }
 }

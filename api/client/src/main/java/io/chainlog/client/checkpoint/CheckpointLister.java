@@ -1,5 +1,7 @@
 package io.chainlog.client.checkpoint;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.LogName;
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 
 /** Lists checkpoints with one query for each distinct log and position, however many there are. */
 final class CheckpointLister {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLister.class);
   private static final Comparator<CheckpointId> ORDER =
       Comparator.comparing(CheckpointId::name)
           .thenComparing(id -> id.log().topic())
@@ -54,10 +57,8 @@ final class CheckpointLister {
                           Map<CheckpointId, CheckpointRecord> records = new LinkedHashMap<>();
                           ids.forEach(
                               (id, clientId) ->
-                                  records.put(
-                                      id,
-                                      CheckpointRecord.decodeRecord(
-                                          requireNonNull(values.get(clientId)))));
+                                  CheckpointRecord.decodeIfValid(requireNonNull(values.get(clientId))).ifPresentOrElse(record -> records.put(id, record),
+ () -> LOGGER.error("Omitting checkpoint {}, whose value is invalid", clientId)));
                           return records;
                         }));
   }

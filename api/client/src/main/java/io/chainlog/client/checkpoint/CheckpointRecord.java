@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.ChainlogException;
@@ -45,6 +46,15 @@ public record CheckpointRecord(
           "requestId=%d in log %s is not a checkpoint"
               .formatted(entry.requestId(), entry.destination()),
           e);
+    }
+  }
+
+  /** Returns empty for an invalid value, which must not fail a listing of other readers. */
+  static Optional<CheckpointRecord> decodeIfValid(NewEntry entry) {
+    try {
+      return Optional.of(decodeRecord(entry));
+    } catch (ChainlogException e) {
+      return Optional.empty();
     }
   }
 

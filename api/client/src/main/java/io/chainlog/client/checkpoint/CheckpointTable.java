@@ -43,12 +43,6 @@ final class CheckpointTable {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Reads one page of {@code [startOffset, endOffset)}, which bounds the table's bytes. */
-  static CompletableFuture<CheckpointTable> readFirstPage(
-      ChainlogClient client, LogName log, long startOffset, long endOffset) {
-    return new CheckpointTable(log, startOffset).addPage(client, endOffset);
-  }
-
   /** Reads {@code [startOffset, endOffset)}. */
   static CompletableFuture<CheckpointTable> readRange(
       ChainlogClient client, LogName log, long startOffset, long endOffset) {
@@ -80,10 +74,6 @@ final class CheckpointTable {
 
   long getStartOffset() {
     return startOffset;
-  }
-
-  long getNextOffset() {
-    return nextOffset;
   }
 
   /** Returns the values by client id. */

@@ -60,10 +60,7 @@ public final class CheckpointTopic {
   public CompletableFuture<Boolean> writeRegister(
       String clientId, long requestId, byte[] payload, List<Header> headers) {
     ChainlogClient writer = client.withClientId(clientId);
-    return findLog(clientId)
-        .thenCompose(
-            log ->
-                requestId > 0 || log.equals(registryLog)
+    CompletableFuture<?> append = findLog(clientId) .thenCompose( log -> requestId > 0 || log.equals(registryLog)
                     ? CompletableFuture.completedFuture(log)
                     : writer
                         .append(registryLog, 0, new byte[0])
@@ -79,7 +76,13 @@ public final class CheckpointTopic {
                         .withHeaders(headers)
                         .withProducerId(producerId)
                         .encodeEntry(clientId.getBytes(UTF_8))))
-        .thenApply(offset -> true)
+        ;
+    return detectConflict(append);
+  }
+
+  /** Returns false if {@code append} lost the compare-and-set of its register. */
+  static CompletableFuture<Boolean> detectConflict(CompletableFuture<?> append) {
+    return append.thenApply(offset -> true)
         .exceptionallyCompose(
             failure ->
                 CONFLICT_CODES.contains(ChainlogException.findErrorCode(failure))

@@ -1,5 +1,13 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import io.chainlog.protocol.Header;
+import io.chainlog.client.NewEntry;
+import io.chainlog.testkit.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,6 +51,51 @@ class CheckpointStoreTest {
   void stopAll() {
     runtime.close();
     server.close();
+  }
+
+  @Test
+  void listsOtherReadersBesideAnInvalidValue() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLogStore = new CheckpointStore(client, "single");
+    singleLogStore.saveOffset("valid", LOG, 2).get();
+    String clientId = new CheckpointId("invalid", LOG).formatClientId(client.getLogId(LOG).get());
+    new CheckpointTopic(client, "single")
+        .writeRegister(clientId, 0, new byte[] {'1'}, List.of(Header.ofText("generation", "x"))).get();
+
+    assertThat(singleLogStore.listStatuses().get()).containsOnlyKeys(new CheckpointId("valid", LOG));
+    var scanner = new CheckpointLagScanner(client, 10);
+    scanner.scanLog(new LogName("single", 0));
+    assertThat(scanner.computeLags()).containsEntry(new CheckpointLagScanner.Reader("valid", LOG.topic()), 998L);
+  }
+
+  @Test
+  void copiesValueWhoseHeadersCannotBeEncodedAgain() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLog = new LogName("single", 0);
+    byte[] entry =
+        NewEntry.of(singleLog, new byte[0])
+            .withRequestId(0)
+            .withHeaders(List.of(Header.ofText("a".repeat(30_000), "")))
+            .encodeEntry("alerts:group".getBytes(StandardCharsets.UTF_8));
+    // Each byte of the name decodes to a replacement character of three bytes.
+    Arrays.fill(entry, entry.length - 30_000, entry.length, (byte) 0xff);
+    int fieldsIndex = EntryFormat.getPayloadLimit(entry, 0) + 6;
+    var checksum = new CRC32C();
+    checksum.update(entry, fieldsIndex, entry.length - fieldsIndex);
+    ByteBuffer.wrap(entry).putInt(fieldsIndex - 4, (int) checksum.getValue());
+    client.appendGroup(singleLog, -1, entry).get();
+
+    assertThat(new CheckpointCopier(client, singleLog).copyCurrentValues(0, 1).get()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K24", message = "not a checkpoint")
+  void compactsLogWithAPlainEntry() {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLog = new LogName("single", 0);
+    client.appendAndWait(singleLog, new byte[1]).getOffsetOrThrow();
+
+    assertThatCode(() -> new CheckpointCopier(client, singleLog).copyCurrentValues(0, 1).get()).doesNotThrowAnyException();
   }
 
   @Test

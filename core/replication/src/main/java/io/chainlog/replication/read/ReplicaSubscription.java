@@ -36,6 +36,9 @@ final class ReplicaSubscription {
   private boolean heartbeatPending;
   private boolean closed;
 
+  /** Whether a heartbeat has passed the barrier. A removed member may hold a lost range. */
+  private boolean confirmed;
+
   /** Whether the last entries from disk were older than {@link #MAX_TAILING_LAG_MS}. */
   private boolean replaying;
 
@@ -146,7 +149,7 @@ final class ReplicaSubscription {
   }
 
   private boolean canSend() {
-    return !closed && creditBytes > 0 && connection.isWritable();
+    return confirmed && !closed && creditBytes > 0 && connection.isWritable();
   }
 
   private @Nullable List<RecordBatch> pollBatches() {
@@ -201,6 +204,10 @@ final class ReplicaSubscription {
 
   private void sendHeartbeat() {
     heartbeatPending = false;
+    if (!confirmed) {
+      confirmed = true;
+      pushBatches();
+    }
     if (closed) {
       return;
     }

@@ -91,7 +91,18 @@ final class RandomRequestSource {
         long timestampMs = offset < endOffset ? log.getEntry(offset).batch().getTimestampMs() : 0;
         yield new Request.FindTimestamp(id, logId, timestampMs + random.nextInt(2));
       }
-      default -> new Request.GetOffsetRange(id, logId);
+      default -> id % 4 == 0 ? createInvalidRequest(id, logId, key) : new Request.GetOffsetRange(id, logId);
+    };
+  }
+
+  /** Returns a request with a field just or far outside its range. */
+  private static Request createInvalidRequest(int id, int logId, RequestKey key) {
+    return switch (id / 4 % 5) {
+      case 0 -> new Request.FindRequest(id, logId, key.clientId(), -1);
+      case 1 -> new Request.FindRequest(id, logId, key.clientId(), Long.MIN_VALUE);
+      case 2 -> new Request.FindRequest(id, logId, "a".repeat(256), 0);
+      case 3 -> new Request.GetHighestRequestId(id, logId, "a".repeat(16_350));
+      default -> new Request.GetHighestRequestId(id, logId, "");
     };
   }
 

@@ -27,6 +27,26 @@ import org.junit.jupiter.api.RepetitionInfo;
 /** Ranges without an intact copy, and deletion orders whose reason has ended. */
 class DataLossScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
+  void servesNoLostEntryFromRemovedNodeWithOutdatedTable() {
+    startChain(2);
+    runFor(3_000);
+    isolateFromServers(nodeB);
+    var lost = new OffsetRange(0, 3);
+    nodeA.getProcess().submitTask(() -> getReplica(nodeA).discardRange(lost));
+    log.recordDestruction(List.of(lost));
+    runFor(15_000);
+    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
+    cluster.addNode();
+    waitUntil("the chain is whole", operator::areChainsWhole);
+    assertMembersRefuse(lost);
+
+    assertThat(waitForResponse(client.sendRequest(nodeB, id -> new Request.Read(id, LOG_ID, 0, 1, 1000))))
+        .isInstanceOf(Response.Refused.class);
+    assertThat(waitForResponse(client.sendRequest(nodeB, id -> new Request.Subscribe(id, LOG_ID, 0, 1000))))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void givesUpOnlyTheRangeThatNoHolderHas() {
     SimulatedNode nodeD = replaceTailWithoutCopy();
     long joinOffset = getReplica(nodeD).getMissingRanges().getLast().toOffset();

@@ -29,6 +29,19 @@ class SyncingHeadScenarioTest extends Scenario {
   private long unusedId;
 
   @RepeatedTest(SEED_COUNT)
+  void dropsHeldAppendsOfClosedConnection() {
+    replaceBothFollowers(SyncingHeadScenarioTest::isExactIdPage);
+    pauseCompleteHead();
+    long commitOffset = log.getCommitOffset();
+    sendAppend(getHead(), 1);
+    sendAppend(getHead(), createRequestId());
+    runFor(100);
+    client.closeConnection(getHead());
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(commitOffset);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void replacesPausedHeadAsFastAsOnAWholeChain(RepetitionInfo repetition) {
     replaceBothFollowers(_ -> false);
     network.removeRule(copyBlocker);

@@ -1,0 +1,49 @@
+package io.chainlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ServerProcessTest {
+  /** Fails at the end of its input, while a write to standard error is blocked. */
+  static final class FailingServer {
+    private FailingServer() {}
+
+    public static void main(String[] arguments) {
+      Thread.ofPlatform().start(() -> System.err.print("a".repeat(4 << 20)));
+      ServerProcess.runUntilSignal(
+          () -> {},
+          () -> {
+            int input = System.in.read();
+            if (arguments[0].equals("server")) {
+              throw new IOException("failure after input=" + input);
+            }
+            Thread.ofPlatform().start(() -> { throw new IllegalStateException("failure of a thread"); });
+            new CountDownLatch(1).await();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"server", "thread"})
+  void exitsAfterAFailureWhileStandardErrorIsBlocked(String failureSource) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m", "-cp", System.getProperty("java.class.path"), FailingServer.class.getName(), failureSource)
+            .start();
+    try {
+      assertThat(process.getErrorStream().readNBytes(4096)).hasSize(4096);
+      process.getOutputStream().close();
+      assertThat(process.waitFor(30, TimeUnit.SECONDS)).isTrue();
+      assertThat(process.exitValue()).isEqualTo(1);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
