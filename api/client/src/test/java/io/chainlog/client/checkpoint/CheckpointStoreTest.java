@@ -90,7 +90,7 @@ class CheckpointStoreTest {
 
   @Test
   @ExpectedFailure(bug = "K24", message = "not a checkpoint")
-  void compactsLogWithAPlainEntry() {
+  void compactsLogWithAPlainEntry() throws InterruptedException {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var singleLog = new LogName("single", 0);
     client.appendAndWait(singleLog, new byte[1]).getOffsetOrThrow();
