@@ -76,7 +76,8 @@ public final class LogEntry {
   /** Returns a copy of the stored bytes; see {@link EntryFormat}. */
   public byte[] copyEncodedEntry() {
     byte[] bytes = batch.getBytes();
-    return Arrays.copyOfRange(bytes, entryIndex, entryIndex + EntryFormat.getEntryLength(bytes, entryIndex));
+    return Arrays.copyOfRange(
+        bytes, entryIndex, entryIndex + EntryFormat.getEntryLength(bytes, entryIndex));
   }
 
   @Override

@@ -63,7 +63,9 @@ class ClientPortTest {
             new Request.Append(1, LOG_ID, -2, entry))) {
       assertRefused(client.exchangeRequest(request), ErrorCode.INVALID_ARGUMENT);
     }
-    assertThat(client.exchangeRequest(new Request.FindRequest(1, LOG_ID, "a".repeat(255), Long.MAX_VALUE)))
+    assertThat(
+            client.exchangeRequest(
+                new Request.FindRequest(1, LOG_ID, "a".repeat(255), Long.MAX_VALUE)))
         .isEqualTo(new Response.QueryResult(1, -1));
   }
 

@@ -1,9 +1,9 @@
 package io.chainlog.server;
 
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 
 /** The lifecycle of a process that runs one server in the foreground. */
 public final class ServerProcess {
@@ -21,8 +21,8 @@ public final class ServerProcess {
   }
 
   /**
-   * Blocks until the server fails or an exception ends any thread, and then halts with status 1. SIGTERM or SIGINT closes the
-   * server and halts with status 0.
+   * Blocks until the server fails or an exception ends any thread, and then halts with status 1.
+   * SIGTERM or SIGINT closes the server and halts with status 0.
    */
   public static void runUntilSignal(AutoCloseable server, Termination termination) {
     Runtime runtime = Runtime.getRuntime();
@@ -35,8 +35,10 @@ public final class ServerProcess {
                     runReportingFailure(
                         () -> {
                           // A thread may fail on a resource that the stop has closed.
- Thread.setDefaultUncaughtExceptionHandler(null);
- server.close(); LoggingConfigurator.flushLog(); return failed ? 1 : 0;
+                          Thread.setDefaultUncaughtExceptionHandler(null);
+                          server.close();
+                          LoggingConfigurator.flushLog();
+                          return failed ? 1 : 0;
                         })),
             "shutdown"));
     int status =
@@ -85,8 +87,11 @@ public final class ServerProcess {
 
   private static void haltAfterThreadFailure(Thread thread, Throwable failure) {
     try {
-      LoggerFactory.getLogger(ServerProcess.class).error("Thread {} failed", thread.getName(), failure);
-      reportFailure(new IllegalStateException("internal error in thread=" + thread.getName() + ": " + failure, failure));
+      LoggerFactory.getLogger(ServerProcess.class)
+          .error("Thread {} failed", thread.getName(), failure);
+      reportFailure(
+          new IllegalStateException(
+              "internal error in thread=" + thread.getName() + ": " + failure, failure));
     } finally {
       Runtime.getRuntime().halt(1);
     }

@@ -23,7 +23,11 @@ final class ServerProcessTest {
             if (arguments[0].equals("server")) {
               throw new IOException("failure after input=" + input);
             }
-            Thread.ofPlatform().start(() -> { throw new IllegalStateException("failure of a thread"); });
+            Thread.ofPlatform()
+                .start(
+                    () -> {
+                      throw new IllegalStateException("failure of a thread");
+                    });
             new CountDownLatch(1).await();
           });
     }
@@ -35,7 +39,11 @@ final class ServerProcessTest {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx64m", "-cp", System.getProperty("java.class.path"), FailingServer.class.getName(), failureSource)
+                "-Xmx64m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                FailingServer.class.getName(),
+                failureSource)
             .start();
     try {
       assertThat(process.getErrorStream().readNBytes(4096)).hasSize(4096);

@@ -90,7 +90,8 @@ public abstract class OutboundLink {
       return;
     }
     if (state == State.READY && channel != null) {
-      boolean hasBacklog = channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+      boolean hasBacklog =
+          channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
       for (ByteBuf buffer; (buffer = buffers.pollFirst()) != null; ) {
         if (hasBacklog) {
           // Netty keeps the whole buffer until it is sent, and the limits count only its frames.
@@ -144,7 +145,11 @@ public abstract class OutboundLink {
                         .channel()
                         .closeFuture()
                         .addListener(_ -> loop.execute(this::handleFailure));
-                var _ = loop.schedule(() -> closeUnlessReady(connected.channel()), HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                var _ =
+                    loop.schedule(
+                        () -> closeUnlessReady(connected.channel()),
+                        HANDSHAKE_TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS);
                 handleConnect(connected.channel());
               } else {
                 loop.execute(this::handleFailure);

@@ -1,19 +1,17 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
-import io.chainlog.client.LogEntry;
-import io.chainlog.client.ReadPosition;
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
-import io.chainlog.client.NewEntry;
+import io.chainlog.client.ReadPosition;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 
 /**
  * Copies the current values in a range of a checkpoint log to its end, so that the range can be
@@ -48,14 +46,19 @@ public final class CheckpointCopier {
                 throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
               }
               return copyPage(page.entries())
-                  .thenCompose(count -> copyCurrentValues(nextOffset, endOffset).thenApply(laterCount -> count + laterCount));
+                  .thenCompose(
+                      count ->
+                          copyCurrentValues(nextOffset, endOffset)
+                              .thenApply(laterCount -> count + laterCount));
             });
   }
 
   private CompletableFuture<Long> copyPage(List<LogEntry> entries) {
     return client
         .getLogCount(log.topic())
-        .thenCompose(logCount -> Futures.mapConcurrently(selectNewestValues(entries, logCount), this::copyIfCurrent))
+        .thenCompose(
+            logCount ->
+                Futures.mapConcurrently(selectNewestValues(entries, logCount), this::copyIfCurrent))
         .thenApply(results -> results.stream().filter(isCopied -> isCopied).count());
   }
 
@@ -69,7 +72,8 @@ public final class CheckpointCopier {
             "log %s holds an entry that is not a checkpoint, with clientId=%s at offset=%d"
                 .formatted(log, clientId, entry.getOffset()));
       }
-      values.merge(clientId, entry, BinaryOperator.maxBy(Comparator.comparingLong(LogEntry::getRequestId)));
+      values.merge(
+          clientId, entry, BinaryOperator.maxBy(Comparator.comparingLong(LogEntry::getRequestId)));
     }
     return List.copyOf(values.values());
   }
@@ -85,7 +89,8 @@ public final class CheckpointCopier {
               }
               byte[] copy = value.copyEncodedEntry();
               EntryFormat.setRequestId(copy, 0, value.getRequestId() + 1);
-              return CheckpointTopic.detectConflict(client.appendGroup(log, value.getRequestId(), copy));
+              return CheckpointTopic.detectConflict(
+                  client.appendGroup(log, value.getRequestId(), copy));
             });
   }
 }

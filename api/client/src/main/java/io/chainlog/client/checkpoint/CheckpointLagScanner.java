@@ -90,10 +90,11 @@ public final class CheckpointLagScanner {
     if (previous == null && offsetsByClientId.size() >= maxCheckpointCount) {
       isComplete = false;
     } else if (previous == null || entry.getRequestId() > previous.requestId()) {
-      long offset = CheckpointRecord.decodeIfValid(CheckpointTable.copyEntry(checkpointLog, entry))
-          .map(record -> record.position().offset())
-          // An invalid value confirms no entry.
-          .orElse(0L);
+      long offset =
+          CheckpointRecord.decodeIfValid(CheckpointTable.copyEntry(checkpointLog, entry))
+              .map(record -> record.position().offset())
+              // An invalid value confirms no entry.
+              .orElse(0L);
       offsetsByClientId.put(clientId, new SavedOffset(entry.getRequestId(), offset));
     }
   }

@@ -1,7 +1,5 @@
 package io.chainlog.client.checkpoint;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.LogName;
@@ -19,6 +17,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lists checkpoints with one query for each distinct log and position, however many there are. */
 final class CheckpointLister {
@@ -57,8 +57,14 @@ final class CheckpointLister {
                           Map<CheckpointId, CheckpointRecord> records = new LinkedHashMap<>();
                           ids.forEach(
                               (id, clientId) ->
-                                  CheckpointRecord.decodeIfValid(requireNonNull(values.get(clientId))).ifPresentOrElse(record -> records.put(id, record),
- () -> LOGGER.error("Omitting checkpoint {}, whose value is invalid", clientId)));
+                                  CheckpointRecord.decodeIfValid(
+                                          requireNonNull(values.get(clientId)))
+                                      .ifPresentOrElse(
+                                          record -> records.put(id, record),
+                                          () ->
+                                              LOGGER.error(
+                                                  "Omitting checkpoint {}, whose value is invalid",
+                                                  clientId)));
                           return records;
                         }));
   }

@@ -1,6 +1,5 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.ChainlogException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One save of a checkpoint. Its payload is the offset in decimal, which is all that a client of

@@ -81,15 +81,15 @@ final class CheckpointTable {
     return values;
   }
 
-  private CompletableFuture<CheckpointTable> addEntries(
-      ChainlogClient client, long endOffset) {
+  private CompletableFuture<CheckpointTable> addEntries(ChainlogClient client, long endOffset) {
     return nextOffset >= endOffset
         ? CompletableFuture.completedFuture(this)
         : addPage(client, endOffset).thenCompose(unused -> addEntries(client, endOffset));
   }
 
   private CompletableFuture<CheckpointTable> addPage(ChainlogClient client, long endOffset) {
-    return readPage(client, log, nextOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - nextOffset))
+    return readPage(
+            client, log, nextOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - nextOffset))
         .thenApply(
             result -> {
               if (result.nextOffset() == nextOffset) {
@@ -102,7 +102,7 @@ final class CheckpointTable {
                     (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
               }
               nextOffset = result.nextOffset();
- return this;
+              return this;
             });
   }
 }

@@ -60,29 +60,33 @@ public final class CheckpointTopic {
   public CompletableFuture<Boolean> writeRegister(
       String clientId, long requestId, byte[] payload, List<Header> headers) {
     ChainlogClient writer = client.withClientId(clientId);
-    CompletableFuture<?> append = findLog(clientId) .thenCompose( log -> requestId > 0 || log.equals(registryLog)
-                    ? CompletableFuture.completedFuture(log)
-                    : writer
-                        .append(registryLog, 0, new byte[0])
-                        .thenAccept(CheckpointTopic::checkRegistration)
-                        .thenApply(unused -> log))
-        .thenCompose(
-            log ->
-                client.appendGroup(
-                    log,
-                    requestId - 1,
-                    NewEntry.of(log, payload)
-                        .withRequestId(requestId)
-                        .withHeaders(headers)
-                        .withProducerId(producerId)
-                        .encodeEntry(clientId.getBytes(UTF_8))))
-        ;
+    CompletableFuture<?> append =
+        findLog(clientId)
+            .thenCompose(
+                log ->
+                    requestId > 0 || log.equals(registryLog)
+                        ? CompletableFuture.completedFuture(log)
+                        : writer
+                            .append(registryLog, 0, new byte[0])
+                            .thenAccept(CheckpointTopic::checkRegistration)
+                            .thenApply(unused -> log))
+            .thenCompose(
+                log ->
+                    client.appendGroup(
+                        log,
+                        requestId - 1,
+                        NewEntry.of(log, payload)
+                            .withRequestId(requestId)
+                            .withHeaders(headers)
+                            .withProducerId(producerId)
+                            .encodeEntry(clientId.getBytes(UTF_8))));
     return detectConflict(append);
   }
 
   /** Returns false if {@code append} lost the compare-and-set of its register. */
   static CompletableFuture<Boolean> detectConflict(CompletableFuture<?> append) {
-    return append.thenApply(offset -> true)
+    return append
+        .thenApply(offset -> true)
         .exceptionallyCompose(
             failure ->
                 CONFLICT_CODES.contains(ChainlogException.findErrorCode(failure))

@@ -1,29 +1,29 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Arrays;
-import java.util.zip.CRC32C;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import io.chainlog.protocol.Header;
-import io.chainlog.client.NewEntry;
-import io.chainlog.testkit.ExpectedFailure;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientRuntime;
 import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.LoopbackServer;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
+import io.chainlog.testkit.ExpectedFailure;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,12 +60,15 @@ class CheckpointStoreTest {
     singleLogStore.saveOffset("valid", LOG, 2).get();
     String clientId = new CheckpointId("invalid", LOG).formatClientId(client.getLogId(LOG).get());
     new CheckpointTopic(client, "single")
-        .writeRegister(clientId, 0, new byte[] {'1'}, List.of(Header.ofText("generation", "x"))).get();
+        .writeRegister(clientId, 0, new byte[] {'1'}, List.of(Header.ofText("generation", "x")))
+        .get();
 
-    assertThat(singleLogStore.listStatuses().get()).containsOnlyKeys(new CheckpointId("valid", LOG));
+    assertThat(singleLogStore.listStatuses().get())
+        .containsOnlyKeys(new CheckpointId("valid", LOG));
     var scanner = new CheckpointLagScanner(client, 10);
     scanner.scanLog(new LogName("single", 0));
-    assertThat(scanner.computeLags()).containsEntry(new CheckpointLagScanner.Reader("valid", LOG.topic()), 998L);
+    assertThat(scanner.computeLags())
+        .containsEntry(new CheckpointLagScanner.Reader("valid", LOG.topic()), 998L);
   }
 
   @Test
@@ -95,7 +98,8 @@ class CheckpointStoreTest {
     var singleLog = new LogName("single", 0);
     client.appendAndWait(singleLog, new byte[1]).getOffsetOrThrow();
 
-    assertThatCode(() -> new CheckpointCopier(client, singleLog).copyCurrentValues(0, 1).get()).doesNotThrowAnyException();
+    assertThatCode(() -> new CheckpointCopier(client, singleLog).copyCurrentValues(0, 1).get())
+        .doesNotThrowAnyException();
   }
 
   @Test

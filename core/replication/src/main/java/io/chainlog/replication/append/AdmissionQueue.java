@@ -1,12 +1,12 @@
 package io.chainlog.replication.append;
 
-import java.util.List;
-import java.util.function.Consumer;
 import io.chainlog.replication.ClientConnection;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

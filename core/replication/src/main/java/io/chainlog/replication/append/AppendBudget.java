@@ -56,7 +56,8 @@ public final class AppendBudget {
 
     /** Logs that stay below the threshold have an allowance that no large append can take. */
     boolean hasSmallLogCapacity(int byteCount) {
-      return logBytes + byteCount < RESERVE_THRESHOLD_BYTES && limit.smallLogBytes < limit.reserveBytes / 2;
+      return logBytes + byteCount < RESERVE_THRESHOLD_BYTES
+          && limit.smallLogBytes < limit.reserveBytes / 2;
     }
 
     /** A client that waits for a lookup must leave capacity to the log's other clients. */

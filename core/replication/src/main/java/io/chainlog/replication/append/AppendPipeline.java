@@ -1,7 +1,7 @@
 package io.chainlog.replication.append;
 
-import io.chainlog.protocol.Request;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
@@ -57,8 +57,14 @@ public final class AppendPipeline {
 
   public void handleAppend(ClientConnection connection, AppendView append) {
     if (append.getPreviousRequestId() < Request.NO_REQUEST_ID) {
-      services.refuser().refuseAppend(connection, append, Stage.ARRIVAL, ErrorCode.INVALID_ARGUMENT,
-          "previousRequestId=" + append.getPreviousRequestId() + " must be at least -1");
+      services
+          .refuser()
+          .refuseAppend(
+              connection,
+              append,
+              Stage.ARRIVAL,
+              ErrorCode.INVALID_ARGUMENT,
+              "previousRequestId=" + append.getPreviousRequestId() + " must be at least -1");
       return;
     }
     if (connection.getDroppedAppends().checkFollowsDrop(Stage.ARRIVAL, append)) {
@@ -82,7 +88,8 @@ public final class AppendPipeline {
       return;
     }
     long nowNanos = services.scheduler().getMonotonicNanos();
-    if (!canHoldAppend(connection, append, bulk) || (bulk && waiting.exceedsBulkDelay(connection, nowNanos))) {
+    if (!canHoldAppend(connection, append, bulk)
+        || (bulk && waiting.exceedsBulkDelay(connection, nowNanos))) {
       services
           .refuser()
           .refuseAppend(
@@ -118,7 +125,9 @@ public final class AppendPipeline {
     heldAccount.addBytes(-held.getByteCount());
   }
 
-  /** Frees the held appends of closed connections, and memory that the last appends did not need. */
+  /**
+   * Frees the held appends of closed connections, and memory that the last appends did not need.
+   */
   public void handleTick() {
     waiting.removeAbandonedAppends(this::releaseAppend);
     clientQueues.removeAbandonedAppends(this::releaseAppend);

@@ -1,11 +1,11 @@
 package io.chainlog.replication.append;
 
-import java.util.HashMap;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.Ticks;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -87,7 +87,8 @@ final class ClientQueues {
             return;
           }
           backlogBytes.remove(clientId);
-          addBacklogBytes(clientId, queue.stream().skip(1).mapToInt(HeldAppend::getByteCount).sum());
+          addBacklogBytes(
+              clientId, queue.stream().skip(1).mapToInt(HeldAppend::getByteCount).sum());
           if (queue.isEmpty() || queue.element().lookupPending) {
             readyClientIds.remove(clientId);
           } else {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class UncommittedEntries {
   static final long NOT_FOUND = -1;
   private static final int INITIAL_CAPACITY = 16;
-  
+
   /** A larger ring shrinks at a commit, because many logs can grow theirs within one tick. */
   private static final int MAX_RETAINED_CAPACITY = 16 << 10;
 
@@ -185,7 +185,8 @@ final class UncommittedEntries {
   }
 
   private void shrinkRing(int minCapacity) {
-    int capacity = Math.max(minCapacity, 4 * Integer.highestOneBit((int) (endOffset - firstOffset)));
+    int capacity =
+        Math.max(minCapacity, 4 * Integer.highestOneBit((int) (endOffset - firstOffset)));
     if (capacity < slots.length) {
       resizeRing(capacity);
     }
@@ -194,7 +195,8 @@ final class UncommittedEntries {
   private void resizeRing(int capacity) {
     var resized = new Slot[capacity];
     for (long offset = firstOffset; offset < firstOffset + resized.length; offset++) {
-      resized[(int) offset & (resized.length - 1)] = offset < endOffset ? getSlot(offset) : new Slot();
+      resized[(int) offset & (resized.length - 1)] =
+          offset < endOffset ? getSlot(offset) : new Slot();
     }
     slots = resized;
     buckets = new long[resized.length];

@@ -19,7 +19,7 @@ public final class LeaseGrants {
   private final Map<NodeIdentity, Grant> grants = new LinkedHashMap<>();
 
   /** Returns how long a grantor honours a lease: 5% longer, for clocks that run at other rates. */
-  static long computeGrantNanos(int leaseMs) {
+  public static long computeGrantNanos(int leaseMs) {
     return TimeUnit.MILLISECONDS.toNanos(leaseMs) * 105 / 100;
   }
 

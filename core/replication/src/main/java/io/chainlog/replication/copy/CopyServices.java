@@ -5,6 +5,7 @@ import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.PeerMessenger;
+import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.storage.LogStore;
@@ -22,4 +23,5 @@ public record CopyServices(
     DataDestroyer destroyer,
     MemoryLimits memoryLimits,
     BulkPacer bulkPacer,
+    RequestIdExchange requestIds,
     long copyDeadlineNanos) {}

@@ -5,6 +5,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.storage.LogStore;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,9 +22,12 @@ final class GapWriter {
 
   private final LogStore log;
   private final ClusterClock clock;
+  private final RequestIdExchange requestIds;
+  private List<OffsetRange> searchedRanges = List.of();
   private boolean writing;
 
-  GapWriter(LogStore log, ClusterClock clock) {
+  GapWriter(LogStore log, ClusterClock clock, RequestIdExchange requestIds) {
+    this.requestIds = requestIds;
     this.log = log;
     this.clock = clock;
   }
@@ -43,7 +47,12 @@ final class GapWriter {
     if (lostRanges.isEmpty()) {
       return;
     }
-    if (!log.hasDeduplicationState()) {
+    // A holder can have the request ids of entries that it lacks, and may just have started.
+    if (!lostRanges.equals(searchedRanges)) {
+      searchedRanges = lostRanges;
+      requestIds.restartSearch();
+    }
+    if (!log.hasDeduplicationState() && !requestIds.isSearching()) {
       lostRanges.forEach(range -> log.abandonRequestIds(range.fromOffset(), range.toOffset()));
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();

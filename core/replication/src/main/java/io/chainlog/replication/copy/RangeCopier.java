@@ -69,7 +69,7 @@ public final class RangeCopier {
     this.sources =
         new CopySources(
             services.log(), services.messenger(), services.scheduler(), services.table());
-    this.gapWriter = new GapWriter(log, services.clock());
+    this.gapWriter = new GapWriter(log, services.clock(), services.requestIds());
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
     this.limiter = new CopyLimiter(services.scheduler().getMonotonicNanos());
   }

@@ -21,6 +21,9 @@ final class ClientIndexCopier {
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_RESTART_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Together these rounds give each holder one second. */
+  private static final int SEARCH_ROUND_COUNT = 4;
+
   private final LogStore log;
   private final HolderDirectory holders;
   private final Scheduler scheduler;
@@ -59,6 +62,20 @@ final class ClientIndexCopier {
     return clientImport != null;
   }
 
+  /** Asks every holder again, at the highest rate. */
+  void restartSearch() {
+    unansweredCount = 0;
+    nextFetchNanos = scheduler.getMonotonicNanos();
+  }
+
+  /**
+   * Returns whether a holder may still supply a page, judging by the requests since the last one.
+   */
+  boolean isSearching() {
+    return clientImport != null
+        && (storingPage || unansweredCount < SEARCH_ROUND_COUNT * holders.listHolders().size());
+  }
+
   void handleTick() {
     if (clientImport == null) {
       clientImport = log.startClientImport(exact);
@@ -68,8 +85,7 @@ final class ClientIndexCopier {
     }
     if (clientImport == null) {
       restartDelayNanos = 0;
-      unansweredCount = 0;
-      nextFetchNanos = scheduler.getMonotonicNanos();
+      restartSearch();
     } else if (!storingPage && scheduler.getMonotonicNanos() - nextFetchNanos >= 0) {
       holderIndex++;
       sendFetch(clientImport);

@@ -31,6 +31,17 @@ public final class RequestIdExchange {
     return highestIdCopier.isCopying() || exactIdCopier.isCopying();
   }
 
+  /** Asks every holder again for the ids that the replica lacks. */
+  public void restartSearch() {
+    highestIdCopier.restartSearch();
+    exactIdCopier.restartSearch();
+  }
+
+  /** Returns whether a holder may still supply such ids. It is exact after {@link #handleTick}. */
+  public boolean isSearching() {
+    return highestIdCopier.isSearching() || exactIdCopier.isSearching();
+  }
+
   /** Starts and continues the imports that the replica needs. */
   public void handleTick() {
     highestIdCopier.handleTick();

@@ -71,6 +71,9 @@ final class ControllerPoller {
   /** The time at which the poll {@code confirmedSequence} was sent. */
   private long confirmedNanos;
 
+  /** The chain table has every change that committed before this time. */
+  private long tableConfirmationNanos;
+
   /** The start of the leader's timeout: {@code confirmedNanos}, without the idle intervals. */
   private long leaderContactNanos;
 
@@ -97,6 +100,7 @@ final class ControllerPoller {
     this.lastPollNanos = scheduler.getMonotonicNanos() - POLL_INTERVAL_NANOS;
     this.confirmedNanos = scheduler.getMonotonicNanos() - 2 * MAJORITY_TIMEOUT_NANOS;
     this.leaderContactNanos = confirmedNanos;
+    this.tableConfirmationNanos = confirmedNanos;
     this.lastReplyNanos = scheduler.getMonotonicNanos();
   }
 
@@ -133,6 +137,17 @@ final class ControllerPoller {
 
   long getConfirmedSequence() {
     return confirmedSequence;
+  }
+
+  long getTableConfirmationNanos() {
+    return tableConfirmationNanos;
+  }
+
+  /** The table has the version of the reply that confirmed the poll {@code sequence}. */
+  void recordTableConfirmation(long sequence) {
+    if (sequence == confirmedSequence) {
+      tableConfirmationNanos = confirmedNanos;
+    }
   }
 
   /** Returns the time since the last confirmed poll was sent. */

@@ -1,6 +1,5 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.replication.SubscriptionLimit;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -10,6 +9,7 @@ import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.PeerMessenger;
+import io.chainlog.replication.SubscriptionLimit;
 import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;
@@ -123,6 +123,10 @@ final class NodeComponents implements PeerMessenger {
 
   ByteBudget getReadAheadBudget() {
     return readAheadBudget;
+  }
+
+  long getTableConfirmationNanos() {
+    return poller.getTableConfirmationNanos();
   }
 
   SubscriptionLimit getSubscriptionLimit() {

@@ -1,7 +1,7 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.replication.MemoryLimits;

@@ -85,8 +85,9 @@ final class ReplicaParts {
             node.getLatencies(),
             requestIds,
             holders::getAcceptedLosses,
+            node::getTableConfirmationNanos,
             node.getReadAheadBudget(),
- node.getSubscriptionLimit(),
+            node.getSubscriptionLimit(),
             flushRequester));
   }
 
@@ -103,6 +104,7 @@ final class ReplicaParts {
             node.getDestroyer(),
             node.getMemoryLimits(),
             node.getBulkPacer(),
+            requestIds,
             node.getCopyDeadlineNanos()));
   }
 

@@ -44,6 +44,7 @@ final class TableBarrier {
 
   /** The table must already have the version of the reply that confirmed {@code pollSequence}. */
   void handleConfirmation(long pollSequence) {
+    poller.recordTableConfirmation(pollSequence);
     while (!waiters.isEmpty() && waiters.element().requiredSequence() <= pollSequence) {
       waiters.remove().successAction().run();
     }

@@ -39,13 +39,20 @@ final class ReadBarrier {
   }
 
   private final Scheduler scheduler;
+  private final ReadLease lease;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   /** Null while the replica answers no reads. */
   private @Nullable MemberRole role;
 
-  ReadBarrier(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  ReadBarrier(ReadServices services) {
+    this.scheduler = services.scheduler();
+    this.lease = new ReadLease(services);
+  }
+
+  /** Returns whether committed entries may be sent without the barrier. */
+  boolean hasLease() {
+    return lease.isValid();
   }
 
   /** Moves the waiters to the first round of a new epoch, or fails them if there is no role. */
@@ -64,8 +71,13 @@ final class ReadBarrier {
     return role != null;
   }
 
+  /** Returns whether no node can still serve an entry that this one knows as given up. */
+  boolean canReportLoss() {
+    return isEpochActive() && lease.canReportLoss();
+  }
+
   /** Returns whether every member is known to have entered the present epoch. */
-  boolean isEpochActive() {
+  private boolean isEpochActive() {
     return role != null && role.isActive();
   }
 
@@ -83,6 +95,9 @@ final class ReadBarrier {
   }
 
   void handleTick() {
+    if (isEpochActive()) {
+      lease.recordLosses();
+    }
     while (!waiters.isEmpty()
         && scheduler.getMonotonicNanos() - waiters.element().arrivalNanos > TIMEOUT_NANOS) {
       waiters.remove().failureAction.accept(ErrorCode.UNAVAILABLE);
@@ -101,6 +116,7 @@ final class ReadBarrier {
     }
     long confirmedSequence = role.isActive() ? heartbeats.getConfirmedSequence() : 0;
     while (!waiters.isEmpty() && waiters.element().requiredSequence <= confirmedSequence) {
+      lease.recordEpochConfirmation(waiters.element().arrivalNanos);
       waiters.remove().successAction.run();
     }
   }

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Answers reads and queries. Every answer passes the barrier: a removed member knows neither the end of the log nor the ranges that were given up.
+ * Answers reads and queries. Every answer that depends on the end of the log passes the barrier.
  */
 final class ReadQueries {
   /** An interleaved log costs a disk request for each batch, and other reads wait behind them. */
@@ -53,6 +53,14 @@ final class ReadQueries {
                 ErrorCode.INVALID_ARGUMENT,
                 "maxEntries=%d and maxBytes=%d must be positive"
                     .formatted(read.maxEntries(), read.maxBytes()));
+        return;
+      }
+      // Committed entries are immutable, so a read that ends below the commit offset needs only
+      // the lease.
+      if (barrier.hasLease()
+          && read.fromOffset() >= log.getStartOffset()
+          && read.fromOffset() <= log.getCommitOffset() - read.maxEntries()) {
+        readEntries(connection, read, -1);
         return;
       }
     }

@@ -94,8 +94,7 @@ final class ReadRefusals {
   }
 
   private void refuseLostRange(ClientConnection connection, int correlationId, OffsetRange lost) {
-    // Until the epoch is active, another member may not know of the loss and serve the entries.
-    if (barrier.isEpochActive()) {
+    if (barrier.canReportLoss()) {
       refuser.refuseRequest(
           connection,
           correlationId,

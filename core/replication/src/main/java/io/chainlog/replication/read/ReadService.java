@@ -1,8 +1,8 @@
 package io.chainlog.replication.read;
 
-import io.chainlog.protocol.RequestRules;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.RequestRules;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.chain.MemberRole;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ public final class ReadService {
   public ReadService(ReadServices services) {
     this.services = services;
     this.subscriptions = new SubscriptionTable(services);
-    this.barrier = new ReadBarrier(services.scheduler());
+    this.barrier = new ReadBarrier(services);
     this.refusals = new ReadRefusals(services, barrier);
     this.queries = new ReadQueries(services, barrier, refusals);
   }
@@ -37,7 +37,10 @@ public final class ReadService {
 
     String violation = RequestRules.findViolation(request);
     if (violation != null) {
-      services.refuser().refuseRequest(connection, request.correlationId(), ErrorCode.INVALID_ARGUMENT, violation);
+      services
+          .refuser()
+          .refuseRequest(
+              connection, request.correlationId(), ErrorCode.INVALID_ARGUMENT, violation);
       return;
     }
     switch (request) {
@@ -72,7 +75,8 @@ public final class ReadService {
 
   private void addSubscription(ClientConnection connection, Request.Subscribe request) {
     subscriptions.removeSubscription(connection, request.correlationId());
-    if (subscriptions.getCount() >= MAX_SUBSCRIPTION_COUNT || !services.subscriptionLimit().hasCapacity(connection)) {
+    if (subscriptions.getCount() >= MAX_SUBSCRIPTION_COUNT
+        || !services.subscriptionLimit().hasCapacity(connection)) {
       refusals.refuseTemporarily(connection, request.correlationId(), ErrorCode.OVERLOADED);
       return;
     }

@@ -36,8 +36,8 @@ final class ReplicaSubscription {
   private boolean heartbeatPending;
   private boolean closed;
 
-  /** Whether a heartbeat has passed the barrier. A removed member may hold a lost range. */
-  private boolean confirmed;
+  /** Whether entries wait for a heartbeat to renew the {@link ReadLease}. */
+  private boolean waitingForLease;
 
   /** Whether the last entries from disk were older than {@link #MAX_TAILING_LAG_MS}. */
   private boolean replaying;
@@ -134,6 +134,11 @@ final class ReplicaSubscription {
 
   void pushBatches() {
     while (canSend() && nextOffset < log.getCommitOffset()) {
+      if (!barrier.hasLease()) {
+        waitingForLease = true;
+        requestHeartbeat();
+        return;
+      }
       List<RecordBatch> batches = nextOffset < log.getStartOffset() ? List.of() : pollBatches();
       if (batches == null) {
         return;
@@ -149,7 +154,7 @@ final class ReplicaSubscription {
   }
 
   private boolean canSend() {
-    return confirmed && !closed && creditBytes > 0 && connection.isWritable();
+    return !closed && creditBytes > 0 && connection.isWritable();
   }
 
   private @Nullable List<RecordBatch> pollBatches() {
@@ -204,8 +209,8 @@ final class ReplicaSubscription {
 
   private void sendHeartbeat() {
     heartbeatPending = false;
-    if (!confirmed) {
-      confirmed = true;
+    if (waitingForLease) {
+      waitingForLease = false;
       pushBatches();
     }
     if (closed) {

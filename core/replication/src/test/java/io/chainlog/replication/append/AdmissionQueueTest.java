@@ -1,11 +1,11 @@
 package io.chainlog.replication.append;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.RecordingConnection;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 final class AdmissionQueueTest {

@@ -1,9 +1,9 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.cluster.NodeIdentity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.replication.Ticks;

@@ -2,6 +2,7 @@ package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.PeriodicTasks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -49,7 +50,9 @@ final class CommitHistoryFile implements AutoCloseable {
   }
 
   void startWrites() {
-    var _ = executor.scheduleWithFixedDelay(this::writeChangesOrFail, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            PeriodicTasks.guardTask(this::writeChangesOrFail), 1, 1, TimeUnit.SECONDS);
   }
 
   @Override

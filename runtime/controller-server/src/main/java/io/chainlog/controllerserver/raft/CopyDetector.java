@@ -1,6 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.PeriodicTasks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -57,7 +58,7 @@ final class CopyDetector implements AutoCloseable {
   void startRenewals(BooleanSupplier isCurrent) {
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> renewStampIfValid(isCurrent),
+            PeriodicTasks.guardTask(() -> renewStampIfValid(isCurrent)),
             RENEWAL_INTERVAL_SECONDS,
             RENEWAL_INTERVAL_SECONDS,
             TimeUnit.SECONDS);

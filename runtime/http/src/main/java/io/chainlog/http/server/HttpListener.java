@@ -3,6 +3,7 @@ package io.chainlog.http.server;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.platform.EventLoops;
+import io.chainlog.platform.PeriodicTasks;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.InputBudget;
@@ -54,7 +55,9 @@ public final class HttpListener implements AutoCloseable {
   private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) {
     this.errorRecorder = errorRecorder;
     this.router = router;
-    var _ = group.scheduleWithFixedDelay(this::closeStalledConnections, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        group.scheduleWithFixedDelay(
+            PeriodicTasks.guardTask(this::closeStalledConnections), 1, 1, TimeUnit.SECONDS);
   }
 
   public static HttpListener startListener(

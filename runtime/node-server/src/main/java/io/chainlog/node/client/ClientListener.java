@@ -1,6 +1,5 @@
 package io.chainlog.node.client;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.node.runtime.NodeInstrumentation;
@@ -17,6 +16,7 @@ import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The client port. It refuses clients before they take the descriptors of peers and storage. */
 public final class ClientListener {
@@ -42,8 +42,9 @@ public final class ClientListener {
     var barrier = new RoundBarrier();
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
     var unsentBytes = new AtomicLong();
- long unsentLimitBytes = MemoryBudget.getProcessBudget().getUnsentResponseBytes();
-    loops = nodeLoops.stream()
+    long unsentLimitBytes = MemoryBudget.getProcessBudget().getUnsentResponseBytes();
+    loops =
+        nodeLoops.stream()
             .map(
                 loop ->
                     new ClientLoop(
@@ -52,7 +53,7 @@ public final class ClientListener {
                         dispatcher,
                         transitBudget,
                         new InputBudget(inputBytes),
- new ResponseBudget(unsentBytes, unsentLimitBytes, nodeLoops.size()),
+                        new ResponseBudget(unsentBytes, unsentLimitBytes, nodeLoops.size()),
                         new RoundPacer(
                             runtime.config().roundInterval().toNanos(),
                             nodeLoops.size(),

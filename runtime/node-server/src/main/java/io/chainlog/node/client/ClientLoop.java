@@ -73,8 +73,8 @@ final class ClientLoop {
       RequestDispatcher dispatcher,
       TransitBudget transitBudget,
       InputBudget inputBudget,
- ResponseBudget responseBudget,
- RoundPacer pacer,
+      ResponseBudget responseBudget,
+      RoundPacer pacer,
       RoundBarrier barrier) {
 
     this.coreLoop = runtime.coreLoop();

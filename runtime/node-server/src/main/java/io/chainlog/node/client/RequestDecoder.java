@@ -26,7 +26,8 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
    * An append up to this size reaches the head although it exceeds the node's limit, because it may
    * be the retry of an entry that was stored under a higher limit.
    */
-  private static final int MAX_APPEND_BYTES = EntryFormat.MAX_PAYLOAD_BYTES + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
+  private static final int MAX_APPEND_BYTES =
+      EntryFormat.MAX_PAYLOAD_BYTES + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
 
   private final ClientLoop loop;
   private final ClientChannel client;

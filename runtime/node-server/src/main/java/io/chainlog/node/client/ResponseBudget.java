@@ -1,9 +1,9 @@
 package io.chainlog.node.client;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.chainlog.node.client;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.node.TestLoops;
@@ -28,6 +27,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class ClientLoopTest {
 
   private static final long NODE_LIMIT_BYTES = 1 << 30;
 
- private final AtomicLong nodeUnsentBytes = new AtomicLong();
+  private final AtomicLong nodeUnsentBytes = new AtomicLong();
   private final NodeLoop nodeLoop = TestLoops.createLoop();
   private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
@@ -65,7 +65,7 @@ class ClientLoopTest {
           null,
           transitBudget,
           new InputBudget(1),
- new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),
+          new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),
           new RoundPacer(0, 1, 0),
           new RoundBarrier());
   private final SocketChannel channel = EventLoops.createSocketChannel();

@@ -8,12 +8,13 @@ import org.slf4j.Marker;
 
 /** Drops the log lines of a warm-up's threads, which are about no real node, for every appender. */
 public final class WarmUpLogFilter extends TurboFilter {
-  static final ThreadGroup THREAD_GROUP = new ThreadGroup("warm-up") {
-    @Override
-    public void uncaughtException(Thread thread, Throwable failure) {
-      // The default handler would end the server. WarmUp reports a warm-up that fails.
-    }
-  };
+  static final ThreadGroup THREAD_GROUP =
+      new ThreadGroup("warm-up") {
+        @Override
+        public void uncaughtException(Thread thread, Throwable failure) {
+          // The default handler would end the server. WarmUp reports a warm-up that fails.
+        }
+      };
 
   @Override
   public FilterReply decide(

@@ -91,7 +91,10 @@ final class RandomRequestSource {
         long timestampMs = offset < endOffset ? log.getEntry(offset).batch().getTimestampMs() : 0;
         yield new Request.FindTimestamp(id, logId, timestampMs + random.nextInt(2));
       }
-      default -> id % 4 == 0 ? createInvalidRequest(id, logId, key) : new Request.GetOffsetRange(id, logId);
+      default ->
+          id % 4 == 0
+              ? createInvalidRequest(id, logId, key)
+              : new Request.GetOffsetRange(id, logId);
     };
   }
 

@@ -11,6 +11,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -31,19 +32,112 @@ class DataLossScenarioTest extends Scenario {
     startChain(2);
     runFor(3_000);
     isolateFromServers(nodeB);
+    giveUpFirstEntries();
+
+    assertThat(readFirstEntry(nodeB)).isInstanceOf(Response.Refused.class);
+    assertThat(
+            waitForResponse(
+                client.sendRequest(nodeB, id -> new Request.Subscribe(id, LOG_ID, 0, 1000))))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void pushesNoLostEntryToRunningSubscriptionOfRemovedNode() {
+    startChain(2);
+    runFor(3_000);
+    var subscriptionIds = new ArrayList<Integer>();
+    List<Response> responses =
+        client.sendRequest(
+            nodeB,
+            id -> {
+              subscriptionIds.add(id);
+              return new Request.Subscribe(id, LOG_ID, 0, 0);
+            });
+    runFor(500);
+    nodeB.pauseProcess();
+    isolateFromServers(nodeB);
+    giveUpFirstEntries();
+
+    client.sendRequest(
+        nodeB, _ -> new Request.GrantCredit(subscriptionIds.getFirst(), LOG_ID, 1000));
+    runFor(100);
+    nodeB.resumeProcess();
+    runFor(3_000);
+
+    assertThat(responses)
+        .noneMatch(
+            response ->
+                response instanceof Response.Entries entries && !entries.batches().isEmpty());
+    assertThat(responses.getLast()).isInstanceOf(Response.Refused.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void reportsNoLossWhileLeaseOfRemovedNodeLasts() {
+    startChain(2);
+    runFor(3_000);
     var lost = new OffsetRange(0, 3);
+    isolateFromServers(nodeB);
     nodeA.getProcess().submitTask(() -> getReplica(nodeA).discardRange(lost));
     log.recordDestruction(List.of(lost));
-    runFor(15_000);
+    runFor(1_500);
     assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
     cluster.addNode();
     waitUntil("the chain is whole", operator::areChainsWhole);
-    assertMembersRefuse(lost);
 
-    assertThat(waitForResponse(client.sendRequest(nodeB, id -> new Request.Read(id, LOG_ID, 0, 1, 1000))))
-        .isInstanceOf(Response.Refused.class);
-    assertThat(waitForResponse(client.sendRequest(nodeB, id -> new Request.Subscribe(id, LOG_ID, 0, 1000))))
-        .isInstanceOf(Response.Refused.class);
+    assertThat(readLostEntry(nodeA, 0).toString()).contains("OFFSET_LOST");
+    assertThat(readFirstEntry(nodeB)).isInstanceOf(Response.Refused.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void servesOldEntriesWithEitherTheControllersOrAllMembers() {
+    startChain(2);
+    isolateFromControllers(nodeA);
+    isolateFromControllers(nodeB);
+    runFor(10_000);
+    assertThat(readFirstEntry(nodeA)).isInstanceOf(Response.Entries.class);
+    runFor(10_000);
+    List<Response> pushes =
+        client.sendRequest(nodeA, id -> new Request.Subscribe(id, LOG_ID, 0, 1000));
+    assertThat(((Response.Entries) waitForResponse(pushes)).batches()).isNotEmpty();
+
+    network.healNetwork();
+    assertRecovery();
+    nodeB.crashProcess();
+    runFor(10_000);
+    assertThat(readFirstEntry(nodeA)).isInstanceOf(Response.Entries.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void copiesRequestIdsOfLostRangeFromHolderBeforeGivingThemUp() {
+    SimulatedNode nodeD = replaceTailWithoutCopy();
+    OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
+    nodeA.crashProcess();
+    nodeB.crashProcess();
+    SimulatedNode nodeE = cluster.addNode();
+    Network.Rule rule = dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
+    waitUntil("E is a member", () -> isListedAs(nodeE, ChainMember.State.SYNCING));
+    runFor(1_000);
+    // E gets the longer log, which makes it the reference.
+    long endOffset = getReplica(nodeE).getEndOffset();
+    nodeD.stallDisk();
+    sendAppend(nodeD, createRequestId());
+    waitUntilDurable(nodeE, endOffset + 1);
+    nodeD.losePower();
+    nodeD.restoreDisk();
+    nodeD.startProcess();
+    restartNode(nodeE);
+    waitForLostRange(lost);
+    assertThat(getMembers().getFirst()).isEqualTo(nodeE);
+
+    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
+    runFor(300);
+    network.removeRule(rule);
+    network.healNetwork();
+    cluster.addNode();
+    waitUntil("the chain is whole", operator::areChainsWhole);
+
+    assertThat(waitForResponse(sendAppend(getMembers().getFirst(), 4)).toString())
+        .contains("REQUEST_EXPIRED");
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -70,7 +164,7 @@ class DataLossScenarioTest extends Scenario {
     for (SimulatedNode member : getMembers()) {
       assertThat(((Response.Entries) readEntries(member, 0)).batches().getLast().getEndOffset())
           .isEqualTo(3);
-      assertThat(readEntries(member, 4).toString())
+      assertThat(readLostEntry(member, 4).toString())
           .contains("OFFSET_LOST", "offsets 3 to " + (joinOffset - 1));
       assertThat(readEntries(member, joinOffset)).isInstanceOf(Response.Entries.class);
     }
@@ -376,10 +470,41 @@ class DataLossScenarioTest extends Scenario {
     return lost;
   }
 
+  /** Loses the three entries of A, while B is unreachable. */
+  private void giveUpFirstEntries() {
+    var lost = new OffsetRange(0, 3);
+    nodeA.getProcess().submitTask(() -> getReplica(nodeA).discardRange(lost));
+    log.recordDestruction(List.of(lost));
+    runFor(15_000);
+    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
+    cluster.addNode();
+    waitUntil("the chain is whole", operator::areChainsWhole);
+    assertMembersRefuse(lost);
+  }
+
+  private Response readFirstEntry(SimulatedNode node) {
+    return waitForResponse(
+        client.sendRequest(node, id -> new Request.Read(id, LOG_ID, 0, 1, 1000)));
+  }
+
+  /** Repeats the read for up to 4 s of {@code NOT_SERVING}, while read leases expire. */
+  private Response readLostEntry(SimulatedNode member, long offset) {
+    Response response = readEntries(member, offset);
+    for (int count = 0;
+        count < 400
+            && response instanceof Response.Refused refused
+            && refused.code() == ErrorCode.NOT_SERVING;
+        count++) {
+      runFor(10);
+      response = readEntries(member, offset);
+    }
+    return response;
+  }
+
   private void assertMembersRefuse(OffsetRange lost) {
     String message = LostRangeMessage.formatMessage(lost.fromOffset(), lost.toOffset());
     for (SimulatedNode member : getMembers()) {
-      assertThat(readEntries(member, lost.fromOffset()).toString())
+      assertThat(readLostEntry(member, lost.fromOffset()).toString())
           .contains("OFFSET_LOST", message);
       assertThat(
               waitForResponse(

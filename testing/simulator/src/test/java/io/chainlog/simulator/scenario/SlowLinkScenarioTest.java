@@ -16,7 +16,10 @@ class SlowLinkScenarioTest extends LoadScenario {
     warmUp();
     cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 400_000));
     long epoch = getChain().epoch();
-    var responses = sendEntry(getMembers().getFirst(), EntryFormat.encodeEntry("large".getBytes(UTF_8), 0, new byte[1 << 20]));
+    var responses =
+        sendEntry(
+            getMembers().getFirst(),
+            EntryFormat.encodeEntry("large".getBytes(UTF_8), 0, new byte[1 << 20]));
     runFor(15_000);
 
     assertThat(getChain().epoch()).as("epoch after a large append").isEqualTo(epoch);
