@@ -115,10 +115,11 @@ public final class AppendPipeline {
     if (heldAccount.exceedsClientShare(backlogBytes)) {
       return false;
     }
-    return heldAccount.hasSmallLogCapacity(append.getEntryLength())
-        || (bulk || connection.getAppendLoad().isBulk(backlogBytes)
-            ? heldAccount.hasBulkCapacity()
-            : heldAccount.hasCapacity());
+    if (heldAccount.hasSmallLogCapacity(append.getEntryLength())) {
+      return true;
+    }
+    boolean lowPriority = bulk || connection.getAppendLoad().isBulk(backlogBytes);
+    return lowPriority ? heldAccount.hasBulkCapacity() : heldAccount.hasCapacity();
   }
 
   private void releaseAppend(HeldAppend held) {

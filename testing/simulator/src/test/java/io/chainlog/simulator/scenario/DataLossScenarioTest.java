@@ -114,7 +114,7 @@ class DataLossScenarioTest extends Scenario {
     nodeA.crashProcess();
     nodeB.crashProcess();
     SimulatedNode nodeE = cluster.addNode();
-    Network.Rule rule = dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
+    dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
     waitUntil("E is a member", () -> isListedAs(nodeE, ChainMember.State.SYNCING));
     runFor(1_000);
     // E gets the longer log, which makes it the reference.
@@ -123,6 +123,7 @@ class DataLossScenarioTest extends Scenario {
     sendAppend(nodeD, createRequestId());
     waitUntilDurable(nodeE, endOffset + 1);
     nodeD.losePower();
+    dropRecordsFrom(nodeE);
     nodeD.restoreDisk();
     nodeD.startProcess();
     restartNode(nodeE);
@@ -131,10 +132,9 @@ class DataLossScenarioTest extends Scenario {
 
     assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
     runFor(300);
-    network.removeRule(rule);
     network.healNetwork();
     cluster.addNode();
-    waitUntil("the chain is whole", operator::areChainsWhole);
+    assertRecovery();
 
     assertThat(waitForResponse(sendAppend(getMembers().getFirst(), 4)).toString())
         .contains("REQUEST_EXPIRED");
