@@ -223,12 +223,29 @@ final class RpcFilter {
           if (term > request.getLeaderTerm()) {
             return reply.toBuilder().setTerm(term).setResult(AppendResult.NOT_LEADER).build();
           }
+          if (reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()) {
+            return skipUncommittedEntries(voter, request.getPreviousLog(), reply);
+          }
           // Ratis acknowledges resent entries at once, even if their sync has not ended.
           long flushIndex = voter.getDivision().getRaftLog().getFlushIndex();
           return reply.getMatchIndex() > flushIndex
               ? reply.toBuilder().setMatchIndex(flushIndex).build()
               : reply;
         });
+  }
+
+  /**
+   * Ratis finds the common prefix one index and one retry delay at a time, and the reply to a
+   * pipelined request restarts that search. The committed entries are always common, and so is the
+   * whole log if it ends in the term of {@code previous}.
+   */
+  private static AppendEntriesReplyProto skipUncommittedEntries(
+      LocalVoter voter, TermIndexProto previous, AppendEntriesReplyProto reply) {
+    RaftLog log = voter.getDivision().getRaftLog();
+    long nextIndex = Math.max(log.getLastCommittedIndex(), log.getSnapshotIndex()) + 1;
+    return voter.getLastEntry().term() == previous.getTerm() || reply.getNextIndex() <= nextIndex
+        ? reply
+        : reply.toBuilder().setNextIndex(nextIndex).build();
   }
 
   InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {

@@ -161,6 +161,21 @@ class RpcFilterTest {
   }
 
   @Test
+  void skipsUncommittedEntriesOfEarlierTermInOneStep() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 40)).get();
+
+    assertThat(requestNextIndex(1, 50)).as("behind in the same term").isEqualTo(40);
+    assertThat(requestNextIndex(2, 39)).as("conflicting entry").isZero();
+    assertThat(requestNextIndex(2, 50)).as("pipelined request").isZero();
+  }
+
+  private long requestNextIndex(long term, long previousIndex) throws Exception {
+    var request = createHeartbeat(term).toBuilder();
+    request.getPreviousLogBuilder().setTerm(term).setIndex(previousIndex);
+    return filter.handleAppend(server::appendEntriesAsync, request.build()).get().getNextIndex();
+  }
+
+  @Test
   void keepsLogThatExtendsPastMatchingSnapshot() throws Exception {
     filter.handleAppend(server::appendEntriesAsync, createAppend(1, 13)).get();
 
@@ -457,4 +472,5 @@ class RpcFilterTest {
   private static RaftRpcRequestProto createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
     return RpcExtensions.addGroupId(LocalVoter.createHeader(senderId, receiverId), 0);
   }
+
 }
