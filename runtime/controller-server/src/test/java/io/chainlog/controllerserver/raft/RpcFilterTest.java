@@ -472,5 +472,4 @@ class RpcFilterTest {
   private static RaftRpcRequestProto createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
     return RpcExtensions.addGroupId(LocalVoter.createHeader(senderId, receiverId), 0);
   }
-
 }
