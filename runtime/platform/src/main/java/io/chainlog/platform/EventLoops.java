@@ -40,6 +40,16 @@ public final class EventLoops {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
+  /**
+   * Returns whether the kernel has sent data lately, or false on NIO. A slow socket becomes writable
+   * only after hundreds of kilobytes, so Netty's buffer does not show its progress.
+   */
+  public static boolean hasSentDataWithin(Channel channel, long intervalMs) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isOpen()
+        && socket.tcpInfo().lastDataSent() <= intervalMs;
+  }
+
   /** Closes {@code channel} without TLS's closing exchange, for a peer that will not read it. */
   @SuppressWarnings("FutureReturnValueIgnored") // Closing does not fail.
   public static void abortChannel(Channel channel) {

@@ -27,6 +27,9 @@ import tools.jackson.core.JsonGenerator;
 
 /** Single and batch appends. The caller chooses every request id, so any retry is safe. */
 public final class AppendEndpoints {
+  /** About the size of one line of a response. */
+  private static final int RESULT_BYTES = 200;
+
   private final ClientGateway gateway;
 
   public AppendEndpoints(ClientGateway gateway) {
@@ -77,6 +80,10 @@ public final class AppendEndpoints {
         BatchParser.parseBatch(
             exchange.getBody(), parameters.getText("topic"), findDestination(parameters));
     boolean isAtomic = isAtomic(parameters);
+    // Once the entries are submitted, their response cannot be refused.
+    if (!exchange.getOutputAccount().requestAppendSpace((long) entries.size() * RESULT_BYTES)) {
+      throw new HttpError(ErrorCode.OVERLOADED, "the memory for unsent responses is full");
+    }
     exchange.respondWhenDone(
         TopicRetries.runAppends(
             () ->

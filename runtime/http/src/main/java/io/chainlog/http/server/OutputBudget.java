@@ -1,5 +1,6 @@
 package io.chainlog.http.server;
 
+import io.chainlog.platform.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.Comparator;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class OutputBudget {
   static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final long SAMPLE_INTERVAL_MS = 1000;
 
   /** Output up to this size for each connection is bounded by the number of connections. */
   private static final int MAX_SMALL_OUTPUT_BYTES = 16 << 10;
@@ -80,7 +83,16 @@ public final class OutputBudget {
 
     /** Returns whether about {@code byteCount} bytes may be encoded now. */
     public boolean requestSpace(long byteCount) {
-      if (usedBytes.get() < limitBytes
+      return requestSpaceBelow(limitBytes, byteCount);
+    }
+
+    /** Like {@link #requestSpace}, with a higher limit, so that slow readers refuse no append. */
+    public boolean requestAppendSpace(long byteCount) {
+      return requestSpaceBelow(2 * limitBytes, byteCount);
+    }
+
+    private boolean requestSpaceBelow(long maxUsedBytes, long byteCount) {
+      if (usedBytes.get() < maxUsedBytes
           || chargedBytes.get() + byteCount <= MAX_SMALL_OUTPUT_BYTES) {
         return true;
       }
@@ -103,7 +115,10 @@ public final class OutputBudget {
       ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
       long unsentBytes =
           buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
-      if (hasProgressed.getAndSet(false) || unsentBytes == 0 || unsentBytes != sampledUnsentBytes) {
+      if (hasProgressed.getAndSet(false)
+          || unsentBytes == 0
+          || unsentBytes != sampledUnsentBytes
+          || EventLoops.hasSentDataWithin(channel, SAMPLE_INTERVAL_MS)) {
         progressNanos = nowNanos;
       }
       sampledUnsentBytes = unsentBytes;

@@ -94,12 +94,14 @@ public final class AppendCommand implements Callable<Integer> {
                 .setBufferBytes(LineAppender.CLIENT_BUFFER_BYTES)
                 .build(),
             id);
-    LogName log = resolveLog(client, requireNonNull(target));
+    TopicLayout layout = awaitResult(client.getTopicLayout(topic));
+    LogName log = resolveLog(layout, requireNonNull(target));
     var output = new StandardOutput();
     Consumer<AppendResult> printer = format.isJson() ? createJsonPrinter(output, id) : _ -> {};
     var pipeline =
         new LineAppender(
             client,
+            layout,
             log,
             chooseFirstRequestId(client, log),
             createExtension(),
@@ -130,8 +132,7 @@ public final class AppendCommand implements Callable<Integer> {
         .withProducerId(mayCollide ? AutomaticRequestIds.chooseProducerId(new SecureRandom()) : 0);
   }
 
-  private LogName resolveLog(ChainlogClient client, Target target) {
-    TopicLayout layout = awaitResult(client.getTopicLayout(topic));
+  private LogName resolveLog(TopicLayout layout, Target target) {
     int logCount = layout.logCount();
     if (target.key != null) {
       return layout.selectLog(Destination.ofKey(topic, target.key));

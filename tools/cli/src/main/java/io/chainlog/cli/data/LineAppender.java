@@ -1,5 +1,6 @@
 package io.chainlog.cli.data;
 
+import io.chainlog.client.TopicLayout;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
@@ -29,6 +30,7 @@ final class LineAppender {
   private static final int LINE_OVERHEAD_BYTES = 192;
 
   private final ChainlogClient client;
+  private final TopicLayout layout;
   private final LogName log;
   private final long firstRequestId;
   private final EntryExtension extension;
@@ -53,6 +55,7 @@ final class LineAppender {
 
   LineAppender(
       ChainlogClient client,
+      TopicLayout layout,
       LogName log,
       long firstRequestId,
       EntryExtension extension,
@@ -60,6 +63,7 @@ final class LineAppender {
       Consumer<AppendResult> acknowledgementPrinter) {
     this.window = new AppendWindow(timeout);
     this.client = client;
+    this.layout = layout;
     this.log = log;
     this.firstRequestId = firstRequestId;
     this.extension = extension;
@@ -103,7 +107,8 @@ final class LineAppender {
     window.addAppend(byteCount);
     long submitNanos = System.nanoTime();
     submittedCount++;
-    client.append(
+    client.appendToTopic(
+        layout,
         new NewEntry(log, line, requestId, extension),
         result -> handleResult(result, byteCount, System.nanoTime() - submitNanos));
     return true;
