@@ -436,11 +436,13 @@ class HttpApiTest {
     for (String start : List.of("last=0", "from=1", "since=99999999999999")) {
       assertThat(http.sendGet(LOG + "entries?" + start)).contains("\"entries\":[]", position);
     }
+    for (String start : List.of("last=0", "from=1")) {
     assertThat(
-            http.sendGet(LOG + "follow?last=0", BodyHandlers.ofLines())
+            http.sendGet(LOG + "follow?" + start, BodyHandlers.ofLines())
                 .headers()
                 .firstValue("Chainlog-Start-Position"))
         .contains(position);
+    }
   }
 
   @Test

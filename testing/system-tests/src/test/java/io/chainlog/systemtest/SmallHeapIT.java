@@ -1,5 +1,8 @@
 package io.chainlog.systemtest;
 
+import java.util.stream.Collectors;
+import java.net.Socket;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.AppendResult;
@@ -139,6 +142,33 @@ final class SmallHeapIT {
         stream.close();
       }
     }
+  }
+
+  @Test
+  void refusesHttpBatchesWhileEarlierResponsesAreUnread() throws IOException {
+    String body =
+        IntStream.range(0, 10_000)
+            .mapToObj("{\"request_id\":%d,\"payload\":\"\"}\n"::formatted)
+            .collect(Collectors.joining());
+    String request =
+        "POST /v1/topics/default/append-batch?log=0&client_id=%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s";
+    var address = cluster.getNodes().getFirst().getHttpAddress();
+    var sockets = new ArrayList<Socket>();
+    var statusLines = new ArrayList<String>();
+    try {
+      for (int index = 0; index < 150; index++) {
+        var socket = new Socket(address.host(), address.port());
+        sockets.add(socket);
+        socket.getOutputStream().write(request.formatted("c".repeat(100) + index, body.length(), body).getBytes(UTF_8));
+        statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+
+    assertThat(statusLines).contains("HTTP/1.1 200").isSubsetOf("HTTP/1.1 200", "HTTP/1.1 503");
   }
 
   private void fillFirstLog() throws InterruptedException {

@@ -1,5 +1,16 @@
 package io.chainlog.http.server;
 
+import java.util.concurrent.TimeUnit;
+import java.net.Socket;
+import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.Channel;
+import io.chainlog.platform.EventLoops;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -28,6 +39,35 @@ class OutputBudgetTest {
     assertThat(slowReader.isOpen()).isTrue();
     assertThat(stalledReader.isOpen()).isFalse();
     assertThat(waiter.requestSpace(PAGE_BYTES)).isTrue();
+  }
+
+  @Test
+  void keepsAReaderWhoseProgressOnlyTheKernelSees() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    EventLoopGroup group = EventLoops.createGroup("test", 1);
+    try (var listener = new ServerSocket()) {
+      listener.setReceiveBufferSize(4096);
+      listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      Channel channel = EventLoops.createSocketChannel();
+      channel.config().setOption(ChannelOption.SO_SNDBUF, PAGE_BYTES);
+      group.register(channel).sync();
+      channel.connect(listener.getLocalSocketAddress()).sync();
+      try (Socket reader = listener.accept()) {
+        OutputBudget.Account account = budget.openAccount(channel);
+        account.chargeBytes(16 * PAGE_BYTES);
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[16 * PAGE_BYTES]));
+
+        for (int tick = 0; tick < 4; tick++) {
+          long nowNanos = tick * OutputBudget.STALL_TIMEOUT_NANOS;
+          assertThat(reader.getInputStream().readNBytes(16 << 10)).hasSize(16 << 10);
+          assertThat(account.requestSpace(PAGE_BYTES)).isFalse();
+          group.submit(() -> budget.closeStalledConnections(nowNanos)).sync();
+          assertThat(channel.isOpen()).isTrue();
+        }
+      }
+    } finally {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
   }
 
   private EmbeddedChannel startResponse() {

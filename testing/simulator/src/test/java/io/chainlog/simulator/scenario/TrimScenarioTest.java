@@ -80,7 +80,8 @@ class TrimScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void describesLastTrimmedEntryThatOnlyAFormerMemberHeld() {
-    startChain(4);
+    startChain(3);
+    SimulatedNode nodeD = cluster.addNode();
     runFor(3000);
     RecordBatch batch = log.getEntry(2).batch();
     List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::crashProcess);
@@ -90,9 +91,8 @@ class TrimScenarioTest extends Scenario {
       node.startProcess();
     }
     trimLog(3);
-    waitUntil(
-        "the spare node is a member",
-        () -> getMembers().size() == 3 && !getMembers().contains(nodeC));
+    waitUntil("D serves", () -> isListedAs(nodeD, ChainMember.State.SERVING));
+    assertThat(getReplica(nodeA).getTrimBoundary().hasFingerprint()).isFalse();
     nodeC.startProcess();
     runFor(70_000);
 
