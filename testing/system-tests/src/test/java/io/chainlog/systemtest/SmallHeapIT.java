@@ -152,12 +152,12 @@ final class SmallHeapIT {
             .collect(Collectors.joining());
     String request =
         "POST /v1/topics/default/append-batch?log=0&client_id=%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s";
-    var address = cluster.getNodes().getFirst().getHttpAddress();
+    URI address = URI.create("http://" + cluster.getNodes().getFirst().getHttpAddress());
     var sockets = new ArrayList<Socket>();
     var statusLines = new ArrayList<String>();
     try {
       for (int index = 0; index < 150; index++) {
-        var socket = new Socket(address.host(), address.port());
+        var socket = new Socket(address.getHost(), address.getPort());
         sockets.add(socket);
         socket.getOutputStream().write(request.formatted("c".repeat(100) + index, body.length(), body).getBytes(UTF_8));
         statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
