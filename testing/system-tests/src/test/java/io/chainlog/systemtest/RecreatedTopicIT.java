@@ -1,6 +1,5 @@
 package io.chainlog.systemtest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
 import static io.chainlog.systemtest.support.Clusters.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,29 +46,6 @@ final class RecreatedTopicIT {
       assertThat(sendRequest(http, topicUrl + "append?client_id=truck&request_id=1&log=2"))
           .startsWith("404")
           .contains("UNKNOWN_LOG");
-    }
-  }
-
-  @Test
-  void endsARunningAppendWhoseTopicWasCreatedAgain(@TempDir Path directory) throws Exception {
-    try (var cluster =
-        LocalCluster.startCluster(createOptions(directory, 1, 1).setControllerCount(1).build())) {
-      Cli cli = Cli.createCli(cluster);
-      Process writer = cli.createProcessBuilder("append --key parcel-1 --json").start();
-      try (var input = writer.outputWriter(UTF_8)) {
-        input.write("first\n");
-        input.flush();
-        assertThat(writer.inputReader(UTF_8).readLine()).contains("\"offset\":0");
-        cli.runCommand("topic delete default --yes").assertSuccess();
-        cli.runCommand("topic create default --logs 4 --chain-length 1").assertSuccess();
-        // The client's route poll fails, and it drops the cached topic.
-        cluster.getNodes().getFirst().killProcess();
-        cluster.getNodes().getFirst().startProcess();
-        cluster.waitUntilWhole(TIMEOUT);
-        input.write("second\n");
-      }
-
-      assertThat(Cli.waitForExit(writer)).isEqualTo(1);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.chainlog.http.server;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -19,15 +21,25 @@ final class BodyBudget {
 
   private static final int MAX_SMALL_BODY_BYTES = 128 << 10;
 
+  /** A healthy log answers an append within this time. */
+  static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Small bodies do not queue behind large ones, because a destination can be a whole topic. */
   private record Share(String destination, boolean isSmall) {}
 
   private final long limitBytes;
   private final Map<Share, Long> bytesByShare = new HashMap<>();
   private final Set<Reservation> waiters = new LinkedHashSet<>();
+  private final Set<Reservation> holders = new LinkedHashSet<>();
+  private final LongSupplier nanoClock;
   private long reservedBytes;
 
   BodyBudget(long limitBytes) {
+    this(limitBytes, System::nanoTime);
+  }
+
+  BodyBudget(long limitBytes, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.limitBytes = limitBytes;
   }
 
@@ -54,7 +66,8 @@ final class BodyBudget {
         blockedShares.add(waiter.share);
       } else {
         waiters.remove(waiter);
-        waiter.isGranted = true;
+        holders.add(waiter);
+        waiter.grantNanos = nanoClock.getAsLong();
         addBytes(waiter.share, waiter.byteCount);
         waiter.grantHandler.run();
       }
@@ -72,7 +85,7 @@ final class BodyBudget {
     private final Share share;
     private final long byteCount;
     private final Runnable grantHandler;
-    private boolean isGranted;
+    private long grantNanos;
 
     private Reservation(Share share, long byteCount, Runnable grantHandler) {
       this.share = share;
@@ -84,10 +97,17 @@ final class BodyBudget {
       return waiters.contains(this);
     }
 
+    /** Returns whether an earlier request of this destination has long been without an answer. */
+    boolean isDestinationStalled() {
+      long nowNanos = nanoClock.getAsLong();
+      return holders.stream()
+          .takeWhile(holder -> nowNanos - holder.grantNanos >= STALL_NANOS)
+          .anyMatch(holder -> holder.share.equals(share));
+    }
+
     /** Releases the bytes, or cancels the wait for them. */
     void releaseBytes() {
-      if (isGranted) {
-        isGranted = false;
+      if (holders.remove(this)) {
         addBytes(share, -byteCount);
       } else if (!waiters.remove(this)) {
         return;

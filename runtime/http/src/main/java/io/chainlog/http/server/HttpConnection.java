@@ -46,6 +46,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private static final long LINGER_SECONDS = 2;
 
   private static final long MEMORY_TIMEOUT_SECONDS = 10;
+  private static final long MEMORY_POLL_INTERVAL_MS = 200;
 
   private enum State {
     READING,
@@ -329,22 +330,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         handlerBudget.requestReservation(
             destination, byteCount, () -> channel.eventLoop().execute(this::dispatchRequest));
     reservation = requested;
-    if (requested.isWaiting()) {
-      var _ =
-          channel
-              .eventLoop()
-              .schedule(() -> refuseIfWaiting(requested), MEMORY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    }
+    refuseIfStalled(requested, System.nanoTime());
   }
 
-  private void refuseIfWaiting(BodyBudget.Reservation requested) {
-    if (requested.isWaiting()) {
+  /** A waiting body holds the input budget, which all logs share. */
+  private void refuseIfStalled(BodyBudget.Reservation requested, long startNanos) {
+    if (!requested.isWaiting()) {
+      return;
+    }
+    long waitNanos = System.nanoTime() - startNanos;
+    if (requested.isDestinationStalled()
+        || waitNanos > TimeUnit.SECONDS.toNanos(MEMORY_TIMEOUT_SECONDS)) {
       releaseBody();
       sendError(
           new HttpError(
               ErrorCode.OVERLOADED,
-              "timed out after %d s waiting for the memory of earlier appends"
-                  .formatted(MEMORY_TIMEOUT_SECONDS)));
+              "timed out after %d ms waiting for the memory of earlier appends"
+                  .formatted(TimeUnit.NANOSECONDS.toMillis(waitNanos))));
+    } else {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(() -> refuseIfStalled(requested, startNanos), MEMORY_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
   }
 

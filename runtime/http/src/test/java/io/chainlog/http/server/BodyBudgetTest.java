@@ -1,5 +1,6 @@
 package io.chainlog.http.server;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -37,5 +38,24 @@ class BodyBudgetTest {
   private BodyBudget.Reservation requestBytes(String destination, int byteCount) {
     return budget.requestReservation(
         destination, byteCount, () -> grantedDestinations.add(destination));
+  }
+
+  @Test
+  void reportsAStallOnlyToWaitersOfTheUnansweredDestination() {
+    var nowNanos = new AtomicLong();
+    var timedBudget = new BodyBudget(4 << 20, nowNanos::get);
+    var unanswered = timedBudget.requestReservation("down", 2 << 20, () -> {});
+    var blocked = timedBudget.requestReservation("down", 1 << 20, () -> {});
+    nowNanos.set(BodyBudget.STALL_NANOS - 1);
+    timedBudget.requestReservation("up", 1 << 20, () -> {});
+    var healthy = timedBudget.requestReservation("up", 1 << 20, () -> {});
+    assertThat(blocked.isDestinationStalled()).isFalse();
+
+    nowNanos.incrementAndGet();
+
+    assertThat(blocked.isDestinationStalled()).isTrue();
+    assertThat(healthy.isDestinationStalled()).isFalse();
+    unanswered.releaseBytes();
+    assertThat(blocked.isDestinationStalled()).isFalse();
   }
 }

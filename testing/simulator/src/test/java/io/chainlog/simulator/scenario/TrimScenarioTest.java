@@ -84,14 +84,17 @@ class TrimScenarioTest extends Scenario {
     SimulatedNode nodeD = cluster.addNode();
     runFor(3000);
     RecordBatch batch = log.getEntry(2).batch();
-    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::crashProcess);
-    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+    nodeC.crashProcess();
+    waitUntil("D serves", () -> isListedAs(nodeD, ChainMember.State.SERVING));
+    runFor(3000);
+    for (SimulatedNode node : List.of(nodeA, nodeB, nodeD)) {
+      node.crashProcess();
       RecordDamage.damageEntry(node.getDirectory(), LOG_ID, 2, loop.getRandom());
       node.recordEntryDamage();
       node.startProcess();
     }
     trimLog(3);
-    waitUntil("D serves", () -> isListedAs(nodeD, ChainMember.State.SERVING));
+    runFor(3000);
     assertThat(getReplica(nodeA).getTrimBoundary().hasFingerprint()).isFalse();
     nodeC.startProcess();
     runFor(70_000);
