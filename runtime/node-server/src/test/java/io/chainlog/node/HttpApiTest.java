@@ -437,11 +437,11 @@ class HttpApiTest {
       assertThat(http.sendGet(LOG + "entries?" + start)).contains("\"entries\":[]", position);
     }
     for (String start : List.of("last=0", "from=1")) {
-    assertThat(
-            http.sendGet(LOG + "follow?" + start, BodyHandlers.ofLines())
-                .headers()
-                .firstValue("Chainlog-Start-Position"))
-        .contains(position);
+      assertThat(
+              http.sendGet(LOG + "follow?" + start, BodyHandlers.ofLines())
+                  .headers()
+                  .firstValue("Chainlog-Start-Position"))
+          .contains(position);
     }
   }
 

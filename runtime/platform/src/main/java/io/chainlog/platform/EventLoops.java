@@ -41,8 +41,8 @@ public final class EventLoops {
   }
 
   /**
-   * Returns whether the kernel has sent data lately, or false on NIO. A slow socket becomes writable
-   * only after hundreds of kilobytes, so Netty's buffer does not show its progress.
+   * Returns whether the kernel has sent data lately, or false on NIO. A slow socket becomes
+   * writable only after hundreds of kilobytes, so Netty's buffer does not show its progress.
    */
   public static boolean hasSentDataWithin(Channel channel, long intervalMs) {
     return channel instanceof EpollSocketChannel socket

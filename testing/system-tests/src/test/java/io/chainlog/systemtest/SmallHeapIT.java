@@ -1,7 +1,5 @@
 package io.chainlog.systemtest;
 
-import java.util.stream.Collectors;
-import java.net.Socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,12 +16,14 @@ import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Clusters;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -159,7 +159,9 @@ final class SmallHeapIT {
       for (int index = 0; index < 150; index++) {
         var socket = new Socket(address.getHost(), address.getPort());
         sockets.add(socket);
-        socket.getOutputStream().write(request.formatted("c".repeat(100) + index, body.length(), body).getBytes(UTF_8));
+        socket
+            .getOutputStream()
+            .write(request.formatted("c".repeat(100) + index, body.length(), body).getBytes(UTF_8));
         statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
       }
     } finally {

@@ -133,7 +133,10 @@ public final class ReadEndpoints {
                     client,
                     log,
                     encoding,
-                    isResolvedAgain ? start : StartPosition.atPosition(page.entryCount() == 0 ? page.next() : page.from()))
+                    isResolvedAgain
+                        ? start
+                        : StartPosition.atPosition(
+                            page.entryCount() == 0 ? page.next() : page.from()))
                 .startStream();
           }
         });

@@ -1,13 +1,13 @@
 package io.chainlog.http.server;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the request bodies that handlers hold on the heap, on one thread.

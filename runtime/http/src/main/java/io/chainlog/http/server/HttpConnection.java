@@ -351,7 +351,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       var _ =
           channel
               .eventLoop()
-              .schedule(() -> refuseIfStalled(requested, startNanos), MEMORY_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+              .schedule(
+                  () -> refuseIfStalled(requested, startNanos),
+                  MEMORY_POLL_INTERVAL_MS,
+                  TimeUnit.MILLISECONDS);
     }
   }
 

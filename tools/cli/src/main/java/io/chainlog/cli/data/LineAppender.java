@@ -1,11 +1,11 @@
 package io.chainlog.cli.data;
 
-import io.chainlog.client.TopicLayout;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;

@@ -21,18 +21,29 @@ class LineAppenderTest {
   @Test
   void refusesLinesWhoseLogWasSelectedInAFormerTopic(@TempDir Path directory) throws Exception {
     var options =
-        LocalClusterOptions.createBuilder(directory).setNodeCount(1).setLogCount(1).setControllerCount(1);
+        LocalClusterOptions.createBuilder(directory)
+            .setNodeCount(1)
+            .setLogCount(1)
+            .setControllerCount(1);
     try (var cluster = LocalCluster.startCluster(options.build());
         var client =
-            ChainlogClient.connect(cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "writer")) {
+            ChainlogClient.connect(
+                cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "writer")) {
       TopicLayout layout = client.getTopicLayout("default").join();
       var formerLayout = new TopicLayout(layout.topicId() + 1, 2, layout.keyHash());
       var appender =
           new LineAppender(
-              client, formerLayout, new LogName("default", 0), 0, EntryExtension.EMPTY, TIMEOUT, _ -> {});
+              client,
+              formerLayout,
+              new LogName("default", 0),
+              0,
+              EntryExtension.EMPTY,
+              TIMEOUT,
+              _ -> {});
       var lines = new LineReader(new ByteArrayInputStream("scan\n".getBytes(UTF_8)), 100, false);
 
-      assertThatThrownBy(appender.startAppending(lines, false)::join).hasMessageContaining("UNKNOWN_TOPIC");
+      assertThatThrownBy(appender.startAppending(lines, false)::join)
+          .hasMessageContaining("UNKNOWN_TOPIC");
     }
   }
 }
