@@ -150,8 +150,6 @@ final class SmallHeapIT {
         IntStream.range(0, 10_000)
             .mapToObj("{\"request_id\":%d,\"payload\":\"\"}\n"::formatted)
             .collect(Collectors.joining());
-    String request =
-        "POST /v1/topics/default/append-batch?log=0&client_id=%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s";
     URI address = URI.create("http://" + cluster.getNodes().getFirst().getHttpAddress());
     var sockets = new ArrayList<Socket>();
     var statusLines = new ArrayList<String>();
@@ -161,7 +159,7 @@ final class SmallHeapIT {
         sockets.add(socket);
         socket
             .getOutputStream()
-            .write(request.formatted("c".repeat(100) + index, body.length(), body).getBytes(UTF_8));
+            .write("POST /v1/topics/default/append-batch?log=0&client_id=%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s".formatted("c".repeat(100) + index, body.length(), body).getBytes(UTF_8));
         statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
       }
     } finally {

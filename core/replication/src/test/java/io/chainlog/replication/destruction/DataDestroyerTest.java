@@ -98,9 +98,11 @@ final class DataDestroyerTest implements NodeStore.Listener {
     assertThat(destroyer.importSourceTrim(log, HEAD, 3)).isFalse();
     alignLog(2, HEAD);
     assertThat(destroyer.importSourceTrim(log, FORMER_MEMBER, 3)).isFalse();
+    scheduler.advanceMillis(0);
     assertThat(log.getStartOffset()).isZero();
 
     assertThat(destroyer.importSourceTrim(log, HEAD, 3)).isTrue();
+    scheduler.advanceMillis(0);
     assertThat(log.getStartOffset()).isEqualTo(3);
   }
 
