@@ -159,7 +159,10 @@ final class SmallHeapIT {
         sockets.add(socket);
         socket
             .getOutputStream()
-            .write("POST /v1/topics/default/append-batch?log=0&client_id=%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s".formatted("c".repeat(100) + index, body.length(), body).getBytes(UTF_8));
+            .write(
+                "POST /v1/topics/default/append-batch?log=0&client_id=%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+                    .formatted("c".repeat(100) + index, body.length(), body)
+                    .getBytes(UTF_8));
         statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
       }
     } finally {
