@@ -128,7 +128,14 @@ class AdminConditionTest {
   }
 
   @Test
-  void refusesMisspelledKeyOfCondition() {
+void refusesFractionInPlaceOfInteger() {
+ String json = AdminJson.encodeJson(new AdminRequest.TrimLog("events", 0, 3, false)).replace(":3,", ":3.9,");
+
+ assertThatThrownBy(() -> AdminJson.decodeRequest(json)).hasMessageContaining("3.9");
+}
+
+@Test
+void refusesMisspelledKeyOfCondition() {
     String json = AdminJson.encodeRequest(LIMIT, condition).replace("base_revision", "revision");
 
     assertThatThrownBy(() -> AdminJson.decodeRequest(json))

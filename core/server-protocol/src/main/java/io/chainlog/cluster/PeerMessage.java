@@ -145,6 +145,7 @@ public sealed interface PeerMessage {
    * @param copying whether the holder is filling {@code missingRanges}
    * @param contiguousOffset from an active member with complete deduplication state, the end of its
    *     gap-free, committed and durable prefix; otherwise {@link #NO_OFFSET}
+   * @param epochEnds where the epochs after {@code commitPosition} end. The requester may know only the earlier ones.
    */
   @Tag(21)
   record RangeReport(
@@ -159,9 +160,7 @@ public sealed interface PeerMessage {
       List<OffsetRange> missingRanges,
       List<OffsetRange> gapRanges,
       boolean copying,
-      long contiguousOffset,
-      TrimBoundary trimBoundary)
-      implements CopyMessage {}
+      long contiguousOffset, TrimBoundary trimBoundary, List<LogPosition> epochEnds) implements CopyMessage {}
 
   /**
    * Asks any holder for its batches in a range. The requester checks them against its history.

@@ -1,4 +1,5 @@
 package io.chainlog.simulator;
+import java.util.function.IntConsumer;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.simulator.cluster.ClusterShape;
@@ -77,7 +78,7 @@ public final class Simulation {
     loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(400)));
     runFaultPhase(loop, faults);
     if (loop.drawChance(0.1)) {
-      restoreControllers(cluster, operator);
+      restoreControllers(cluster, operator, cluster.getConsensus()::restoreLog);
     }
     if (loop.drawChance(0.02)) {
       workload.stopLoad();
@@ -85,14 +86,9 @@ public final class Simulation {
       workload.startLoad();
       runFaultPhase(loop, faults);
     }
-    workload.stopLoad();
-
-    var recovery = new RecoveryCheck(cluster, operator);
-    recovery.waitUntilChainsAreWhole();
-    workload.submitFinalAppends();
-    recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
-    recovery.verifyReplicas();
-    workload.checkRefusedAppends();
+    
+var recovery = new RecoveryCheck(cluster, operator);
+finishRun(recovery, workload);
     if (PermanentFault.isTolerable(cluster, operator.listDivergedNodes())
         && loop.drawChance(0.15)) {
       // A planned stop that is still in progress would be a second fault.
@@ -100,18 +96,28 @@ public final class Simulation {
           () -> cluster.areAllNodesReady() && operator.areChainsWhole(),
           () -> "a node is not ready");
       checkAvailability(cluster, operator, workload);
-    }
-  }
+} else if (loop.drawChance(0.1)) {
+ workload.startLoad();
+ restoreControllers(cluster, operator, cluster.getConsensus()::rollBackLog);
+ finishRun(recovery, workload);
+} }
+
+private static void finishRun(RecoveryCheck recovery, SimulatedWorkload workload) {
+ workload.stopLoad();
+ recovery.waitUntilChainsAreWhole();
+ workload.submitFinalAppends();
+ recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
+ recovery.verifyReplicas();
+ workload.checkRefusedAppends();
+}
 
   /** Gives the controllers an old or empty log under load, and restarts some nodes meanwhile. */
-  private static void restoreControllers(SimulatedCluster cluster, Operator operator) {
+  private static void restoreControllers(SimulatedCluster cluster, Operator operator, IntConsumer logRestorer) {
     EventLoop loop = cluster.getLoop();
     new RecoveryCheck(cluster, operator).waitUntilChainsAreWhole();
     loop.writeTrace(() -> "FAULT restore of the controllers");
     operator.setAdoptsNodeState(true);
-    cluster
-        .getConsensus()
-        .restoreLog(
+    logRestorer.accept(
             loop.drawChance(0.3)
                 ? 0
                 : loop.getRandom().nextInt(cluster.getConsensus().getCommandCount() + 1));

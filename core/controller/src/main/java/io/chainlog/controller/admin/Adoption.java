@@ -44,7 +44,7 @@ public final class Adoption {
   private static final long SKIPPED_NUMBER_COUNT = 1_000_000;
 
   /** Such a node may also hold logs that no other node knows. */
-  private static final int SKIPPED_LOG_ID_COUNT = 16_384;
+  static final int SKIPPED_LOG_ID_COUNT = 16_384;
 
   /** The resume position of a log whose recovery has not chosen a replica yet. */
   private static final LogPosition UNDECIDED_POSITION =

@@ -214,18 +214,24 @@ final class NodeObservations {
     if (!restore.newerState().isEmpty() || hasConflict()) {
       return false;
     }
-    List<NodeRecord> nodes =
-        state.getNodes().stream()
-            .filter(node -> !node.joining())
-            .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostInHalt(node))
-            .toList();
-    // The nodes of release 1.0.0 have no catalogs.
-    boolean requiresCatalog = observations.values().stream().anyMatch(Observation::hasStamp);
-    return nodes.isEmpty()
-        || state.getNextLogId() == 0
-        || 2 * nodes.stream().filter(node -> canTestify(node, requiresCatalog)).count()
-            > nodes.size();
-  }
+    long missingCount = countMissingCatalogs();
+return missingCount == 0 || state.getNextLogId() == 0 || 2 * missingCount < listWitnesses().size();
+}
+
+/** Returns the lowest id for new logs. A node without its catalog may have known further ones. */
+int computeMinLogId(int nextLogId) {
+ return nextLogId + (countMissingCatalogs() == 0 ? 0 : Adoption.SKIPPED_LOG_ID_COUNT);
+}
+
+private long countMissingCatalogs() {
+// The nodes of release 1.0.0 have no catalogs.
+boolean requiresCatalog = observations.values().stream().anyMatch(Observation::hasStamp);
+return listWitnesses().stream().filter(node -> !canTestify(node, requiresCatalog)).count();
+}
+
+private List<NodeRecord> listWitnesses() {
+ return state.getNodes().stream() .filter(node -> !node.joining()) .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostInHalt(node)) .toList();
+}
 
   private boolean canTestify(NodeRecord node, boolean requiresCatalog) {
     Observation observation = observations.get(node.getIdentity().nodeId());

@@ -29,9 +29,7 @@ public record RestoreRecord(
     @JsonProperty(defaultValue = "[]") List<String> lostNodeIds) {
   public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of());
 
-  public RestoreRecord confirmTable(long confirmedRestoreId) {
-    return new RestoreRecord(
-        confirmedRestoreId, newerState, topicGeneration, baseEpoch, minLogId, false, List.of());
+  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId) { return new RestoreRecord( confirmedRestoreId, newerState, topicGeneration, baseEpoch, nextLogId, false, List.of());
   }
 
   public RestoreRecord withBaseEpoch(long value) {

@@ -435,7 +435,7 @@ class DataLossScenarioTest extends Scenario {
             List.of(),
             false,
             position.offset(),
-            TrimBoundary.UNKNOWN);
+            TrimBoundary.UNKNOWN, List.of());
     NodeProcess process = receiver.getProcess();
     loop.schedule(
         0,
