@@ -8,7 +8,8 @@
   a command halts the table until every node has polled or is declared lost.
 - **Test:** `RestoreTest.startsNoEpochFromSnapshotWhileNodesOfLaterChainAreDown`,
   `RestoreTest.resumesAfterPowerLossOnceDeadNodeIsDeclaredLost` and
-  `ControlPlaneScenarioTest.assignsNoOffsetAgainAfterUnannouncedRollbackOfControllers` failed without the fix.
+  `ControlPlaneScenarioTest.assignsNoOffsetAgainAfterUnannouncedRollbackOfControllers` failed without the fix. So did
+  seeds 683 and 1343, now that random runs also roll the controllers back. The mutation is `trust-restarted-controllers`.
 - **Rerun:** Its script passed in one run, and in one with `--paused`.
 - **Cost:** After most controllers, or a sole one, have restarted, all logs wait for at least 1 s, and for every node that is down
   until `node declare-lost`. A failover and a rolling restart of three or more controllers do not wait.
