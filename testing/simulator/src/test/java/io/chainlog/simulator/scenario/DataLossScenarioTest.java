@@ -111,10 +111,13 @@ class DataLossScenarioTest extends Scenario {
   void copiesRequestIdsOfLostRangeFromHolderBeforeGivingThemUp() {
     SimulatedNode nodeD = replaceTailWithoutCopy();
     OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
-    nodeA.crashProcess();
-    nodeB.crashProcess();
     SimulatedNode nodeE = cluster.addNode();
-    dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
+// E registers while most nodes are up, and receives no entry until they are down.
+Network.Rule peerBlocker = dropMessagesTo(nodeE, PeerMessage.class);
+runFor(500);
+nodeA.crashProcess(); nodeB.crashProcess();
+network.removeRule(peerBlocker);
+dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
     waitUntil("E is a member", () -> isListedAs(nodeE, ChainMember.State.SYNCING));
     runFor(1_000);
     // E gets the longer log, which makes it the reference.
@@ -237,7 +240,7 @@ class DataLossScenarioTest extends Scenario {
     cluster.getConsensus().restoreLog(0);
     assertRecovery();
 
-    assertThat(readEntries(tail, lost.fromOffset()).toString()).contains("OFFSET_LOST");
+    assertThat(readLostEntry(tail, lost.fromOffset()).toString()).contains("OFFSET_LOST");
   }
 
   @RepeatedTest(SEED_COUNT)
