@@ -128,14 +128,16 @@ class AdminConditionTest {
   }
 
   @Test
-void refusesFractionInPlaceOfInteger() {
- String json = AdminJson.encodeJson(new AdminRequest.TrimLog("events", 0, 3, false)).replace(":3,", ":3.9,");
+  void refusesFractionInPlaceOfInteger() {
+    String json =
+        AdminJson.encodeJson(new AdminRequest.TrimLog("events", 0, 3, false))
+            .replace(":3,", ":3.9,");
 
- assertThatThrownBy(() -> AdminJson.decodeRequest(json)).hasMessageContaining("3.9");
-}
+    assertThatThrownBy(() -> AdminJson.decodeRequest(json)).hasMessageContaining("3.9");
+  }
 
-@Test
-void refusesMisspelledKeyOfCondition() {
+  @Test
+  void refusesMisspelledKeyOfCondition() {
     String json = AdminJson.encodeRequest(LIMIT, condition).replace("base_revision", "revision");
 
     assertThatThrownBy(() -> AdminJson.decodeRequest(json))

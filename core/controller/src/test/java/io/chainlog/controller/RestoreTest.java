@@ -733,26 +733,28 @@ class RestoreTest {
   }
 
   @Test
-void issuesNoLogIdAgainThatOnlyLostNodeKnew() {
- List.of(head, middle, tail).forEach(ModelNode::killProcess);
- cluster.runFor(2000);
- cluster.sendAdmin(new AdminRequest.CreateTopic("forgotten", 1, 1, 1, 0, 0));
- List<Integer> forgottenIds = cluster.listTopics().getLast().logIds();
- spare.killProcess();
- cluster.restartControllers(oldSnapshot);
- List.of(head, middle, tail).forEach(ModelNode::startProcess);
- cluster.runFor(2000);
- declareDownNodesLost();
- cluster.waitUntilWhole(10_000);
+  void issuesNoLogIdAgainThatOnlyLostNodeKnew() {
+    List.of(head, middle, tail).forEach(ModelNode::killProcess);
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.CreateTopic("forgotten", 1, 1, 1, 0, 0));
+    List<Integer> forgottenIds = cluster.listTopics().getLast().logIds();
+    spare.killProcess();
+    cluster.restartControllers(oldSnapshot);
+    List.of(head, middle, tail).forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+    declareDownNodesLost();
+    cluster.waitUntilWhole(10_000);
 
- cluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
+    cluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
 
- assertThat(cluster.listTopics()).hasSize(2);
- assertThat(forgottenIds).containsExactly(1).doesNotContainAnyElementsOf(cluster.listTopics().getLast().logIds());
-}
+    assertThat(cluster.listTopics()).hasSize(2);
+    assertThat(forgottenIds)
+        .containsExactly(1)
+        .doesNotContainAnyElementsOf(cluster.listTopics().getLast().logIds());
+  }
 
-@Test
-void waitsForNodeThatHasReturnedSinceItWasDeclaredLost() {
+  @Test
+  void waitsForNodeThatHasReturnedSinceItWasDeclaredLost() {
     tail.killProcess();
     cluster.runFor(2000);
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));

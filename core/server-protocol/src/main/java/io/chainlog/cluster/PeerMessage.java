@@ -145,7 +145,8 @@ public sealed interface PeerMessage {
    * @param copying whether the holder is filling {@code missingRanges}
    * @param contiguousOffset from an active member with complete deduplication state, the end of its
    *     gap-free, committed and durable prefix; otherwise {@link #NO_OFFSET}
-   * @param epochEnds where the epochs after {@code commitPosition} end. The requester may know only the earlier ones.
+   * @param epochEnds where the epochs after {@code commitPosition} end. The requester may know only
+   *     the earlier ones.
    */
   @Tag(21)
   record RangeReport(
@@ -160,7 +161,10 @@ public sealed interface PeerMessage {
       List<OffsetRange> missingRanges,
       List<OffsetRange> gapRanges,
       boolean copying,
-      long contiguousOffset, TrimBoundary trimBoundary, List<LogPosition> epochEnds) implements CopyMessage {}
+      long contiguousOffset,
+      TrimBoundary trimBoundary,
+      List<LogPosition> epochEnds)
+      implements CopyMessage {}
 
   /**
    * Asks any holder for its batches in a range. The requester checks them against its history.

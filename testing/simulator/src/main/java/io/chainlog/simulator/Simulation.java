@@ -1,5 +1,4 @@
 package io.chainlog.simulator;
-import java.util.function.IntConsumer;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.simulator.cluster.ClusterShape;
@@ -15,6 +14,7 @@ import io.chainlog.simulator.workload.SimulatedWorkload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One random run: start a cluster, inject faults under load, then require a full recovery. */
@@ -86,9 +86,9 @@ public final class Simulation {
       workload.startLoad();
       runFaultPhase(loop, faults);
     }
-    
-var recovery = new RecoveryCheck(cluster, operator);
-finishRun(recovery, workload);
+
+    var recovery = new RecoveryCheck(cluster, operator);
+    finishRun(recovery, workload);
     if (PermanentFault.isTolerable(cluster, operator.listDivergedNodes())
         && loop.drawChance(0.15)) {
       // A planned stop that is still in progress would be a second fault.
@@ -96,31 +96,33 @@ finishRun(recovery, workload);
           () -> cluster.areAllNodesReady() && operator.areChainsWhole(),
           () -> "a node is not ready");
       checkAvailability(cluster, operator, workload);
-} else if (loop.drawChance(0.1)) {
- workload.startLoad();
- restoreControllers(cluster, operator, cluster.getConsensus()::rollBackLog);
- finishRun(recovery, workload);
-} }
+    } else if (loop.drawChance(0.1)) {
+      workload.startLoad();
+      restoreControllers(cluster, operator, cluster.getConsensus()::rollBackLog);
+      finishRun(recovery, workload);
+    }
+  }
 
-private static void finishRun(RecoveryCheck recovery, SimulatedWorkload workload) {
- workload.stopLoad();
- recovery.waitUntilChainsAreWhole();
- workload.submitFinalAppends();
- recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
- recovery.verifyReplicas();
- workload.checkRefusedAppends();
-}
+  private static void finishRun(RecoveryCheck recovery, SimulatedWorkload workload) {
+    workload.stopLoad();
+    recovery.waitUntilChainsAreWhole();
+    workload.submitFinalAppends();
+    recovery.waitUntil(workload::isFinished, () -> "clients still wait: " + workload);
+    recovery.verifyReplicas();
+    workload.checkRefusedAppends();
+  }
 
   /** Gives the controllers an old or empty log under load, and restarts some nodes meanwhile. */
-  private static void restoreControllers(SimulatedCluster cluster, Operator operator, IntConsumer logRestorer) {
+  private static void restoreControllers(
+      SimulatedCluster cluster, Operator operator, IntConsumer logRestorer) {
     EventLoop loop = cluster.getLoop();
     new RecoveryCheck(cluster, operator).waitUntilChainsAreWhole();
     loop.writeTrace(() -> "FAULT restore of the controllers");
     operator.setAdoptsNodeState(true);
     logRestorer.accept(
-            loop.drawChance(0.3)
-                ? 0
-                : loop.getRandom().nextInt(cluster.getConsensus().getCommandCount() + 1));
+        loop.drawChance(0.3)
+            ? 0
+            : loop.getRandom().nextInt(cluster.getConsensus().getCommandCount() + 1));
     double restartProbability = loop.getRandom().nextInt(3) / 2.0;
     for (SimulatedNode node : cluster.getNodes()) {
       if (loop.drawChance(restartProbability)) {

@@ -215,23 +215,28 @@ final class NodeObservations {
       return false;
     }
     long missingCount = countMissingCatalogs();
-return missingCount == 0 || state.getNextLogId() == 0 || 2 * missingCount < listWitnesses().size();
-}
+    return missingCount == 0
+        || state.getNextLogId() == 0
+        || 2 * missingCount < listWitnesses().size();
+  }
 
-/** Returns the lowest id for new logs. A node without its catalog may have known further ones. */
-int computeMinLogId(int nextLogId) {
- return nextLogId + (countMissingCatalogs() == 0 ? 0 : Adoption.SKIPPED_LOG_ID_COUNT);
-}
+  /** Returns the lowest id for new logs. A node without its catalog may have known further ones. */
+  int computeMinLogId(int nextLogId) {
+    return nextLogId + (countMissingCatalogs() == 0 ? 0 : Adoption.SKIPPED_LOG_ID_COUNT);
+  }
 
-private long countMissingCatalogs() {
-// The nodes of release 1.0.0 have no catalogs.
-boolean requiresCatalog = observations.values().stream().anyMatch(Observation::hasStamp);
-return listWitnesses().stream().filter(node -> !canTestify(node, requiresCatalog)).count();
-}
+  private long countMissingCatalogs() {
+    // The nodes of release 1.0.0 have no catalogs.
+    boolean requiresCatalog = observations.values().stream().anyMatch(Observation::hasStamp);
+    return listWitnesses().stream().filter(node -> !canTestify(node, requiresCatalog)).count();
+  }
 
-private List<NodeRecord> listWitnesses() {
- return state.getNodes().stream() .filter(node -> !node.joining()) .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostInHalt(node)) .toList();
-}
+  private List<NodeRecord> listWitnesses() {
+    return state.getNodes().stream()
+        .filter(node -> !node.joining())
+        .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostInHalt(node))
+        .toList();
+  }
 
   private boolean canTestify(NodeRecord node, boolean requiresCatalog) {
     Observation observation = observations.get(node.getIdentity().nodeId());

@@ -180,7 +180,10 @@ public final class StaleStateGuard {
     } else if ((isRestored() || restore.awaitsNodes())
         && observations.hasObservedNodes(nowMs)
         && isTableConfirmed(nowMs)) {
-      next = restore.confirmTable(isRestored() ? restoreId : restore.restoreId(), observations.computeMinLogId(state.getNextLogId()));
+      next =
+          restore.confirmTable(
+              isRestored() ? restoreId : restore.restoreId(),
+              observations.computeMinLogId(state.getNextLogId()));
     }
     return next.equals(restore)
         ? List.of()

@@ -29,7 +29,9 @@ public record RestoreRecord(
     @JsonProperty(defaultValue = "[]") List<String> lostNodeIds) {
   public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of());
 
-  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId) { return new RestoreRecord( confirmedRestoreId, newerState, topicGeneration, baseEpoch, nextLogId, false, List.of());
+  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId) {
+    return new RestoreRecord(
+        confirmedRestoreId, newerState, topicGeneration, baseEpoch, nextLogId, false, List.of());
   }
 
   public RestoreRecord withBaseEpoch(long value) {

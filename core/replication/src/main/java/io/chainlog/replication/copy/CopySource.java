@@ -1,6 +1,6 @@
 package io.chainlog.replication.copy;
-import io.chainlog.cluster.LogPosition;
 
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
@@ -61,13 +61,19 @@ public final class CopySource {
             log.getGapRanges(),
             role != null,
             confirmsCopy ? log.getContiguousOffset() : PeerMessage.NO_OFFSET,
-            log.getTrimBoundary(), listEpochEnds())); }
+            log.getTrimBoundary(),
+            listEpochEnds()));
+  }
 
-private List<LogPosition> listEpochEnds() {
- long commitOffset = log.getCommitOffset();
- return log.getEpochHistory().listMarkersAfter(log.getPositionAt(commitOffset).epoch()).stream()
-   .map(marker -> marker.position().offset()).filter(offset -> offset > commitOffset).distinct().map(log::getPositionAt).toList();
-}
+  private List<LogPosition> listEpochEnds() {
+    long commitOffset = log.getCommitOffset();
+    return log.getEpochHistory().listMarkersAfter(log.getPositionAt(commitOffset).epoch()).stream()
+        .map(marker -> marker.position().offset())
+        .filter(offset -> offset > commitOffset)
+        .distinct()
+        .map(log::getPositionAt)
+        .toList();
+  }
 
   /** Waits while a chain link has a backlog, because TCP would give the copy an equal share. */
   public void handleFetch(NodeIdentity requester, PeerMessage.Fetch fetch) {

@@ -110,7 +110,11 @@ public final class CopySources {
   Source recordReport(NodeIdentity sender, PeerMessage.RangeReport report) {
     // Only the replica that is ahead can recognize the other's position.
     long provenOffset =
-        Stream.concat(Stream.of(report.commitPosition(), report.endPosition()), report.epochEnds().stream()).mapToLong(log::findCommonOffset).reduce(report.commonOffset(), Math::max);
+        Stream.concat(
+                Stream.of(report.commitPosition(), report.endPosition()),
+                report.epochEnds().stream())
+            .mapToLong(log::findCommonOffset)
+            .reduce(report.commonOffset(), Math::max);
     long commonOffset = Math.min(provenOffset, log.getCommitOffset());
     List<OffsetRange> ranges =
         OffsetRanges.subtractRanges(

@@ -42,8 +42,14 @@ final class CopySourcesTest implements PeerMessenger {
     appendEpoch(headLog, 3, 2);
     headLog.commitTo(6);
 
-    new CopySource(holderLog, this, scheduler, new WorkScheduler(scheduler, () -> 0), new BulkPacer(scheduler))
-        .handleRangeQuery(HEAD, new PeerMessage.RangeQuery(0, 3, 1, headLog.getPositionAt(6)), 3, null);
+    new CopySource(
+            holderLog,
+            this,
+            scheduler,
+            new WorkScheduler(scheduler, () -> 0),
+            new BulkPacer(scheduler))
+        .handleRangeQuery(
+            HEAD, new PeerMessage.RangeQuery(0, 3, 1, headLog.getPositionAt(6)), 3, null);
     CopySources.Source source =
         new CopySources(headLog, this, scheduler, new ChainTable())
             .recordReport(HOLDER, (PeerMessage.RangeReport) sentMessages.getFirst());

@@ -68,7 +68,7 @@ public final class ConsensusModel {
    */
   public void restoreLog(int commandCount) {
     rollBackLog(commandCount);
- restoreId = commandCount == 0 ? 0 : restoreCount;
+    restoreId = commandCount == 0 ? 0 : restoreCount;
   }
 
   /** Restarts all controllers on a snapshot of their disks, which they cannot recognize. */
@@ -78,7 +78,7 @@ public final class ConsensusModel {
     uncommittedCommands.clear();
     snapshot = null;
     restoreCount++;
-restoreId = 0;
+    restoreId = 0;
     controllers.forEach(SimulatedController::startProcess);
   }
 

@@ -112,12 +112,13 @@ class DataLossScenarioTest extends Scenario {
     SimulatedNode nodeD = replaceTailWithoutCopy();
     OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
     SimulatedNode nodeE = cluster.addNode();
-// E registers while most nodes are up, and receives no entry until they are down.
-Network.Rule peerBlocker = dropMessagesTo(nodeE, PeerMessage.class);
-runFor(500);
-nodeA.crashProcess(); nodeB.crashProcess();
-network.removeRule(peerBlocker);
-dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
+    // E registers while most nodes are up, and receives no entry until they are down.
+    Network.Rule peerBlocker = dropMessagesTo(nodeE, PeerMessage.class);
+    runFor(500);
+    nodeA.crashProcess();
+    nodeB.crashProcess();
+    network.removeRule(peerBlocker);
+    dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
     waitUntil("E is a member", () -> isListedAs(nodeE, ChainMember.State.SYNCING));
     runFor(1_000);
     // E gets the longer log, which makes it the reference.
@@ -438,7 +439,8 @@ dropMessagesTo(nodeE, PeerMessage.ClientPageReply.class);
             List.of(),
             false,
             position.offset(),
-            TrimBoundary.UNKNOWN, List.of());
+            TrimBoundary.UNKNOWN,
+            List.of());
     NodeProcess process = receiver.getProcess();
     loop.schedule(
         0,
