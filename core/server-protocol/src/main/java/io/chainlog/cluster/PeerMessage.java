@@ -212,20 +212,20 @@ public sealed interface PeerMessage {
   /**
    * Asks a holder to search its committed entries for a request.
    *
-   * @param entryCount how many entries the requester compares, which exceeds 1 for a group
+   * @param comparedBytes the size of the entries with which the requester compares the stored ones
    */
   @SuppressWarnings("ArrayRecordComponent")
   @Tag(32)
   record Lookup(
-      int logId, long epoch, long lookupId, byte[] clientId, long requestId, int entryCount)
+      int logId, long epoch, long lookupId, byte[] clientId, long requestId, int comparedBytes)
       implements RequestIdMessage {}
 
   /**
    * What a holder knows about a request.
    *
    * @param commitPosition identifies the history that the holder has searched
-   * @param entry a batch that starts with the request's entry, if it was found. It has {@link
-   *     Lookup#entryCount} entries, unless the stored batch ends earlier.
+   * @param entry a batch that starts with the request's entry, if it was found. It has the entries
+   *     of the stored batch that fit in {@link Lookup#comparedBytes}, and is a gap if none does.
    * @param committed whether the request is known to be committed
    * @param possibleRanges the offsets at which its entry may still be
    * @param undecidable whether a removed entry whose id is unknown may have been the request

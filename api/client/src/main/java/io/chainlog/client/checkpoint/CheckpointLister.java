@@ -48,7 +48,7 @@ final class CheckpointLister {
   CompletableFuture<Map<CheckpointId, CheckpointRecord>> listRecords(
       Predicate<CheckpointId> filter) {
     return topic
-        .readAllRegisters()
+        .readRegisters(clientId -> CheckpointId.parseClientId(clientId).isPresent())
         .thenCompose(
             values ->
                 findCurrentIds(values.keySet(), filter)

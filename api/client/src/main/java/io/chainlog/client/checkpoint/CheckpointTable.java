@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** The newest value of each register in a range of one log of a {@link CheckpointTopic}. */
 final class CheckpointTable {
@@ -19,34 +21,53 @@ final class CheckpointTable {
 
   record Page(List<LogEntry> entries, long nextOffset) {}
 
+  /**
+   * The limits of one listing, which all its logs share.
+   *
+   * @param isValueNeeded by client id; another register is listed with an empty value
+   */
+  record Scan(Predicate<String> isValueNeeded, long maxBytes, AtomicLong heldBytes) {
+    Scan(Predicate<String> isValueNeeded, long maxBytes) {
+      this(isValueNeeded, maxBytes, new AtomicLong());
+    }
+  }
+
+  private final Scan scan;
   private final LogName log;
   private final long startOffset;
   private final Map<String, NewEntry> values = new HashMap<>();
 
   private long nextOffset;
 
-  private CheckpointTable(LogName log, long startOffset) {
+  private CheckpointTable(Scan scan, LogName log, long startOffset) {
+    this.scan = scan;
     this.log = log;
     this.startOffset = startOffset;
     this.nextOffset = startOffset;
   }
 
   /** Reads the whole log, and starts again if a compaction trims it meanwhile. */
-  static CompletableFuture<CheckpointTable> readLog(ChainlogClient client, LogName log) {
+  static CompletableFuture<CheckpointTable> readLog(ChainlogClient client, LogName log, Scan scan) {
     return client
         .getOffsetRange(log)
-        .thenCompose(range -> readRange(client, log, range.startOffset(), range.latestOffset()))
-        .exceptionallyCompose(
-            failure ->
-                ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
-                    ? readLog(client, log)
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  /** Reads {@code [startOffset, endOffset)}. */
-  static CompletableFuture<CheckpointTable> readRange(
-      ChainlogClient client, LogName log, long startOffset, long endOffset) {
-    return new CheckpointTable(log, startOffset).addEntries(client, endOffset);
+        .thenCompose(
+            range -> {
+              var table = new CheckpointTable(scan, log, range.startOffset());
+              return table
+                  .addEntries(client, range.latestOffset())
+                  .exceptionallyCompose(
+                      failure -> {
+                        if (ChainlogException.findErrorCode(failure) != ErrorCode.OFFSET_TRIMMED) {
+                          return CompletableFuture.failedFuture(failure);
+                        }
+                        table
+                            .values
+                            .values()
+                            .forEach(value -> scan.heldBytes().addAndGet(-countBytes(value)));
+                        table.values.clear();
+                        return readLog(client, log, scan);
+                      });
+            });
   }
 
   /** Unlike {@code entry}, the copy does not keep a batch in memory. */
@@ -95,14 +116,39 @@ final class CheckpointTable {
               if (result.nextOffset() == nextOffset) {
                 throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
               }
-              for (LogEntry entry : result.entries()) {
-                values.merge(
-                    entry.getClientId(),
-                    copyEntry(log, entry),
-                    (older, newer) -> newer.requestId() > older.requestId() ? newer : older);
-              }
+              result.entries().forEach(this::addEntry);
               nextOffset = result.nextOffset();
               return this;
             });
+  }
+
+  private void addEntry(LogEntry entry) {
+    String clientId = entry.getClientId();
+    NewEntry previous = values.get(clientId);
+    if (previous != null && previous.requestId() >= entry.getRequestId()) {
+      return;
+    }
+    NewEntry value =
+        scan.isValueNeeded().test(clientId)
+            ? copyEntry(log, entry)
+            : NewEntry.of(log, new byte[0]).withRequestId(entry.getRequestId());
+    values.put(clientId, value);
+    if (scan.heldBytes()
+            .addAndGet(countBytes(value) - (previous == null ? 0 : countBytes(previous)))
+        > scan.maxBytes()) {
+      throw new ChainlogException(
+          ErrorCode.OVERLOADED,
+          "the values of topic %s exceed maxBytes=%d, an eighth of the heap, at clientId=%s"
+              .formatted(log.topic(), scan.maxBytes(), clientId));
+    }
+  }
+
+  private static long countBytes(NewEntry value) {
+    return value.payload().length
+        + value.extension().headers().stream()
+            .mapToLong(
+                header ->
+                    header.name().length() + (header.value() == null ? 0L : header.value().length))
+            .sum();
   }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -98,8 +99,17 @@ public final class CheckpointTopic {
     return findLog(clientId).thenCompose(log -> client.getHighestRequestId(log, clientId));
   }
 
-  /** Returns the value of every register, by client id. */
+  /**
+   * Returns the value of every register, by client id. It fails with {@code OVERLOADED} if the
+   * values exceed an eighth of the heap.
+   */
   public CompletableFuture<Map<String, NewEntry>> readAllRegisters() {
+    return readRegisters(clientId -> true);
+  }
+
+  /** Like {@link #readAllRegisters}, but the values that are not needed are empty. */
+  CompletableFuture<Map<String, NewEntry>> readRegisters(Predicate<String> isValueNeeded) {
+    var scan = new CheckpointTable.Scan(isValueNeeded, Runtime.getRuntime().maxMemory() / 8);
     var registers = new HashMap<String, NewEntry>();
     return client
         .getLogCount(registryLog.topic())
@@ -108,7 +118,8 @@ public final class CheckpointTopic {
                 Futures.mapConcurrently(
                     IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList(),
                     index ->
-                        CheckpointTable.readLog(client, new LogName(registryLog.topic(), index))))
+                        CheckpointTable.readLog(
+                            client, new LogName(registryLog.topic(), index), scan)))
         .thenApply(
             tables -> {
               tables.forEach(table -> registers.putAll(table.getValues()));
@@ -120,12 +131,13 @@ public final class CheckpointTopic {
    * Returns the client ids of all registers. It reads only the registry, unless that was trimmed.
    */
   public CompletableFuture<Set<String>> listClientIds() {
-    return CheckpointTable.readLog(client, registryLog)
+    return CheckpointTable.readLog(
+            client, registryLog, new CheckpointTable.Scan(clientId -> false, 0))
         .thenCompose(
             table ->
                 table.getStartOffset() == 0
                     ? CompletableFuture.completedFuture(table.getValues())
-                    : readAllRegisters())
+                    : readRegisters(clientId -> false))
         .thenApply(Map::keySet);
   }
 

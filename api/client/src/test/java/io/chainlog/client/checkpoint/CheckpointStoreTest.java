@@ -72,6 +72,31 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void boundsTheValuesThatAListingHolds() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLog = new LogName("single", 0);
+    var topic = new CheckpointTopic(client, "single");
+    for (int requestId = 0; requestId < 3; requestId++) {
+      topic.writeRegister("a:group", requestId, new byte[1000], List.of()).get();
+      topic.writeRegister("b:group", requestId, new byte[1000], List.of()).get();
+    }
+
+    assertThat(
+            CheckpointTable.readLog(
+                    client, singleLog, new CheckpointTable.Scan("a:group"::equals, 1500))
+                .get()
+                .getValues())
+        .hasSize(2)
+        .hasEntrySatisfying("a:group", value -> assertThat(value.payload()).hasSize(1000));
+    assertThatThrownBy(
+            () ->
+                CheckpointTable.readLog(
+                        client, singleLog, new CheckpointTable.Scan(clientId -> true, 1500))
+                    .get())
+        .hasMessageContaining("exceed maxBytes=1500");
+  }
+
+  @Test
   void copiesValueWhoseHeadersCannotBeEncodedAgain() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var singleLog = new LogName("single", 0);

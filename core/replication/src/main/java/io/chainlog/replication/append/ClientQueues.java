@@ -180,7 +180,7 @@ final class ClientQueues {
             held.append.copyClientIdBytes(),
             requestId,
             // Only the entries from the append's own first id on can equal it.
-            requestId == held.append.getRequestId() ? held.append.getEntryCount() : 1,
+            requestId == held.append.getRequestId() ? held.append.getEntryLength() : 0,
             result -> {
               resultSetter.accept(AppendLookup.convertResult(result, held.append));
               if (result instanceof LookupResult.Undetermined) {

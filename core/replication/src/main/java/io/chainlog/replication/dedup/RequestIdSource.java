@@ -83,7 +83,7 @@ final class RequestIdSource {
         lookup.lookupId(),
         log.getPositionAt(log.getCommitOffset()),
         result instanceof LookupResult.Found(StoredEntry entry)
-            ? extractEntries(entry, lookup.entryCount())
+            ? extractEntries(entry, lookup.comparedBytes())
             : null,
         partial.committed(),
         partial.possibleRanges(),
@@ -91,12 +91,20 @@ final class RequestIdSource {
   }
 
   /** A group lies in one batch, so entries after the end of that batch are never needed. */
-  private static RecordBatch extractEntries(StoredEntry first, int maxEntryCount) {
+  private static RecordBatch extractEntries(StoredEntry first, int maxBytes) {
     RecordBatch batch = first.batch();
-    int entryCount = Math.clamp(maxEntryCount, 1, (int) (batch.getEndOffset() - first.offset()));
+    int entryCount = 0;
     int byteCount = 0;
-    for (int count = 0; count < entryCount; count++) {
-      byteCount += EntryFormat.getEntryLength(batch.getBytes(), first.entryIndex() + byteCount);
+    while (first.offset() + entryCount < batch.getEndOffset()) {
+      int entryBytes = EntryFormat.getEntryLength(batch.getBytes(), first.entryIndex() + byteCount);
+      if (entryBytes > maxBytes - byteCount) {
+        break;
+      }
+      entryCount++;
+      byteCount += entryBytes;
+    }
+    if (entryCount == 0) {
+      return RecordBatch.createGap(1, batch.getEpoch(), first.offset(), batch.getTimestampMs());
     }
     var bytes = new byte[RecordBatch.HEADER_BYTES + byteCount];
     System.arraycopy(

@@ -54,14 +54,14 @@ public final class RequestLocator {
   /**
    * Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer.
    *
-   * @param entryCount how many entries of the stored batch, from the request's on, the caller
-   *     reads. A holder sends no others.
+   * @param comparedBytes how many bytes of the stored batch, from the request's entry on, the
+   *     caller reads. A holder sends only the entries that fit.
    */
   public void findRequest(
-      byte[] clientId, long requestId, int entryCount, Consumer<LookupResult> callback) {
+      byte[] clientId, long requestId, int comparedBytes, Consumer<LookupResult> callback) {
     var lookup =
         new Lookup(
-            ++lastLookupId, clientId, requestId, entryCount, log.getCommitOffset(), callback);
+            ++lastLookupId, clientId, requestId, comparedBytes, log.getCommitOffset(), callback);
     lookups.put(lookup.lookupId, lookup);
     lookup.searchOwnLog();
     scheduleCheck();
@@ -108,7 +108,7 @@ public final class RequestLocator {
     final long lookupId;
     private final byte[] clientId;
     private final long requestId;
-    private final int entryCount;
+    private final int comparedBytes;
     private final long commitOffset;
     private final Consumer<LookupResult> callback;
     private List<OffsetRange> possibleRanges = List.of(new OffsetRange(0, Long.MAX_VALUE));
@@ -122,13 +122,13 @@ public final class RequestLocator {
         long lookupId,
         byte[] clientId,
         long requestId,
-        int entryCount,
+        int comparedBytes,
         long commitOffset,
         Consumer<LookupResult> callback) {
       this.lookupId = lookupId;
       this.clientId = clientId;
       this.requestId = requestId;
-      this.entryCount = entryCount;
+      this.comparedBytes = comparedBytes;
       this.commitOffset = commitOffset;
       this.callback = callback;
     }
@@ -152,7 +152,7 @@ public final class RequestLocator {
       attemptCount++;
       var message =
           new PeerMessage.Lookup(
-              log.getLogId(), holders.getEpoch(), lookupId, clientId, requestId, entryCount);
+              log.getLogId(), holders.getEpoch(), lookupId, clientId, requestId, comparedBytes);
       for (NodeIdentity holder : holders.listHolders()) {
         holders.sendMessage(holder, message);
       }

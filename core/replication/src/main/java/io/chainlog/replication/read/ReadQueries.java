@@ -179,7 +179,7 @@ final class ReadQueries {
         .findRequest(
             query.clientId().getBytes(StandardCharsets.UTF_8),
             query.requestId(),
-            /* entryCount= */ 1,
+            /* comparedBytes= */ 0,
             result -> {
               diskQueryCount--;
               switch (result) {

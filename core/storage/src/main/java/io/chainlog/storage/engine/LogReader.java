@@ -195,7 +195,8 @@ final class LogReader {
                   state.logId,
                   skips ? index.findBatchBoundary(fromOffset, limit) : fromOffset,
                   limit,
-                  maxBytes),
+                  maxBytes,
+                  runtime.tasks()::reserveResultBytes),
           stored -> addStoredBatches(segment, stored),
           this::continueRead);
       return true;

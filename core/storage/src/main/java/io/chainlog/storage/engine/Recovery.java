@@ -210,7 +210,7 @@ final class Recovery {
     DataFile dataFile = segment.getDataFile();
     try {
       return new SegmentIndex(directory, segment)
-          .readBatches(log.logId, fromOffset, Long.MAX_VALUE, Long.MAX_VALUE)
+          .readBatches(log.logId, fromOffset, Long.MAX_VALUE, Long.MAX_VALUE, _ -> {})
           .intactBatches();
     } catch (MalformedDataException e) {
       LOGGER.warn("scanning a data file, because its index is damaged: {}", e.getMessage());

@@ -61,6 +61,11 @@ final class TaskRunner {
     new Execution<>(taskQueue, task, callback, damageHandler).submitTask();
   }
 
+  /** See {@link StorageExecutor#reserveResultBytes}. It runs on the thread of the task. */
+  void reserveResultBytes(long byteCount) {
+    executor.reserveResultBytes(byteCount);
+  }
+
   private final class Execution<T> {
     private final TaskQueue taskQueue;
     private final Task<T> task;

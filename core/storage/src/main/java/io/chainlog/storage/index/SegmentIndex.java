@@ -8,6 +8,7 @@ import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,20 +30,27 @@ public final class SegmentIndex {
     this.runEndOffset = segment.run().endOffset;
   }
 
-  /** Reads batches from the one at {@code fromOffset} up to either limit or the segment's end. */
-  public StoredBatches readBatches(int logId, long fromOffset, long toOffset, long maxBytes)
+  /**
+   * Reads batches from the one at {@code fromOffset} up to either limit or the segment's end. It
+   * passes their size to {@code memoryReserver} first, because one batch can far exceed {@code
+   * maxBytes}.
+   */
+  public StoredBatches readBatches(
+      int logId, long fromOffset, long toOffset, long maxBytes, LongConsumer memoryReserver)
       throws IOException {
     var offsetRanges = new ArrayList<OffsetRange>();
     var records = new BatchRecordReader(segment.getDataFile().file, logId);
     long endOffset = Math.min(toOffset, segment.toOffset());
     long row = findRow(fromOffset);
+    long totalBytes = 0;
     do {
       offsetRanges.add(new OffsetRange(getFirstOffset(row), getFirstOffset(row + 1)));
       long location = rows.getValue(row, BatchRun.LOCATION_COLUMN);
       int byteCount = BatchRun.getEndBytes(location) - getPrecedingBytes(row++);
       records.addBatch((int) location, byteCount);
-      maxBytes -= byteCount;
-    } while (offsetRanges.getLast().toOffset() < endOffset && maxBytes > 0);
+      totalBytes += byteCount;
+    } while (offsetRanges.getLast().toOffset() < endOffset && totalBytes < maxBytes);
+    memoryReserver.accept(totalBytes);
     List<@Nullable RecordBatch> batches = records.readBatches(directory);
 
     var result = new StoredBatches(new ArrayList<>(), new ArrayList<>());

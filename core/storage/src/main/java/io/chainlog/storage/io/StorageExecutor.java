@@ -33,4 +33,10 @@ public interface StorageExecutor {
    * Neither runs inside this call. The completion sees the memory writes of the task.
    */
   void submitTask(TaskQueue taskQueue, Runnable task, Runnable completion);
+
+  /**
+   * Called once by a {@link TaskQueue#READER} task before it allocates its result. It may block
+   * until the results of other reads leave room for {@code byteCount}.
+   */
+  default void reserveResultBytes(long byteCount) {}
 }

@@ -20,13 +20,21 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
 
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
-  private static final long MAX_READ_RESULT_BYTES = 1 << 20;
+  private static final long PERMIT_BYTES = 1 << 20;
 
   private final Map<TaskQueue, ThreadPoolExecutor> pools = new EnumMap<>(TaskQueue.class);
   private final Executor coreThread;
 
-  /** A read holds a permit until its completion has run, so readers cannot outrun a busy core. */
+  /**
+   * A read holds its permits until its completion has run, so readers cannot outrun a busy core.
+   */
   private final Semaphore readPermits;
+
+  private final int maxPermitCount;
+
+  /** The permits of the task that a thread runs. */
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<Integer> heldPermitCount = new ThreadLocal<>();
 
   private volatile boolean closed;
 
@@ -36,14 +44,12 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
   }
 
   ThreadedExecutor(Executor coreThread, long maxHeapBytes) {
-    this.readPermits =
-        new Semaphore(
-            Math.clamp(
-                new MemoryBudget(maxHeapBytes).getBytes(MemoryBudget.Part.DISK_READS)
-                    / MAX_READ_RESULT_BYTES,
-                1,
-                1024),
-            /* fair= */ true);
+    this.maxPermitCount =
+        Math.clamp(
+            new MemoryBudget(maxHeapBytes).getBytes(MemoryBudget.Part.DISK_READS) / PERMIT_BYTES,
+            1,
+            1024);
+    this.readPermits = new Semaphore(maxPermitCount, /* fair= */ true);
     this.coreThread = coreThread;
   }
 
@@ -52,23 +58,38 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
     getPool(taskQueue)
         .execute(
             () -> {
-              if (taskQueue == TaskQueue.READER && !closed) {
-                readPermits.acquireUninterruptibly();
+              heldPermitCount.set(0);
+              if (taskQueue == TaskQueue.READER) {
+                reserveResultBytes(PERMIT_BYTES);
               }
               if (!closed) {
                 task.run();
               }
-              if (!closed) {
-                coreThread.execute(() -> completeTask(taskQueue, completion));
+              int permitCount = heldPermitCount.get();
+              if (closed) {
+                readPermits.release(permitCount);
+              } else {
+                coreThread.execute(() -> completeTask(completion, permitCount));
               }
             });
+  }
+
+  @Override
+  public void reserveResultBytes(long byteCount) {
+    int permitCount = Math.clamp(byteCount / PERMIT_BYTES, 1, maxPermitCount);
+    if (permitCount > heldPermitCount.get() && !closed) {
+      // Reads that wait while they hold permits could deadlock.
+      readPermits.release(heldPermitCount.get());
+      readPermits.acquireUninterruptibly(permitCount);
+      heldPermitCount.set(permitCount);
+    }
   }
 
   /** Drops queued tasks and waits for running ones. An interrupt would close their files. */
   @Override
   public void close() {
     closed = true;
-    readPermits.release(READER_THREAD_COUNT);
+    readPermits.release(READER_THREAD_COUNT * maxPermitCount);
     try {
       for (TaskQueue taskQueue : TaskQueue.values()) {
         ThreadPoolExecutor pool = getPool(taskQueue);
@@ -80,11 +101,9 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
     }
   }
 
-  private void completeTask(TaskQueue taskQueue, Runnable completion) {
+  private void completeTask(Runnable completion, int permitCount) {
     completion.run();
-    if (taskQueue == TaskQueue.READER) {
-      readPermits.release();
-    }
+    readPermits.release(permitCount);
   }
 
   private synchronized ThreadPoolExecutor getPool(TaskQueue taskQueue) {

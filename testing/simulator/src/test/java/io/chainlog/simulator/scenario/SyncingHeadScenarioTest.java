@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -14,6 +15,8 @@ import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.Payloads;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
@@ -183,6 +186,41 @@ class SyncingHeadScenarioTest extends Scenario {
     nodeA.pauseProcess();
 
     assertThat(appendEntry(requestId)).isEqualTo(offset);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void transfersNoEntryThatTheLookupDoesNotCompare() {
+    startChain(3);
+    byte[] clientId = "large".getBytes(StandardCharsets.UTF_8);
+    var stored =
+        (Response.Acknowledged)
+            waitForResponse(
+                sendEntry(nodeA, EntryFormat.encodeEntry(clientId, 0, new byte[2_000])));
+    appendPastCache();
+    nodeB.destroyMachine();
+    nodeC.destroyMachine();
+    var replyBytes = new ArrayList<Integer>();
+    joinTwoMembers(
+        message -> {
+          if (message instanceof PeerMessage.LookupReply reply && reply.entry() != null) {
+            replyBytes.add(reply.entry().getByteCount());
+          }
+          return false;
+        });
+    pauseCompleteHead();
+    nodeA.resumeProcess();
+    SimulatedNode head = getHead();
+
+    assertThat(
+            waitForResponse(
+                client.sendRequest(head, id -> new Request.FindRequest(id, LOG_ID, "large", 0))))
+        .isInstanceOfSatisfying(
+            Response.QueryResult.class,
+            result -> assertThat(result.value()).isEqualTo(stored.offset()));
+    assertRefusal(
+        waitForResponse(sendEntry(head, EntryFormat.encodeEntry(clientId, 0, new byte[1]))),
+        ErrorCode.REQUEST_ID_REUSED);
+    assertThat(replyBytes).isNotEmpty().allMatch(byteCount -> byteCount < 100);
   }
 
   @RepeatedTest(SEED_COUNT)
