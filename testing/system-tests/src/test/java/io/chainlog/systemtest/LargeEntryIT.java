@@ -1,6 +1,5 @@
 package io.chainlog.systemtest;
 
-import io.chainlog.systemtest.support.Clusters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.ChainlogClient;
@@ -13,6 +12,7 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.protocol.KeyHashType;
+import io.chainlog.systemtest.support.Clusters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
