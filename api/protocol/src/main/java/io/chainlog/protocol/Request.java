@@ -46,10 +46,21 @@ public sealed interface Request {
    * least round trip. It has no response.
    *
    * @param isConnected whether the client has a connection to that head
+   * @param isRejected whether its last connection to that head failed authentication
    */
   record ReportLateAppend(
-      int correlationId, int logId, String headAddress, int waitedMs, boolean isConnected)
-      implements LogRequest {}
+      int correlationId,
+      int logId,
+      String headAddress,
+      int waitedMs,
+      boolean isConnected,
+      boolean isRejected)
+      implements LogRequest {
+    public ReportLateAppend(
+        int correlationId, int logId, String headAddress, int waitedMs, boolean isConnected) {
+      this(correlationId, logId, headAddress, waitedMs, isConnected, /* isRejected= */ false);
+    }
+  }
 
   /**
    * Answered by {@link Response.Acknowledged} or {@link Response.Refused}. A head that loses its

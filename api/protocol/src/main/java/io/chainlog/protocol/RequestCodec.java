@@ -44,6 +44,9 @@ public final class RequestCodec {
   private static final int WATCH_ROUTE = 40;
   private static final int REPORT_LATE_APPEND = 41;
 
+  private static final int CONNECTED_FLAG = 1;
+  private static final int REJECTED_FLAG = 2;
+
   private RequestCodec() {}
 
   /** Appends one whole frame to {@code output}. */
@@ -76,7 +79,11 @@ public final class RequestCodec {
           .writeBoolean(watch.watchesAllMembers());
     } else if (request instanceof Request.ReportLateAppend report) {
       writeString(beginLogFrame(output, REPORT_LATE_APPEND, report), report.headAddress());
-      output.writeInt(report.waitedMs()).writeBoolean(report.isConnected());
+      output
+          .writeInt(report.waitedMs())
+          .writeByte(
+              (report.isConnected() ? CONNECTED_FLAG : 0)
+                  | (report.isRejected() ? REJECTED_FLAG : 0));
     } else if (request instanceof Request.Read read) {
       beginLogFrame(output, READ, read)
           .writeLong(read.fromOffset())
@@ -146,9 +153,7 @@ public final class RequestCodec {
       case WATCH_ROUTE ->
           new Request.WatchRoute(
               id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readBoolean());
-      case REPORT_LATE_APPEND ->
-          new Request.ReportLateAppend(
-              id, frame.readInt(), readString(frame), frame.readInt(), frame.readBoolean());
+      case REPORT_LATE_APPEND -> readLateAppend(id, frame);
       case APPEND_TYPE ->
           new Request.Append(id, frame.readInt(), frame.readLong(), readEntry(frame));
       case APPEND_GROUP_TYPE ->
@@ -180,5 +185,19 @@ public final class RequestCodec {
     byte[] entries = Fields.readBytes(frame, frame.readableBytes());
     EntryGroups.checkGroup(entries);
     return entries;
+  }
+
+  private static Request readLateAppend(int correlationId, ByteBuf frame) {
+    int logId = frame.readInt();
+    String headAddress = readString(frame);
+    int waitedMs = frame.readInt();
+    int flags = frame.readByte();
+    return new Request.ReportLateAppend(
+        correlationId,
+        logId,
+        headAddress,
+        waitedMs,
+        (flags & CONNECTED_FLAG) != 0,
+        (flags & REJECTED_FLAG) != 0);
   }
 }

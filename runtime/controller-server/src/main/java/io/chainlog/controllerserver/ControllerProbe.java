@@ -43,6 +43,11 @@ final class ControllerProbe implements ProcessProbe {
   }
 
   @Override
+  public String getReadyMetricName() {
+    return "controller_ready";
+  }
+
+  @Override
   public CompletableFuture<MetricSet> collectMetrics() {
     var status = new CompletableFuture<Optional<ClusterStatus>>();
     driver.handleAdmin(
@@ -59,7 +64,7 @@ final class ControllerProbe implements ProcessProbe {
   private MetricSet createMetrics(Optional<ClusterStatus> cluster) {
     RaftReplica.Status raft = replica.getStatus();
     var metrics = new MetricSet();
-    metrics.addFlag("controller_ready", "Whether /ready succeeds.", describeWait().isEmpty());
+
     metrics.addFlag(
         "controller_leader", "Whether it leads with a confirmed majority.", cluster.isPresent());
     metrics.addGauge("controller_term", "Raft term.", raft.term());

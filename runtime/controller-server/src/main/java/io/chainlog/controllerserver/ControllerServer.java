@@ -89,6 +89,7 @@ public final class ControllerServer implements AutoCloseable {
       ControllerConfig config, ControllerInstrumentation instrumentation) throws IOException {
     SecurityContext security = SecurityContext.loadContext(config.security());
     resources.push(security);
+    security.getClock().distrustWallClock();
     EventLoopGroup socketGroup = SocketLoop.createGroup();
     resources.push(() -> shutDownGroup(socketGroup));
     EventLoopGroup coreGroup = EventLoops.createGroup("controller-core", 1);
@@ -123,7 +124,8 @@ public final class ControllerServer implements AutoCloseable {
                       channel,
                       driver,
                       dispatcher,
-                      Objects.requireNonNull(batchers.get(channel.eventLoop())));
+                      Objects.requireNonNull(batchers.get(channel.eventLoop())),
+                      security.getClock());
                   instrumentation.initializeChannel(channel);
                 });
     channels.add(listener);

@@ -14,6 +14,7 @@ import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.session.PollResponder;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
+import io.chainlog.transport.security.CredentialClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -36,6 +37,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private final CoreDriver driver;
   private final AdminDispatcher dispatcher;
   private final PollBatcher batcher;
+  private final CredentialClock clock;
   private final PollDeltas deltas = new PollDeltas();
   private final AtomicLong answeredSequence = new AtomicLong();
 
@@ -49,16 +51,25 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private List<ReplicaReport> lastReports = List.of();
 
   private NodeConnection(
-      Channel channel, CoreDriver driver, AdminDispatcher dispatcher, PollBatcher batcher) {
+      Channel channel,
+      CoreDriver driver,
+      AdminDispatcher dispatcher,
+      PollBatcher batcher,
+      CredentialClock clock) {
     this.channel = channel;
     this.driver = driver;
     this.dispatcher = dispatcher;
     this.batcher = batcher;
+    this.clock = clock;
   }
 
   static void initializeChannel(
-      Channel channel, CoreDriver driver, AdminDispatcher dispatcher, PollBatcher batcher) {
-    var connection = new NodeConnection(channel, driver, dispatcher, batcher);
+      Channel channel,
+      CoreDriver driver,
+      AdminDispatcher dispatcher,
+      PollBatcher batcher,
+      CredentialClock clock) {
+    var connection = new NodeConnection(channel, driver, dispatcher, batcher, clock);
     channel
         .pipeline()
         .addLast(
@@ -67,6 +78,9 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
 
   @Override
   public void sendReply(PollReply reply) {
+    if (reply instanceof PollReply.Accepted accepted && accepted.time().isKnown()) {
+      clock.recordClusterTime(accepted.time().timeMs());
+    }
     writeMessage(new ControlMessage.PollResponse(answeredSequence.get(), reply));
   }
 

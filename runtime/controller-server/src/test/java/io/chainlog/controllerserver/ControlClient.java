@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
+import javax.net.SocketFactory;
 
 /** A blocking connection to a controller's poll address. */
 final class ControlClient implements AutoCloseable {
@@ -25,8 +26,12 @@ final class ControlClient implements AutoCloseable {
   private final DataOutputStream output;
 
   ControlClient(String address) throws IOException {
+    this(address, SocketFactory.getDefault());
+  }
+
+  ControlClient(String address, SocketFactory sockets) throws IOException {
     HostPort target = HostPort.parseAddress(address);
-    socket = new Socket(target.host(), target.port());
+    socket = sockets.createSocket(target.host(), target.port());
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(30_000);
     input = new DataInputStream(socket.getInputStream());

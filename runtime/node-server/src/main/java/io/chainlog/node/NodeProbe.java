@@ -51,6 +51,11 @@ final class NodeProbe implements ProcessProbe {
   }
 
   @Override
+  public String getReadyMetricName() {
+    return "node_ready";
+  }
+
+  @Override
   public CompletableFuture<MetricSet> collectMetrics() {
     return CompletableFuture.supplyAsync(this::readMetrics, coreThread);
   }
@@ -58,7 +63,7 @@ final class NodeProbe implements ProcessProbe {
   private MetricSet readMetrics() {
     NodeCore core = driver.getCore();
     var metrics = new MetricSet();
-    metrics.addFlag("node_ready", "Whether /ready succeeds.", core.findWaitReason().isEmpty());
+
     metrics.addGauge(
         "node_table_version", "Version of the node's chain table.", core.getTable().getVersion());
     metrics.addGauge(

@@ -17,6 +17,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -61,11 +62,14 @@ public final class Sockets {
   public Channel listenForMembers(
       ListenAddress address, EventLoopGroup group, Consumer<Channel> initializer)
       throws IOException {
+    var limiter = new HandshakeLimiter();
     return bindListener(
         address,
         group,
         group,
-        shortenRetransmissions(MEMBER_RETRANSMISSION_MS).andThen(security::addMemberServerTls),
+        shortenRetransmissions(MEMBER_RETRANSMISSION_MS)
+            .andThen(security::addMemberServerTls)
+            .andThen(channel -> limitHandshake(limiter, channel)),
         initializer);
   }
 
@@ -149,6 +153,18 @@ public final class Sockets {
           "cannot listen on " + address.bind() + ": " + bound.cause().getMessage(), bound.cause());
     }
     return bound.channel();
+  }
+
+  private static void limitHandshake(HandshakeLimiter limiter, Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      limiter.addConnection(
+          channel,
+          () -> {
+            var _ = channel.close();
+          });
+      var _ = tls.handshakeFuture().addListener(_ -> limiter.removeConnection(channel));
+    }
   }
 
   private static Consumer<Channel> shortenRetransmissions(int timeoutMs) {

@@ -295,7 +295,8 @@ final class AppendStream extends PendingOperation {
               log.getLogId(),
               head.getAddress(),
               waitedMs,
-              head.isReady()));
+              head.isReady(),
+              head.isRejected()));
     }
     return follower == null ? lateNanos / 2 : lateNanos;
   }

@@ -141,6 +141,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     return hasHandshakeFailed && failedHandshakeStartNanos - rejecting.rejectionStartNanos >= 0;
   }
 
+  /** Returns whether the last connection ended with a rejected credential or certificate. */
+  boolean isRejected() {
+    return isRejection(lastFailure);
+  }
+
   /** Returns why the last connection ended, or null once another one is ready. */
   @Nullable ChainlogException getLastFailure() {
     return lastFailure;
@@ -430,7 +435,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   private void recordRejection(long timeNanos) {
-    if (!isRejection(lastFailure) || !credential.equals(rejectedCredential)) {
+    if (!isRejected() || !credential.equals(rejectedCredential)) {
       rejectionStartNanos = timeNanos;
     }
     rejectedCredential = credential;

@@ -40,6 +40,11 @@ class RejectedCredentialTest {
 
     assertThat(network.awaitResult(result).getOffsetOrThrow()).isZero();
     assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isGreaterThan(1);
+    assertThat(cluster.received)
+        .anyMatch(
+            received ->
+                received.request() instanceof Request.ReportLateAppend report
+                    && report.isRejected());
   }
 
   @Test

@@ -137,6 +137,13 @@ public final class ChainMonitor {
     lateClients.recordLateClient(connection, scheduler.getMonotonicNanos());
   }
 
+  /**
+   * A client that this node has authenticated reports that it cannot authenticate with the head.
+   */
+  public void recordRejectedClient() {
+    lateClients.recordRejectedClient(scheduler.getMonotonicNanos());
+  }
+
   public void recordRouteQuery(Object connection) {
     lateClients.recordRouteQuery(connection, scheduler.getMonotonicNanos());
   }

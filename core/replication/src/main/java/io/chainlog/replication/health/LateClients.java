@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The evidence of clients against a head, collected at another member. A late client may have a bad
- * link of its own, so a complaint needs many of them, or a head that serves no client at all.
+ * link of its own, so a complaint needs many of them, a head that serves no client at all, or a
+ * head that rejects a credential which this member accepts.
  */
 final class LateClients {
   /** {@code OVERLOADED} needs this many distinct clients in each of several successive windows. */
@@ -23,6 +24,9 @@ final class LateClients {
 
   /** {@code UNREACHABLE} needs reports that are this far apart, with no append in between. */
   private static final long UNREACHABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  /** Longer than a revocation or a change of keys takes to reach the members that have its file. */
+  private static final long REJECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -38,6 +42,9 @@ final class LateClients {
   private boolean hasUnservedReport;
   private long firstUnservedNanos;
   private long lastReportNanos;
+  private boolean hasRejection;
+  private long firstRejectionNanos;
+  private long lastRejectionNanos;
 
   LateClients(long nowNanos) {
     windowStartNanos = nowNanos;
@@ -52,6 +59,14 @@ final class LateClients {
       firstUnservedNanos = nowNanos;
     }
     lastReportNanos = nowNanos;
+  }
+
+  void recordRejectedClient(long nowNanos) {
+    if (!hasRejection) {
+      hasRejection = true;
+      firstRejectionNanos = nowNanos;
+    }
+    lastRejectionNanos = nowNanos;
   }
 
   void recordRouteQuery(Object client, long nowNanos) {
@@ -69,6 +84,7 @@ final class LateClients {
     discountChainDelay(0);
     routeQueryCounts.clear();
     hasUnservedReport = false;
+    hasRejection = false;
   }
 
   /**
@@ -98,10 +114,12 @@ final class LateClients {
       routeQueryStartNanos = nowNanos;
     }
     hasUnservedReport &= nowNanos - lastReportNanos < REPORT_LIFETIME_NANOS;
+    hasRejection &= nowNanos - lastRejectionNanos < REPORT_LIFETIME_NANOS;
   }
 
   HeadComplaint getComplaint() {
-    if (hasUnservedReport && lastReportNanos - firstUnservedNanos >= UNREACHABLE_NANOS) {
+    if ((hasUnservedReport && lastReportNanos - firstUnservedNanos >= UNREACHABLE_NANOS)
+        || (hasRejection && lastRejectionNanos - firstRejectionNanos >= REJECTION_NANOS)) {
       return HeadComplaint.UNREACHABLE;
     }
     return crowdedWindowCount >= OVERLOADED_WINDOW_COUNT

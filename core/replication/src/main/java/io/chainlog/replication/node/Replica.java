@@ -117,6 +117,9 @@ final class Replica {
             >= ChainMonitor.computeLateClientMs(parts.getAppender().computeAppendsPerSecond())
         && parts.getRefuser().createRoute().addresses().indexOf(report.headAddress()) == 0) {
       monitor.recordLateClient(connection, watcherCount);
+      if (report.isRejected()) {
+        monitor.recordRejectedClient();
+      }
     }
   }
 

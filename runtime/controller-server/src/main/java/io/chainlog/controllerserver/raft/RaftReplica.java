@@ -146,7 +146,7 @@ public final class RaftReplica implements Closeable {
     ExitUtils.disableSystemExit();
     GRPC_LOGGER.setLevel(Level.SEVERE);
     ControllerConfig config = options.config();
-    var filter = new RpcFilter(options.instrumentation());
+    var filter = new RpcFilter(options.instrumentation(), options.security().getClock());
     RaftServer server = null;
     try {
       var historyFile =

@@ -49,7 +49,10 @@ final class RaftSettings {
           }
         };
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, _) -> builder.addTransportFilter(closeListener));
+        parameters,
+        (builder, _) ->
+            (security.getConfig().isEnabled() ? RaftPortLimiter.limitHandshakes(builder) : builder)
+                .addTransportFilter(closeListener));
     if (security.getConfig().isEnabled()) {
       // The JDK's provider asks the managers at every handshake, so reloaded files take effect.
       GrpcConfigKeys.TLS.setConf(

@@ -4,6 +4,7 @@ import io.chainlog.controllerserver.filter.PeerStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
@@ -27,6 +28,7 @@ final class RpcExtensions {
   private static final int STATUS_FIELD = 1005;
   private static final int CURRENT_FIELD = 1006;
   private static final int HISTORY_FIELD = 1007;
+  private static final int CLUSTER_TIME_FIELD = 1008;
   private static final JsonMapper MAPPER = new JsonMapper();
 
   /**
@@ -81,6 +83,15 @@ final class RpcExtensions {
   /** Returns the incarnation in a request's header or a status reply, or 0. */
   static long getIncarnation(Message message) {
     return getLongField(message, INCARNATION_FIELD);
+  }
+
+  static UnknownFieldSet encodeClusterTime(OptionalLong timeMs) {
+    return encodeLongField(CLUSTER_TIME_FIELD, timeMs.orElse(0));
+  }
+
+  static OptionalLong findClusterTimeMs(RaftRpcRequestProto header) {
+    long timeMs = getLongField(header, CLUSTER_TIME_FIELD);
+    return timeMs == 0 ? OptionalLong.empty() : OptionalLong.of(timeMs);
   }
 
   static UnknownFieldSet encodeCopied(boolean isDirectoryCopied) {

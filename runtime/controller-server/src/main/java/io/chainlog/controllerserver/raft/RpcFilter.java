@@ -7,6 +7,7 @@ import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import io.chainlog.controllerserver.filter.VoteTally;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
+import io.chainlog.transport.security.CredentialClock;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 /** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */
 final class RpcFilter {
   private final ControllerInstrumentation instrumentation;
+
+  /** Nodes poll only the leader, so its requests take the cluster time to the followers. */
+  private final CredentialClock clock;
+
   private final LeaderWatch leaderWatch = new LeaderWatch();
   private final SenderVerifier verifier = new SenderVerifier();
   private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
@@ -64,7 +69,8 @@ final class RpcFilter {
 
   private record Candidacy(long term, VoteTally tally, CountDownLatch majorityReached) {}
 
-  RpcFilter(ControllerInstrumentation instrumentation) {
+  RpcFilter(ControllerInstrumentation instrumentation, CredentialClock clock) {
+    this.clock = clock;
     this.instrumentation = instrumentation;
   }
 
@@ -122,6 +128,7 @@ final class RpcFilter {
       instrumentation.interceptRaftRequest();
       return RpcExtensions.addGroupId(header, getVoter().getGroupId()).toBuilder()
           .mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
+          .mergeUnknownFields(RpcExtensions.encodeClusterTime(clock.findClusterTimeMs()))
           .mergeUnknownFields(RpcExtensions.encodeCopied(getVoter().isDirectoryCopied()))
           .build();
     } catch (IOException exception) {
@@ -313,6 +320,7 @@ final class RpcFilter {
     if (RpcExtensions.isFromCopy(header)) {
       voter.recordCopiedPeer();
     }
+    RpcExtensions.findClusterTimeMs(header).ifPresent(clock::recordClusterTime);
     leaderWatch.recordLeaderContact();
     return voter;
   }

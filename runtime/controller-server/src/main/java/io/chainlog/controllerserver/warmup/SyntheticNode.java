@@ -43,6 +43,10 @@ public final class SyntheticNode {
 
   /** Returns the next poll, in which every replica ends at {@code endOffset}. */
   public Poll createPoll(long endOffset) {
+    return createPoll(endOffset, System.currentTimeMillis());
+  }
+
+  public Poll createPoll(long endOffset, long wallClockMs) {
     List<ReplicaReport> reports =
         chains.values().stream().map(chain -> createReport(chain, endOffset)).toList();
     return new Poll(
@@ -59,7 +63,7 @@ public final class SyntheticNode {
         NodeDelay.UNKNOWN,
         listSuspicions(),
         reports,
-        System.currentTimeMillis(),
+        wallClockMs,
         TableStamp.NONE,
         null,
         false,

@@ -8,6 +8,7 @@ import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
+import io.chainlog.transport.security.CredentialClock;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -55,7 +56,8 @@ class RpcFilterTest {
   private static final RaftPeerId PEER_ID = RaftPeerId.valueOf("c1");
 
   @TempDir Path root;
-  private final RpcFilter filter = new RpcFilter(ControllerInstrumentation.NONE);
+  private final RpcFilter filter =
+      new RpcFilter(ControllerInstrumentation.NONE, new CredentialClock());
   private TestReplica replica;
   private LocalVoter voter;
   private RaftServer server;

@@ -94,13 +94,21 @@ public final class MonitoringEndpoints {
   private void sendMetrics(HttpExchange exchange) {
     checkMonitoringPermission(exchange);
     exchange.respondWhenDone(
-        limitWait(probe.collectMetrics()),
+        limitWait(probe.collectMetrics().thenCombine(probe.findWaitReason(), this::addReadyMetric)),
         metrics ->
             exchange.sendResponse(
                 HttpExchange.createResponse(
                     HttpResponseStatus.OK,
                     PrometheusTextFormatWriter.CONTENT_TYPE,
                     Unpooled.wrappedBuffer(formatMetrics(metrics)))));
+  }
+
+  private MetricSet addReadyMetric(MetricSet metrics, String processReason) {
+    metrics.addFlag(
+        probe.getReadyMetricName(),
+        "Whether /ready succeeds.",
+        selectWaitReason(processReason).isEmpty());
+    return metrics;
   }
 
   private byte[] formatMetrics(MetricSet metrics) {

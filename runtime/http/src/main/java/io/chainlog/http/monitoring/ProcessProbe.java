@@ -7,5 +7,8 @@ public interface ProcessProbe {
   /** Returns why the process is not ready for its work, or empty. */
   CompletableFuture<String> findWaitReason();
 
+  /** Returns the name of the metric that tells whether {@code /ready} succeeds. */
+  String getReadyMetricName();
+
   CompletableFuture<MetricSet> collectMetrics();
 }

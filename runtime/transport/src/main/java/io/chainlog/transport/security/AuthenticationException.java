@@ -41,7 +41,7 @@ public final class AuthenticationException extends Exception {
         reason,
         now.isTrusted()
             ? message
-            : message + " by the clock of this node, which does not know the cluster time yet",
+            : message + " by the clock of this process, which does not know the cluster time yet",
         now.isTrusted());
   }
 

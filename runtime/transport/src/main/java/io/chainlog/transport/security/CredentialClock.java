@@ -1,6 +1,8 @@
 package io.chainlog.transport.security;
 
+import java.security.cert.CertificateException;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,6 +14,10 @@ public final class CredentialClock {
 
   /** {@code isTrusted} says whether a refusal that depends on {@code time} is final. */
   record Reading(Instant time, boolean isTrusted) {}
+
+  interface CertificateCheck {
+    void checkAt(Instant time) throws CertificateException;
+  }
 
   /** The cluster time minus the monotonic time. */
   private volatile long offsetMs = UNKNOWN;
@@ -27,11 +33,30 @@ public final class CredentialClock {
     offsetMs = timeMs - readMonotonicMs();
   }
 
-  Reading readTime() {
+  public OptionalLong findClusterTimeMs() {
     long currentOffsetMs = offsetMs;
     return currentOffsetMs == UNKNOWN
+        ? OptionalLong.empty()
+        : OptionalLong.of(readMonotonicMs() + currentOffsetMs);
+  }
+
+  Reading readTime() {
+    OptionalLong timeMs = findClusterTimeMs();
+    return timeMs.isEmpty()
         ? new Reading(Instant.now(), trustsWallClock)
-        : new Reading(Instant.ofEpochMilli(readMonotonicMs() + currentOffsetMs), true);
+        : new Reading(Instant.ofEpochMilli(timeMs.getAsLong()), true);
+  }
+
+  /**
+   * Passes if {@code check} does by the wall clock or by the cluster time. The cluster time alone
+   * would not do: if it is wrong, its correction needs connections.
+   */
+  void checkAtEitherTime(CertificateCheck check) throws CertificateException {
+    try {
+      check.checkAt(Instant.now());
+    } catch (CertificateException _) {
+      check.checkAt(readTime().time());
+    }
   }
 
   private static long readMonotonicMs() {

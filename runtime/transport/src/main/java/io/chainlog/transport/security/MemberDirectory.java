@@ -34,11 +34,12 @@ final class MemberDirectory {
   private volatile String memberToken;
   private Instant nextWarningTime = Instant.MIN;
 
-  MemberDirectory(Path directory, @Nullable String advertisedHost) throws IOException {
+  MemberDirectory(Path directory, @Nullable String advertisedHost, CredentialClock clock)
+      throws IOException {
     authorityFile = directory.resolve(SecurityFiles.CA_CERTIFICATE);
     tls =
         new ReloadableValue<>(
-            () -> new TlsMaterial(directory, advertisedHost),
+            () -> new TlsMaterial(directory, advertisedHost, clock),
             authorityFile,
             directory.resolve(SecurityFiles.MEMBER_CERTIFICATE),
             directory.resolve(SecurityFiles.MEMBER_KEY));

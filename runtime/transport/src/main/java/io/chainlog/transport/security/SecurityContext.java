@@ -43,7 +43,7 @@ public final class SecurityContext implements AutoCloseable {
       throws IOException {
     this.config = config;
     Path directory = config.directory();
-    member = directory == null ? null : new MemberDirectory(directory, advertisedHost);
+    member = directory == null ? null : new MemberDirectory(directory, advertisedHost, clock);
   }
 
   /** Reads the member directory, if there is one, and starts to watch it. */

@@ -11,12 +11,11 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.Date;
 import java.util.List;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +31,16 @@ final class TlsMaterial {
   final SslContext memberServerTls;
   final SslContext memberClientTls;
 
-  TlsMaterial(Path directory, @Nullable String advertisedHost) throws IOException {
+  TlsMaterial(Path directory, @Nullable String advertisedHost, CredentialClock clock)
+      throws IOException {
     privateKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.MEMBER_KEY));
     Path certificateFile = directory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
     certificateChain = SecurityFileReader.readCertificates(certificateFile);
-    checkCertificate(certificateFile, certificateChain.getFirst(), privateKey);
+    checkCertificate(certificateFile, certificateChain.getFirst(), privateKey, clock);
     trustedCertificates =
         SecurityFileReader.readCertificates(directory.resolve(SecurityFiles.CA_CERTIFICATE));
-    trustManager = createTrustManager(trustedCertificates);
+    trustManager = new MemberTrustManager(trustedCertificates, clock);
+    var memberTrust = new ReloadingTrustManager(() -> trustManager);
     publicServerTls =
         SslContextBuilder.forServer(privateKey, certificateChain)
             .protocols(TLS_VERSION, "TLSv1.2")
@@ -47,7 +48,7 @@ final class TlsMaterial {
     memberServerTls =
         SslContextBuilder.forServer(privateKey, certificateChain)
             .protocols(TLS_VERSION)
-            .trustManager(trustedCertificates)
+            .trustManager(memberTrust)
             .clientAuth(ClientAuth.REQUIRE)
             .build();
     // The authority signs members only, so its signature is the proof; host names add nothing.
@@ -55,7 +56,7 @@ final class TlsMaterial {
         SslContextBuilder.forClient()
             .protocols(TLS_VERSION)
             .keyManager(privateKey, certificateChain)
-            .trustManager(trustedCertificates)
+            .trustManager(memberTrust)
             .endpointIdentificationAlgorithm(null)
             .build();
     if (advertisedHost != null) {
@@ -106,27 +107,12 @@ final class TlsMaterial {
     }
   }
 
-  private static X509TrustManager createTrustManager(List<X509Certificate> authorities)
-      throws IOException {
-    try {
-      var store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      for (int index = 0; index < authorities.size(); index++) {
-        store.setCertificateEntry("authority-" + index, authorities.get(index));
-      }
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(store);
-      return (X509TrustManager) factory.getTrustManagers()[0];
-    } catch (GeneralSecurityException exception) {
-      throw new IOException(SecurityFiles.CA_CERTIFICATE + " is unusable: " + exception, exception);
-    }
-  }
-
   /** A reload between the replacement of the key and of the certificate must not take effect. */
-  private static void checkCertificate(Path file, X509Certificate certificate, PrivateKey key)
+  private static void checkCertificate(
+      Path file, X509Certificate certificate, PrivateKey key, CredentialClock clock)
       throws IOException {
     try {
-      certificate.checkValidity();
+      clock.checkAtEitherTime(time -> certificate.checkValidity(Date.from(time)));
       var signature =
           Signature.getInstance(
               key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");

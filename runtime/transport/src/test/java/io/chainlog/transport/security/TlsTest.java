@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.platform.EventLoops;
+import io.chainlog.transport.HandshakeLimiter;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
 import io.netty.buffer.Unpooled;
@@ -16,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
@@ -68,6 +70,47 @@ class TlsTest {
     new Sockets(server).listenForMembers(address, group, TlsTest::addEchoHandler);
     assertThat(completesHandshake(loadMember("cluster", "peer"))).isTrue();
     assertThat(completesHandshake(loadMember("other", "foreignKeyManager"))).isFalse();
+  }
+
+  @Test
+  void closesTheOldestConnectionWithoutACertificate() throws Exception {
+    var accepted = new CompletableFuture<Channel>();
+    new Sockets(server).listenForMembers(address, group, accepted::complete);
+    assertThat(completesHandshake(server)).isTrue();
+    accepted.get().pipeline().get(SslHandler.class).handshakeFuture().sync();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= HandshakeLimiter.computeLimit()) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), address.bind().port()));
+      }
+      // Half of the handshake timeout.
+      sockets.getFirst().setSoTimeout(5000);
+      sockets.getFirst().getInputStream().readAllBytes();
+
+      assertThat(completesHandshake(server)).isTrue();
+      assertThat(accepted.get().isActive()).isTrue();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void acceptsAMemberCertificateThatIsValidOnlyByTheClusterTime() throws Exception {
+    new Sockets(server).listenForMembers(address, group, TlsTest::addEchoHandler);
+    SecurityContext peer = loadMember("cluster", "peer");
+    long clusterTimeMs = System.currentTimeMillis() - Duration.ofMinutes(30).toMillis();
+    peer.getClock().recordClusterTime(clusterTimeMs);
+    // The expiry is rounded down to a second, so it has passed when the files are complete.
+    ClusterAuthority.openAuthority(directory.resolve("cluster"))
+        .writeMemberDirectory(directory.resolve("peer"), List.of("localhost"), Duration.ofNanos(1));
+    await().until(() -> !peer.findWaitReason().isEmpty());
+    assertThatIOException().isThrownBy(() -> exchangeByte(peer.createKeyManager()));
+
+    server.getClock().recordClusterTime(clusterTimeMs);
+
+    exchangeByte(peer.createKeyManager());
   }
 
   @Test

@@ -233,6 +233,26 @@ class DetectionScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
+  void movesBusyHeadThatKeepsRejectingOneClient() {
+    startBusyChain();
+    var rejected = new WireClient(cluster, "rejected-client");
+    String address = SimulatedCluster.formatAddress(nodeA.getName());
+    IntConsumer reportRejection =
+        elapsedMs -> {
+          if (elapsedMs % 500 == 0) {
+            rejected.sendRequest(
+                nodeB, id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false, true));
+          }
+        };
+
+    runLoad(3_000, reportRejection);
+    assertThat(getChain().epoch()).isEqualTo(1);
+    runLoad(4_000, reportRejection);
+
+    assertThat(getMembers()).containsExactly(nodeB, nodeC, nodeA);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
   void keepsHeadThatServesOthersWhileAFewClientsAreLate() {
     startBusyChain();
 
