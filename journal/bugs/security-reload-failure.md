@@ -1,0 +1,9 @@
+# One exception ended all reloads of security files
+
+- **Found by:** a model that read the code.
+- **Symptom:** In the test, a file that did not fit in memory ended the reload with an `OutOfMemoryError`.
+- **Cause:** An executor silently cancels a periodic task that throws.
+- **Fix:** That error is a failed reload of its file, and the task logs any other exception and continues.
+- **Test:** `CredentialTest.reloadsTheOtherFilesIfOneDoesNotFitInMemory`. No input is known that reaches the second handler.
+- **Rerun:** It has no script.
+- **Cost:** None known.
