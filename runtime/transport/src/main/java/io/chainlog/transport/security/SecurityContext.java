@@ -1,5 +1,6 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.platform.PeriodicTasks;
 import io.chainlog.transport.metrics.EventCounts;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.netty.channel.Channel;
@@ -19,15 +20,12 @@ import java.util.function.Function;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A process's TLS and credential checks, reloaded when the files of its member directory change.
  * With security off, it adds no TLS and grants everything. Thread-safe.
  */
 public final class SecurityContext implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SecurityContext.class);
   private static final long RELOAD_INTERVAL_MS = 1000;
 
   private final SecurityConfig config;
@@ -61,7 +59,7 @@ public final class SecurityContext implements AutoCloseable {
     if (config.isEnabled()) {
       var _ =
           context.reloadExecutor.scheduleWithFixedDelay(
-              context::runScheduledReload,
+              PeriodicTasks.guardTask(context::reloadIfChanged),
               RELOAD_INTERVAL_MS,
               RELOAD_INTERVAL_MS,
               TimeUnit.MILLISECONDS);
@@ -187,15 +185,6 @@ public final class SecurityContext implements AutoCloseable {
       // 3 s. The value 0 would disable the timeout.
       handler.setCloseNotifyFlushTimeoutMillis(1);
       channel.pipeline().addLast(handler);
-    }
-  }
-
-  /** The executor would silently cancel all later reloads after an exception. */
-  private void runScheduledReload() {
-    try {
-      reloadIfChanged();
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      LOGGER.warn("Cannot reload {}", config.directory(), failure);
     }
   }
 
