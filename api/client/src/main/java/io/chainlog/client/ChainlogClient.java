@@ -6,10 +6,12 @@ import io.chainlog.client.core.LogSubscription;
 import io.chainlog.client.core.PositionQueries;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -164,6 +166,20 @@ public final class ChainlogClient implements AutoCloseable {
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
     checkReadRange(fromOffset, maxEntries);
     return handle.callCore(core -> core.read(log, fromOffset, maxEntries));
+  }
+
+  /** Returns the entry at {@code offset}, or empty if it is trimmed, lost or past the end. */
+  public CompletableFuture<Optional<LogEntry>> findEntry(LogName log, long offset) {
+    return read(log, offset, 1)
+        .thenApply(result -> result.entries().stream().findFirst())
+        .exceptionallyCompose(
+            failure -> {
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              return code == ErrorCode.OFFSET_OUT_OF_RANGE
+                      || (code != null && code.isEntryRemoved())
+                  ? CompletableFuture.completedFuture(Optional.empty())
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   /** Reads from the member at {@code address} only, so that replicas can be compared. */

@@ -30,6 +30,11 @@ public final class LogEntry {
     return batch.getTimestampMs();
   }
 
+  /** Returns the epoch that the log's chain had at the append. */
+  public long getEpoch() {
+    return batch.getEpoch();
+  }
+
   public String getClientId() {
     return EntryFormat.getClientId(batch.getBytes(), entryIndex);
   }

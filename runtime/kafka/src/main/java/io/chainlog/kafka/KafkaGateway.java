@@ -122,9 +122,14 @@ public final class KafkaGateway implements AutoCloseable {
         new LeaderEpochApi(cluster)::findEndOffsets);
   }
 
-  private static void addTopicApis(ApiTable apis, TopicApis topics) {
+  private void addTopicApis(ApiTable apis, TopicApis topics) {
     // librdkafka accepts fewer partitions of a re-created topic only with the ids of version 10.
-    apis.addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData.class, MetadataApi::describeCluster);
+    apis.addApi(
+        ApiKeys.METADATA,
+        0,
+        12,
+        MetadataRequestData.class,
+        new MetadataApi(cluster)::describeCluster);
     apis.addApi(ApiKeys.CREATE_TOPICS, 2, 4, CreateTopicsRequestData.class, topics::createTopics);
     apis.addApi(ApiKeys.DELETE_TOPICS, 1, 5, DeleteTopicsRequestData.class, topics::deleteTopics);
     apis.addApi(

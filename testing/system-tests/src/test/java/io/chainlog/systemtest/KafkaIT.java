@@ -3,6 +3,7 @@ package io.chainlog.systemtest;
 import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
 import static io.chainlog.systemtest.support.Clusters.createInput;
 import static io.chainlog.systemtest.support.Clusters.createOptions;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -18,6 +19,7 @@ import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaLoad;
+import io.chainlog.systemtest.support.KafkaSocket;
 import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.HostPort;
 import java.io.File;
@@ -53,6 +55,9 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -85,16 +90,16 @@ final class KafkaIT {
     try (var load = new KafkaLoad(cluster, "parcels")) {
       load.waitForProgress();
       for (String topic : List.of("parcels", "checkpoints")) {
-        LocalProcess killed = findHead(topic);
+        LocalProcess killed = findHead(topic, 1);
         killed.killProcess();
         load.waitForProgress();
         killed.startProcess();
 
-        LocalProcess paused = findHead(topic);
+        LocalProcess paused = findHead(topic, 1);
         paused.pauseProcess();
         Clusters.createWait("another head")
             .ignoreExceptions()
-            .until(() -> !findHead(topic).equals(paused));
+            .until(() -> !findHead(topic, 1).equals(paused));
         paused.resumeProcess();
         load.waitForProgress();
       }
@@ -104,10 +109,6 @@ final class KafkaIT {
 
   @Test
   void servesKcatAsProducerAndGroupMember() throws Exception {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .anyMatch(path -> Files.isExecutable(Path.of(path, "kcat"))),
-        "kcat is not installed");
     startCluster(createOptions(directory, 1, 1));
     Cli cli = Cli.createCli(cluster);
 
@@ -180,7 +181,7 @@ final class KafkaIT {
 
       assertThat(
               admin.listConsumerGroupOffsets("night shift").partitionsToOffsetAndMetadata().get())
-          .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1, "note")));
+          .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1, fetchLeaderEpoch(), "note")));
       assertThat(admin.listGroups().all().get())
           .extracting(group -> group.groupId())
           .containsExactly("night shift");
@@ -242,7 +243,7 @@ final class KafkaIT {
       // The offset equals the last one in the deleted topic, and must be stored nevertheless.
       consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1)));
       assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
-          .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1)));
+          .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1, fetchLeaderEpoch(), "")));
     }
   }
 
@@ -462,9 +463,8 @@ final class KafkaIT {
     }
   }
 
-  @Test
-  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
-  void startsAGroupMemberWhileOneOfItsLogsIsUnavailable() throws Exception {
+  /** Returns a partition that has a committed offset and no running member. */
+  private TopicPartition createUnavailablePartition() throws Exception {
     startCluster(createOptions(directory, 3, 1));
     var unavailable = new TopicPartition("single", 0);
     try (Admin admin = Admin.create(settings)) {
@@ -481,15 +481,90 @@ final class KafkaIT {
     cluster.waitUntilWhole(TIMEOUT).logs().stream()
         .filter(log -> log.topic().equals(unavailable.topic()))
         .forEach(log -> cluster.getProcess(log.members().getFirst().node()).killProcess());
+    return unavailable;
+  }
 
-    var consumer = createConsumer(Map.of());
+  @Test
+  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
+  void startsKcatWhileOneOfItsLogsIsUnavailable() throws Exception {
+    String unavailableTopic = createUnavailablePartition().topic();
+
+    Process kcat =
+        startKcat(
+            "-G billing -u -c 1 -X auto.offset.reset=earliest default " + unavailableTopic, "");
     try {
-      consumer.assign(List.of(PARTITION, unavailable));
-      assertThat(consumer.poll(Duration.ofSeconds(12)))
+      var _ = kcat.waitFor(Duration.ofSeconds(15));
+      assertThat(directory.resolve("kcat.out"))
+          .content()
           .as("records of the available log")
           .isNotEmpty();
     } finally {
+      kcat.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void startsAGroupMemberWhileOneOfItsLogsIsUnavailable() throws Exception {
+    TopicPartition unavailable = createUnavailablePartition();
+    var consumer = createConsumer(Map.of());
+    try {
+      consumer.assign(List.of(PARTITION, unavailable));
+      waitForKey(consumer, "first");
+    } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  @Test
+  void acceptsOnlyCommitsOfTheNewHistoryAfterADataLoss() throws Exception {
+    produceAroundBackupWithSeparateCoordinator();
+    try (var consumer = createConsumer(Map.of());
+        Admin admin = Admin.create(settings)) {
+      consumer.assign(List.of(PARTITION));
+      waitForKey(consumer, "lost");
+      consumer.commitSync();
+      Optional<Integer> oldEpoch = getCommittedOffset(consumer).leaderEpoch();
+      loseLastRecord();
+      produceRecord(Map.of(), "first");
+      produceRecord(Map.of(), "second");
+
+      var oldPosition = Map.of(PARTITION, new OffsetAndMetadata(2, oldEpoch, ""));
+      assertThatThrownBy(() -> admin.alterConsumerGroupOffsets("billing", oldPosition).all().get())
+          .hasMessageContaining("OffsetOutOfRange");
+      assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
+      consumer.commitSync();
+      assertThat(getCommittedOffset(consumer).offset()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void acceptsCommitsAfterADataLossThatTheCoordinatorOutlives() throws Exception {
+    produceAroundBackupWithSeparateCoordinator();
+    try (Admin admin = Admin.create(settings)) {
+      commitOffset(admin, "billing", 2);
+      loseLastRecord();
+      produceRecord(Map.of(), "first");
+
+      commitOffset(admin, "billing", 1);
+      assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
+          .extractingByKey(PARTITION)
+          .returns(1L, OffsetAndMetadata::offset);
+    }
+  }
+
+  @Test
+  void movesBackAConsumerThatHasOnlyLoadedItsOffset() throws Exception {
+    produceAroundBackupWithSeparateCoordinator();
+    try (var consumer = createConsumer(Map.of());
+        Admin admin = Admin.create(settings)) {
+      commitOffset(admin, "billing", 2);
+      consumer.assign(List.of(PARTITION));
+      assertThat(consumer.position(PARTITION)).isEqualTo(2);
+      loseLastRecord();
+      produceRecord(Map.of(), "first");
+      produceRecord(Map.of(), "second");
+
+      assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
     }
   }
 
@@ -529,21 +604,85 @@ final class KafkaIT {
     }
   }
 
+  @Test
+  void startsAConsumerWithoutTheControllers() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    produceRecord(Map.of(), "first");
+    cluster.getControllers().getFirst().killProcess();
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      var request =
+          new ListOffsetsRequestData()
+              .setTopics(
+                  List.of(
+                      new ListOffsetsRequestData.ListOffsetsTopic()
+                          .setName("missing")
+                          .setPartitions(
+                              List.of(new ListOffsetsRequestData.ListOffsetsPartition()))));
+      Clusters.createWait("the gateway's loss of contact")
+          .until(
+              () ->
+                  socket
+                          .callApi(request, 1, new ListOffsetsResponseData())
+                          .topics()
+                          .getFirst()
+                          .partitions()
+                          .getFirst()
+                          .errorCode()
+                      == Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 0);
+      waitForKey(consumer, "first");
+      // The topic may be missing only from this node's table, so the client must not report that.
+      assertThatThrownBy(() -> consumer.partitionsFor("missing", Duration.ofSeconds(2)))
+          .hasMessageContaining("Timeout");
+    }
+  }
+
   private void produceAroundBackup() throws Exception {
     startCluster(createOptions(directory, 1, 1));
-    LocalProcess node = cluster.getNodes().getFirst();
+    produceAroundBackup(cluster.getNodes().getFirst());
+  }
+
+  private void produceAroundBackupWithSeparateCoordinator() throws Exception {
+    startCluster(createOptions(directory, 2, 1).setChainLength(1));
+    try (Admin admin = Admin.create(settings)) {
+      admin.createTopics(List.of(new NewTopic("checkpoints", 1, (short) 1))).all().get();
+    }
+    LocalProcess node = findHead(PARTITION.topic(), 0);
+    assertThat(findHead("checkpoints", 0)).isNotEqualTo(node);
+    produceAroundBackup(node);
+  }
+
+  private void produceAroundBackup(LocalProcess node) throws Exception {
     produceRecord(Map.of(), "kept");
-    node.stopProcess();
+    // A node that stops would hand its log over.
+    node.killProcess();
     Clusters.copyDirectory(node.getDataDirectory(), directory.resolve("backup"));
     node.startProcess();
     produceRecord(Map.of(), "lost");
   }
 
+  private Optional<Integer> fetchLeaderEpoch() {
+    try (var consumer = createConsumer(Map.of())) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 0);
+      return consumer.poll(TIMEOUT).iterator().next().leaderEpoch();
+    }
+  }
+
+  private static OffsetAndMetadata getCommittedOffset(KafkaConsumer<String, String> consumer) {
+    return requireNonNull(consumer.committed(Set.of(PARTITION)).get(PARTITION));
+  }
+
   private void loseLastRecord() throws IOException {
     Clusters.createWait("the record of the commit offset")
-        .until(() -> Clusters.fetchFirstLog(cluster).commitOffset() == 2);
-    LocalProcess node = cluster.getNodes().getFirst();
-    node.stopProcess();
+        .until(() -> findLog(PARTITION.topic(), 0).commitOffset() == 2);
+    LocalProcess node = findHead(PARTITION.topic(), 0);
+    node.killProcess();
     node.deleteData();
     Clusters.copyDirectory(directory.resolve("backup"), node.getDataDirectory());
     node.startProcess();
@@ -588,13 +727,15 @@ final class KafkaIT {
     }
   }
 
-  private LocalProcess findHead(String topic) {
-    LogStatus log =
-        cluster.waitUntilWhole(TIMEOUT).logs().stream()
-            .filter(status -> status.topic().equals(topic) && status.log() == 1)
-            .findAny()
-            .orElseThrow();
-    return cluster.getProcess(log.members().getFirst().node());
+  private LocalProcess findHead(String topic, int index) {
+    return cluster.getProcess(findLog(topic, index).members().getFirst().node());
+  }
+
+  private LogStatus findLog(String topic, int index) {
+    return cluster.waitUntilWhole(TIMEOUT).logs().stream()
+        .filter(status -> status.topic().equals(topic) && status.log() == index)
+        .findAny()
+        .orElseThrow();
   }
 
   private KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
@@ -636,17 +777,23 @@ final class KafkaIT {
   }
 
   private String runKcat(String arguments, String input) throws IOException {
+    int status = Cli.waitForExit(startKcat(arguments, input));
+    assertThat(status).as("%s", Files.readString(directory.resolve("kcat.err"))).isZero();
+    return Files.readString(directory.resolve("kcat.out"));
+  }
+
+  private Process startKcat(String arguments, String input) throws IOException {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .anyMatch(path -> Files.isExecutable(Path.of(path, "kcat"))),
+        "kcat is not installed");
     Path inputFile = Files.writeString(directory.resolve("kcat.in"), input);
-    Path outputFile = directory.resolve("kcat.out");
-    Path errorFile = directory.resolve("kcat.err");
-    Process process =
-        new ProcessBuilder(
-                ("kcat -b " + cluster.getKafkaBootstrap().getFirst() + " " + arguments).split(" "))
-            .redirectInput(inputFile.toFile())
-            .redirectOutput(outputFile.toFile())
-            .redirectError(errorFile.toFile())
-            .start();
-    assertThat(Cli.waitForExit(process)).as("%s", Files.readString(errorFile)).isZero();
-    return Files.readString(outputFile);
+    return new ProcessBuilder(
+            ("kcat -b " + String.join(",", cluster.getKafkaBootstrap()) + " " + arguments)
+                .split(" "))
+        .redirectInput(inputFile.toFile())
+        .redirectOutput(directory.resolve("kcat.out").toFile())
+        .redirectError(directory.resolve("kcat.err").toFile())
+        .start();
   }
 }

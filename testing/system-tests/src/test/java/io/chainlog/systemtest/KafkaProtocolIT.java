@@ -77,8 +77,8 @@ final class KafkaProtocolIT {
     tail.killProcess();
 
     assertThat(produceValue(0, 1, "expired")).isEqualTo(Errors.REQUEST_TIMED_OUT);
-    assertThat(produceValue(0, 2, "renumbered")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
-    assertThat(produceValue(1, 0, "renumbered")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValue(0, 2, "renumbered")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(produceValue(1, 0, "renumbered")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     tail.startProcess();
     produceUntilStored(2, 0, "renumbered");
 

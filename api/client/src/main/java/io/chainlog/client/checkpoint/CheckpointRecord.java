@@ -19,12 +19,18 @@ import java.util.Optional;
  *
  * @param generation rises at each reset and each move backwards
  * @param metadata the application's text, or empty
+ * @param epoch that of the entry before {@code position}, or 0 if the save did not read that entry
  */
 public record CheckpointRecord(
-    long requestId, ReadPosition position, long generation, String metadata) {
+    long requestId, ReadPosition position, long generation, String metadata, long epoch) {
+  private static final String EPOCH = "epoch";
   private static final String FINGERPRINT = "fingerprint";
   private static final String GENERATION = "generation";
   private static final String METADATA = "metadata";
+
+  public CheckpointRecord(long requestId, ReadPosition position, long generation, String metadata) {
+    this(requestId, position, generation, metadata, 0);
+  }
 
   static CheckpointRecord decodeRecord(NewEntry entry) {
     var headers = new HashMap<String, String>();
@@ -39,7 +45,8 @@ public record CheckpointRecord(
           entry.requestId(),
           ReadPosition.parsePosition(new String(entry.payload(), UTF_8) + suffix),
           Long.parseLong(headers.getOrDefault(GENERATION, "0")),
-          headers.getOrDefault(METADATA, ""));
+          headers.getOrDefault(METADATA, ""),
+          Long.parseLong(headers.getOrDefault(EPOCH, "0")));
     } catch (IllegalArgumentException e) {
       throw new ChainlogException(
           ErrorCode.INVALID_ARGUMENT,
@@ -72,6 +79,9 @@ public record CheckpointRecord(
     }
     if (!metadata.isEmpty()) {
       headers.add(Header.ofText(METADATA, metadata));
+    }
+    if (epoch > 0) {
+      headers.add(Header.ofText(EPOCH, Long.toString(epoch)));
     }
     return headers;
   }

@@ -2,6 +2,7 @@ package io.chainlog.client.checkpoint;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ReadPosition;
+import io.chainlog.client.checkpoint.CheckpointedLogs.CompletedPosition;
 import io.chainlog.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,8 +25,13 @@ final class CheckpointWriter {
    * A requested change.
    *
    * @param isReset whether it replaces any current value
+   * @param epoch see {@link CheckpointRecord}
    */
-  record Save(ReadPosition position, String metadata, boolean isReset) {}
+  record Save(ReadPosition position, String metadata, boolean isReset, long epoch) {
+    Save(ReadPosition position, String metadata, boolean isReset) {
+      this(position, metadata, isReset, 0);
+    }
+  }
 
   /** What the application knows from one load and from its saves after that load. */
   private static final class View {
@@ -157,16 +163,20 @@ final class CheckpointWriter {
     return logs.findClientId(id)
         .thenCompose(unused -> completePosition(save, submission.view()))
         .thenCompose(
-            position ->
+            completed ->
                 // Only a read of the log would have revealed that the name denotes another one now.
-                (position.equals(save.position())
+                (completed.position().equals(save.position())
                         ? logs.findCurrentClientId(id)
                         : logs.findClientId(id))
                     .thenCompose(
                         clientId ->
                             writeAfterSeenRecord(
                                 clientId,
-                                new Save(position, save.metadata(), save.isReset()),
+                                new Save(
+                                    completed.position(),
+                                    save.metadata(),
+                                    save.isReset(),
+                                    completed.epoch()),
                                 submission.view())));
   }
 
@@ -174,8 +184,9 @@ final class CheckpointWriter {
    * A fingerprint that is read now is the reader's only if the log still has the history that the
    * reader last loaded or saved. That is therefore checked after the read.
    */
-  private CompletableFuture<ReadPosition> completePosition(Save save, View view) {
-    CompletableFuture<ReadPosition> completed = logs.completePosition(id.log(), save.position());
+  private CompletableFuture<CompletedPosition> completePosition(Save save, View view) {
+    CompletableFuture<CompletedPosition> completed =
+        logs.completePosition(id.log(), save.position());
     CheckpointRecord seen = view.seenRecord;
     if (seen == null || save.isReset() || save.position().hasFingerprint()) {
       return completed;
@@ -222,7 +233,8 @@ final class CheckpointWriter {
       String clientId, @Nullable CheckpointRecord current, Save save, View view) {
     CheckpointRecord next =
         current == null
-            ? new CheckpointRecord(0, save.position(), save.isReset() ? 1 : 0, save.metadata())
+            ? new CheckpointRecord(
+                0, save.position(), save.isReset() ? 1 : 0, save.metadata(), save.epoch())
             : createSuccessor(current, save, view);
     return topic
         .writeRegister(clientId, next.requestId(), next.encodePayload(), next.encodeHeaders())
@@ -255,6 +267,7 @@ final class CheckpointWriter {
         requestId,
         save.position(),
         save.isReset() || movesBackwards ? requestId + 1 : current.generation(),
-        save.metadata());
+        save.metadata(),
+        save.epoch());
   }
 }

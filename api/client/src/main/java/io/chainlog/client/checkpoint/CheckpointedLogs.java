@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class CheckpointedLogs {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointedLogs.class);
 
+  /** {@code epoch} is as in {@link CheckpointRecord}. */
+  record CompletedPosition(ReadPosition position, long epoch) {}
+
   private final ChainlogClient client;
 
   /** The id that each log had at its first load or save. */
@@ -60,11 +63,27 @@ final class CheckpointedLogs {
   }
 
   /** Adds the fingerprint to a plain offset, and fails if that is past the end of the log. */
-  CompletableFuture<ReadPosition> completePosition(LogName log, ReadPosition position) {
-    return position.hasFingerprint()
-        ? CompletableFuture.completedFuture(position)
+  CompletableFuture<CompletedPosition> completePosition(LogName log, ReadPosition position) {
+    var unchanged = new CompletedPosition(position, 0);
+    return position.hasFingerprint() || position.offset() == 0
+        ? CompletableFuture.completedFuture(unchanged)
         : tolerateDenial(
-            log, position, queryLog(reader -> reader.findPosition(log, position.offset())));
+            log, unchanged, queryLog(reader -> readPosition(reader, log, position.offset())));
+  }
+
+  private static CompletableFuture<CompletedPosition> readPosition(
+      ChainlogClient reader, LogName log, long offset) {
+    return reader
+        .findEntry(log, offset - 1)
+        .thenCompose(
+            entry ->
+                entry.isPresent()
+                    ? CompletableFuture.completedFuture(
+                        new CompletedPosition(
+                            entry.get().getNextPosition(), entry.get().getEpoch()))
+                    : reader
+                        .findPosition(log, offset)
+                        .thenApply(position -> new CompletedPosition(position, 0)));
   }
 
   /**
@@ -114,8 +133,8 @@ final class CheckpointedLogs {
   /**
    * Release 1.0.0 required no permission to read the log, so its absence must not stop a reader.
    */
-  private CompletableFuture<ReadPosition> tolerateDenial(
-      LogName log, ReadPosition position, CompletableFuture<ReadPosition> query) {
+  private <T> CompletableFuture<T> tolerateDenial(
+      LogName log, T position, CompletableFuture<T> query) {
     return query.exceptionallyCompose(
         failure -> {
           if (!isDenied(failure)) {

@@ -1,15 +1,20 @@
 package io.chainlog.kafka.admin;
 
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.Broker;
+import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
+import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -24,16 +29,58 @@ public final class MetadataApi {
   /** Without topic ids, a client would ignore a re-created topic whose epochs are lower. */
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 10;
 
-  private MetadataApi() {}
+  private static final long CONFIRMATION_TIMEOUT_MS = 1000;
+  private static final int MAX_CONFIRMED_LOG_COUNT = 16;
 
-  public static CompletableFuture<MetadataResponseData> describeCluster(
+  private final ClusterAccess cluster;
+
+  public MetadataApi(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * The response has no error code. A failure closes the connection, so the client asks another
+   * broker.
+   */
+  public CompletableFuture<MetadataResponseData> describeCluster(
       KafkaExchange exchange, MetadataRequestData request) {
     ClusterView view = exchange.getView();
-    Broker localBroker = view.findLocalBroker();
-    if (!view.isCurrent() || localBroker == null) {
-      // The response has no error code. A closed connection makes the client ask another broker.
-      throw Errors.BROKER_NOT_AVAILABLE.exception();
+    return (view.isCurrent() ? CompletableFuture.completedFuture(true) : confirmChains(view))
+        .thenApply(
+            isConfirmed -> {
+              Broker localBroker = view.findLocalBroker();
+              if (!isConfirmed || localBroker == null) {
+                throw Errors.BROKER_NOT_AVAILABLE.exception();
+              }
+              return createResponse(exchange, request, localBroker);
+            });
+  }
+
+  /**
+   * Returns whether this node's replicas pass the read barrier. They do while the controllers are
+   * down, and not if the node is cut off and its chains have replaced it.
+   */
+  private CompletableFuture<Boolean> confirmChains(ClusterView view) {
+    var queries = new ArrayList<CompletableFuture<LogRange>>();
+    for (TopicDescriptor topic : view.getTopics()) {
+      for (int index = 0; index < topic.logIds().size(); index++) {
+        String address = view.findLocalSource(topic, index);
+        if (address != null && queries.size() < MAX_CONFIRMED_LOG_COUNT) {
+          queries.add(
+              cluster
+                  .getClient()
+                  .getOffsetRangeFromMember(address, new LogName(topic.name(), index)));
+        }
+      }
     }
+    return Results.mapAll(queries, query -> query)
+        .handle((_, failure) -> failure == null && !queries.isEmpty())
+        .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private static MetadataResponseData createResponse(
+      KafkaExchange exchange, MetadataRequestData request, Broker localBroker) {
+    ClusterView view = exchange.getView();
     // Any node relays an administrative request to the controllers.
     var response =
         new MetadataResponseData()
@@ -68,7 +115,7 @@ public final class MetadataApi {
     if (exchange.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS) {
       response.topics().forEach(topic -> addLeaderEpochs(view, topic));
     }
-    return CompletableFuture.completedFuture(response);
+    return response;
   }
 
   private static void addLeaderEpochs(ClusterView view, MetadataResponseTopic topic) {
@@ -97,7 +144,9 @@ public final class MetadataApi {
             () ->
                 new MetadataResponseTopic()
                     .setTopicId(topicId)
-                    .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()));
+                    .setErrorCode(
+                        (view.isCurrent() ? Errors.UNKNOWN_TOPIC_ID : Errors.LEADER_NOT_AVAILABLE)
+                            .code()));
   }
 
   private static MetadataResponseTopic describeTopic(
@@ -112,10 +161,10 @@ public final class MetadataApi {
     }
     if (topic == null) {
       // Clients wait for an unknown topic, which is futile if its name is invalid.
+      Errors absence =
+          view.isCurrent() ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE;
       return description.setErrorCode(
-          (TopicNames.PATTERN.matcher(name).matches()
-                  ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-                  : Errors.INVALID_TOPIC_EXCEPTION)
+          (TopicNames.PATTERN.matcher(name).matches() ? absence : Errors.INVALID_TOPIC_EXCEPTION)
               .code());
     }
     for (int partition = 0; partition < topic.logIds().size(); partition++) {

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +46,9 @@ final class PendingAppends {
   }
 
   /** A producer with {@code acks=0} does not retry, so it is refused only after a timeout. */
-  void checkAdmission(LogName log, short acks) {
+  boolean admitsBatch(LogName log, short acks) {
     LogState state = states.get(log);
-    if (state != null && (state.isProbing || (state.isStalled && acks != 0))) {
-      throw Errors.NOT_ENOUGH_REPLICAS.exception(
-          "log " + log + " has not committed earlier batches");
-    }
+    return state == null || !(state.isProbing || (state.isStalled && acks != 0));
   }
 
   /** Charges {@code entries} until {@code result} completes. */

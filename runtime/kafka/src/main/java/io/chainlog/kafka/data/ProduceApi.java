@@ -46,11 +46,11 @@ public final class ProduceApi {
   /** What a partition holds until the response is written, even if it is refused. */
   private static final int PARTITION_OVERHEAD_BYTES = 512;
 
-  /** Stays negative when a client adds a record's index to it, as librdkafka does even to -1. */
+  /**
+   * Stays negative when a client adds a record's index to it, as librdkafka does even to -1. Java's
+   * client recognizes only -1.
+   */
   private static final long UNKNOWN_BASE_OFFSET = Integer.MIN_VALUE;
-
-  /** This client recognizes only -1 as an unknown offset. */
-  private static final String JAVA_SOFTWARE_NAME = "apache-kafka-java";
 
   private static final AttributeKey<SequencedMap<StreamKey, ProducerStream>> STREAMS =
       AttributeKey.valueOf("producerStreams");
@@ -130,8 +130,7 @@ public final class ProduceApi {
                 // Such a producer learns of a failure only from a closed connection.
                 throw error.exception();
               }
-              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
-                  && !exchange.getSoftwareName().equals(JAVA_SOFTWARE_NAME)) {
+              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && !exchange.getSoftware().isJava()) {
                 response.setBaseOffset(UNKNOWN_BASE_OFFSET);
               }
               return response
@@ -165,8 +164,7 @@ public final class ProduceApi {
     Supplier<byte[]> converter =
         () -> {
           exchange.checkLeadership(log);
-          checkAvailability(exchange);
-          pendingAppends.checkAdmission(log, acks);
+          checkAvailability(exchange, log, acks);
           byte[] entries =
               batch.convertRecords(
                   stream.getClientId().getBytes(UTF_8),
@@ -202,10 +200,18 @@ public final class ProduceApi {
             cluster.loop());
   }
 
-  private void checkAvailability(KafkaExchange exchange) {
+  private void checkAvailability(KafkaExchange exchange, LogName log, short acks) {
     if (!exchange.getView().isCurrent()) {
       // Only this code makes every client ask another broker for the leader.
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the node has no contact with the controllers");
+    }
+    if (!pendingAppends.admitsBatch(log, acks)) {
+      // librdkafka counts the retries after other codes. Its backoff overflows at the 26th, which
+      // splits a retried batch and is fatal to the producer.
+      throw (exchange.getSoftware().isJava()
+              ? Errors.NOT_ENOUGH_REPLICAS
+              : Errors.NOT_LEADER_OR_FOLLOWER)
+          .exception("log " + log + " has not committed earlier batches");
     }
     if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
       throw Errors.NOT_ENOUGH_REPLICAS.exception(

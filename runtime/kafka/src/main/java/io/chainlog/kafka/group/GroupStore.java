@@ -9,6 +9,7 @@ import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.TopicNames;
@@ -33,7 +34,12 @@ import org.jspecify.annotations.Nullable;
  * cannot move an offset back.
  */
 final class GroupStore {
-  private record Commit(long offset, String metadata, CompletableFuture<Void> completion) {}
+  /**
+   * {@code leaderEpoch} is that of the consumer's last record, or {@link LeaderEpochs#NO_EPOCH}.
+   */
+  record CommittedOffset(long offset, int leaderEpoch, String metadata) {}
+
+  private record Commit(CommittedOffset value, CompletableFuture<Void> completion) {}
 
   /** The group's checkpoint in one log. It never applies to a later log with the same name. */
   private static final class LogOffsets {
@@ -94,25 +100,20 @@ final class GroupStore {
 
   /** Members repeat unchanged offsets every few seconds, and those commits are skipped. */
   CompletableFuture<Void> commitOffset(
-      LogName log, int logId, long offset, String metadata, boolean isMember) {
+      LogName log, int logId, CommittedOffset value, boolean isMember) {
     LogOffsets offsets = getLogOffsets(log, logId);
     Commit last = offsets.lastCommit;
     if (isMember
         && last != null
-        && last.offset() == offset
-        && last.metadata().equals(metadata)
+        && last.value().equals(value)
         && !last.completion().isCompletedExceptionally()) {
       return last.completion();
     }
     CompletableFuture<Boolean> takeover =
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
     CompletableFuture<Void> completion =
-        runAfterCommit(
-            offsets,
-            () ->
-                takeover.thenCompose(
-                    _ -> saveOffset(offsets, ReadPosition.ofOffset(offset), metadata)));
-    offsets.lastCommit = new Commit(offset, metadata, completion);
+        runAfterCommit(offsets, () -> takeover.thenCompose(_ -> saveOffset(offsets, value)));
+    offsets.lastCommit = new Commit(value, completion);
     return completion;
   }
 
@@ -132,9 +133,14 @@ final class GroupStore {
 
   boolean hasUnfinishedWrites() {
     return (lastWrite != null && !lastWrite.isDone())
-        || offsetsByLog.values().stream()
-            .anyMatch(
-                offsets -> offsets.lastCommit != null && !offsets.lastCommit.completion().isDone());
+        || offsetsByLog.keySet().stream().anyMatch(this::hasUnfinishedCommit);
+  }
+
+  boolean hasUnfinishedCommit(LogName log) {
+    LogOffsets offsets = offsetsByLog.get(log);
+    return offsets != null
+        && offsets.lastCommit != null
+        && !offsets.lastCommit.completion().isDone();
   }
 
   private LogOffsets getLogOffsets(LogName log, int logId) {
@@ -147,20 +153,44 @@ final class GroupStore {
   }
 
   /**
-   * In Kafka the last commit wins, but only a coordinator that proves its role may undo another.
+   * Refuses an offset whose previous entry is newer than any that the consumer has read. That entry
+   * has replaced the consumer's, after a data loss or the re-creation of the topic.
    */
-  private CompletableFuture<Void> saveOffset(
-      LogOffsets offsets, ReadPosition position, String metadata) {
-    return offsets
-        .checkpoints
-        .saveRecord(offsets.id, position, metadata)
+  private CompletableFuture<Void> checkEpoch(LogOffsets offsets, CommittedOffset value) {
+    if (value.leaderEpoch() == LeaderEpochs.NO_EPOCH || value.offset() == 0) {
+      return CompletableFuture.allOf();
+    }
+    long chainEpoch = LeaderEpochs.toChainEpoch(offsets.logId, value.leaderEpoch());
+    return client
+        .findEntry(offsets.id.log(), value.offset() - 1)
+        .thenAccept(
+            entry -> {
+              if (entry.isPresent() && entry.get().getEpoch() > chainEpoch) {
+                throw Errors.OFFSET_OUT_OF_RANGE.exception();
+              }
+            });
+  }
+
+  /**
+   * In Kafka the last commit wins, but only a coordinator that proves its role may undo another. A
+   * consumer that has moved back after a data loss also replaces the abandoned position.
+   */
+  private CompletableFuture<Void> saveOffset(LogOffsets offsets, CommittedOffset value) {
+    ReadPosition position = ReadPosition.ofOffset(value.offset());
+    return checkEpoch(offsets, value)
+        .thenCompose(_ -> offsets.checkpoints.saveRecord(offsets.id, position, value.metadata()))
         .exceptionallyComposeAsync(
-            failure ->
-                ChainlogException.findErrorCode(failure) == ErrorCode.STALE_CHECKPOINT
-                    ? writeSnapshot(lastSnapshot)
-                        .thenCompose(
-                            _ -> offsets.checkpoints.resetRecord(offsets.id, position, metadata))
-                    : CompletableFuture.failedFuture(failure),
+            failure -> {
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              return code == ErrorCode.STALE_CHECKPOINT || code == ErrorCode.HISTORY_CHANGED
+                  ? writeSnapshot(lastSnapshot)
+                      .thenCompose(_ -> checkEpoch(offsets, value))
+                      .thenCompose(
+                          _ ->
+                              offsets.checkpoints.resetRecord(
+                                  offsets.id, position, value.metadata()))
+                  : CompletableFuture.failedFuture(failure);
+            },
             loop);
   }
 

@@ -2,6 +2,7 @@ package io.chainlog.kafka.group;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.RetriableException;
@@ -38,6 +40,9 @@ public final class OffsetApis {
   private static final Logger LOGGER = LoggerFactory.getLogger(OffsetApis.class);
   private static final int MAX_METADATA_LENGTH = 4096;
   private static final short FIRST_VERSION_WITH_GROUP_ERROR = 2;
+
+  /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
+  private static final long VERIFICATION_TIMEOUT_MS = 2000;
 
   /** Time for a chain table that a consumer has seen at another node to reach this one. */
   private static final long TABLE_DELAY_MS = 1000;
@@ -79,7 +84,10 @@ public final class OffsetApis {
                     ? listOffsets(exchange, request.groupId())
                     : Results.mapAll(
                         request.topics(),
-                        topic -> fetchTopic(topic, log -> fetchPartition(exchange, group, log))))
+                        topic ->
+                            fetchTopic(
+                                topic,
+                                log -> fetchPartition(exchange, request.groupId(), group, log))))
         .thenApply(new OffsetFetchResponseData()::setTopics)
         .exceptionallyCompose(
             failure -> createFailure(exchange, request, GroupCoordinator.convertFailure(failure)));
@@ -142,7 +150,11 @@ public final class OffsetApis {
                           : Errors.COORDINATOR_LOAD_IN_PROGRESS)
                       .maybeThrow());
     }
-    return store.commitOffset(log, logId, partition.committedOffset(), metadata, isMember);
+    return store.commitOffset(
+        log,
+        logId,
+        new GroupStore.CommittedOffset(partition.committedOffset(), leaderEpoch, metadata),
+        isMember);
   }
 
   private static boolean exceedsLeaderEpoch(ClusterView view, LogName log, int clientEpoch) {
@@ -188,8 +200,8 @@ public final class OffsetApis {
         .thenApply(new OffsetFetchResponseTopic().setName(topic.name())::setPartitions);
   }
 
-  private static CompletableFuture<OffsetFetchResponsePartition> fetchPartition(
-      KafkaExchange exchange, GroupCoordinator.LoadedGroup group, LogName log) {
+  private CompletableFuture<OffsetFetchResponsePartition> fetchPartition(
+      KafkaExchange exchange, String groupId, GroupCoordinator.LoadedGroup group, LogName log) {
     Errors error = findPartitionError(exchange, log);
     if (error != Errors.NONE) {
       // Kafka reports a partition that does not exist as one without an offset.
@@ -200,16 +212,47 @@ public final class OffsetApis {
     exchange.checkFirstMention(log);
     // With auto.offset.reset=latest, a member would skip the first records of a re-created topic.
     long defaultOffset = group.membership().isRecreated(log.topic()) ? 0 : -1;
-    return group
-        .store()
-        .loadOffset(log, getLogId(exchange, log))
+    CompletableFuture<OffsetFetchResponsePartition> verified =
+        group
+            .store()
+            .loadOffset(log, getLogId(exchange, log))
+            .thenApply(
+                record ->
+                    record
+                        .map(present -> describeOffset(exchange, log, present))
+                        .orElseGet(
+                            () ->
+                                new OffsetFetchResponsePartition()
+                                    .setCommittedOffset(defaultOffset)))
+            .exceptionallyCompose(OffsetApis::describeAbandonedOffset);
+    if (!exchange.getSoftware().validatesCommittedOffsets()) {
+      return verified;
+    }
+    CompletableFuture<Boolean> timeout = cluster.startTimer(VERIFICATION_TIMEOUT_MS);
+    var _ = verified.whenComplete((_, _) -> timeout.complete(false));
+    return timeout.thenCompose(
+        hasTimedOut ->
+            hasTimedOut && !group.store().hasUnfinishedCommit(log)
+                ? findUnverifiedOffset(exchange, groupId, log)
+                    .thenCompose(
+                        offset -> offset.map(CompletableFuture::completedFuture).orElse(verified))
+                : verified);
+  }
+
+  /**
+   * Returns the offset in an unreadable log, if it has an epoch with which the consumer can
+   * validate it later. After an error for one partition, a consumer would start none.
+   */
+  private CompletableFuture<Optional<OffsetFetchResponsePartition>> findUnverifiedOffset(
+      KafkaExchange exchange, String groupId, LogName log) {
+    var id = new CheckpointId(GroupNames.toCheckpointName(groupId), log);
+    return coordinator
+        .listOffsets(groupId)
         .thenApply(
-            record ->
-                record
-                    .map(OffsetApis::describeOffset)
-                    .orElseGet(
-                        () -> new OffsetFetchResponsePartition().setCommittedOffset(defaultOffset)))
-        .exceptionallyCompose(OffsetApis::describeAbandonedOffset);
+            records ->
+                Optional.ofNullable(records.get(id))
+                    .map(record -> describeOffset(exchange, log, record))
+                    .filter(offset -> offset.committedLeaderEpoch() != LeaderEpochs.NO_EPOCH));
   }
 
   private static CompletableFuture<OffsetFetchResponsePartition> describeAbandonedOffset(
@@ -243,7 +286,7 @@ public final class OffsetApis {
                   topic ->
                       Results.mapAll(
                               topic.getValue().entrySet(),
-                              log -> verifyOffset(log.getKey(), log.getValue()))
+                              log -> verifyOffset(exchange, log.getKey(), log.getValue()))
                           .thenApply(
                               new OffsetFetchResponseTopic().setName(topic.getKey())
                                   ::setPartitions));
@@ -252,16 +295,16 @@ public final class OffsetApis {
 
   /** An unreadable log fails only its own partition, so that lag tools still show the others. */
   private CompletableFuture<OffsetFetchResponsePartition> verifyOffset(
-      LogName log, CheckpointRecord record) {
+      KafkaExchange exchange, LogName log, CheckpointRecord record) {
     return cluster
         .getClient()
         .checkPosition(log, record.position())
-        .thenApply(_ -> describeOffset(record))
+        .thenApply(_ -> describeOffset(exchange, log, record))
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
               return code != null && code.isEntryRemoved()
-                  ? CompletableFuture.completedFuture(describeOffset(record))
+                  ? CompletableFuture.completedFuture(describeOffset(exchange, log, record))
                   : CompletableFuture.failedFuture(failure);
             })
         .exceptionallyCompose(OffsetApis::describeAbandonedOffset)
@@ -288,8 +331,14 @@ public final class OffsetApis {
         .thenApply(new OffsetFetchResponseData()::setTopics);
   }
 
-  private static OffsetFetchResponsePartition describeOffset(CheckpointRecord record) {
+  /** With the epoch, the consumer notices a data loss even before its first record. */
+  private static OffsetFetchResponsePartition describeOffset(
+      KafkaExchange exchange, LogName log, CheckpointRecord record) {
+    int leaderEpoch = LeaderEpochs.toLeaderEpoch(getLogId(exchange, log), record.epoch());
+    // A consumer ignores metadata whose epoch is below that of its offset.
+    boolean isUsable = record.epoch() > 0 && leaderEpoch <= exchange.getView().findLeaderEpoch(log);
     return new OffsetFetchResponsePartition()
+        .setCommittedLeaderEpoch(isUsable ? leaderEpoch : LeaderEpochs.NO_EPOCH)
         .setCommittedOffset(record.position().offset())
         .setMetadata(record.metadata());
   }

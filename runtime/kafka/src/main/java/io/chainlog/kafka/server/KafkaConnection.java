@@ -281,7 +281,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       return;
     }
     if (request.body() instanceof ApiVersionsRequestData versions) {
-      channel.attr(KafkaExchange.SOFTWARE_NAME).set(versions.clientSoftwareName());
+      channel
+          .attr(KafkaExchange.SOFTWARE)
+          .set(new ClientSoftware(versions.clientSoftwareName(), versions.clientSoftwareVersion()));
     }
     var exchange =
         new KafkaExchange(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The context of one request, until its response is encoded. Confined to the gateway's loop. */
 public final class KafkaExchange {
-  static final AttributeKey<String> SOFTWARE_NAME = AttributeKey.valueOf("kafkaSoftwareName");
+  static final AttributeKey<ClientSoftware> SOFTWARE = AttributeKey.valueOf("kafkaSoftware");
 
   /**
    * A response takes this fraction of the free output memory, so slow links never use all of it.
@@ -102,9 +102,8 @@ public final class KafkaExchange {
     memoryGate.addBytes(addedBytes);
   }
 
-  /** Returns the name in the connection's ApiVersions request, which may be empty. */
-  public String getSoftwareName() {
-    return Objects.requireNonNullElse(channel.attr(SOFTWARE_NAME).get(), "");
+  public ClientSoftware getSoftware() {
+    return Objects.requireNonNullElse(channel.attr(SOFTWARE).get(), new ClientSoftware("", ""));
   }
 
   /** Returns the size to which a response should be limited now. */
