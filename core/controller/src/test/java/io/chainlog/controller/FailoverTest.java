@@ -55,6 +55,18 @@ class FailoverTest {
   }
 
   @Test
+  void reportsTheSizeOfTheLogForACopyThatHasNotStarted() {
+    var idleCluster = ModelCluster.startCluster(4, 1, 60_000_000);
+    idleCluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
+    idleCluster.getNode(idleCluster.getMemberIds().getLast()).killProcess();
+    idleCluster.runFor(15_000);
+
+    assertThat(idleCluster.getStatus().logs().getFirst().members())
+        .extracting(member -> member.copy().remainingBytes())
+        .contains(60_000_000L);
+  }
+
+  @Test
   void replacesMemberWhoseCopyFailsInEachOfItsTurns() {
     cluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
     middle.killProcess();

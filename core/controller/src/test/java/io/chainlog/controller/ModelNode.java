@@ -360,7 +360,8 @@ final class ModelNode implements PollConnection {
                     0,
                     appendsPerSecond,
                     new CopyProgress(
-                        cluster.logBytes - replica.storedBytes,
+                        // A node knows the size of entries only once it has some.
+                        (cluster.logBytes - replica.storedBytes) / (replica.storedBytes == 0 ? 60 : 1),
                         replica.storedBytes,
                         0,
                         copyBlocker,

@@ -156,6 +156,13 @@ public interface LogStore extends RequestIndex {
   /** Returns whether a missing range may be in a file that is unreadable or damaged. */
   boolean hasSuspectFiles();
 
+  /** Returns whether files are kept because they may hold a damaged or torn suffix. */
+  boolean hasSuspectSuffix();
+
+  /** Stops keeping those files. The log still reports its suffix as damaged or torn. */
+  @Destructive
+  void releaseSuspectSuffix();
+
   /** Records that the log again holds all committed entries that a damaged or torn suffix held. */
   void clearDamagedSuffix();
 

@@ -1,5 +1,6 @@
 package io.chainlog.server;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -18,6 +19,28 @@ public final class ServerProcess {
   @FunctionalInterface
   public interface Termination {
     void awaitTermination() throws Exception;
+  }
+
+  /** Starts a server. */
+  @FunctionalInterface
+  public interface ServerFactory<T> {
+    T startServer() throws IOException;
+  }
+
+  /** Runs {@code factory}. A signal meanwhile halts with status 0, as no start needs to complete. */
+  public static <T> T startUnlessSignalled(ServerFactory<T> factory) throws IOException {
+    Runtime runtime = Runtime.getRuntime();
+    var hook = new Thread(() -> runtime.halt(0), "shutdown");
+    runtime.addShutdownHook(hook);
+    try {
+      return factory.startServer();
+    } finally {
+      try {
+        runtime.removeShutdownHook(hook);
+      } catch (IllegalStateException _) {
+        // The hook is running, and halts the process.
+      }
+    }
   }
 
   /**

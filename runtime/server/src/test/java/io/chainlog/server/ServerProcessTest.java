@@ -1,5 +1,6 @@
 package io.chainlog.server;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -36,15 +37,7 @@ final class ServerProcessTest {
   @ParameterizedTest
   @ValueSource(strings = {"server", "thread"})
   void exitsAfterAFailureWhileStandardErrorIsBlocked(String failureSource) throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx64m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                FailingServer.class.getName(),
-                failureSource)
-            .start();
+    Process process = startProcess(FailingServer.class, failureSource);
     try {
       assertThat(process.getErrorStream().readNBytes(4096)).hasSize(4096);
       process.getOutputStream().close();
@@ -53,5 +46,42 @@ final class ServerProcessTest {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  /** Does not finish its start while its input is open. */
+  static final class StartingServer {
+    private StartingServer() {}
+
+    public static void main(String[] arguments) throws IOException {
+      ServerProcess.startUnlessSignalled(
+          () -> {
+            System.out.println(arguments[0]);
+            return System.in.read();
+          });
+    }
+  }
+
+  @Test
+  void exitsWithStatus0AfterASignalDuringTheStart() throws Exception {
+    Process process = startProcess(StartingServer.class, "starting");
+    try {
+      assertThat(process.inputReader().readLine()).isEqualTo("starting");
+      process.toHandle().destroy();
+      assertThat(process.waitFor(30, TimeUnit.SECONDS)).isTrue();
+      assertThat(process.exitValue()).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private static Process startProcess(Class<?> mainClass, String argument) throws IOException {
+    return         new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName(),
+                argument)
+            .start();
   }
 }

@@ -179,14 +179,14 @@ public final class StatusBuilder {
                 ? LogStatus.ReplicaState.SERVING
                 : LogStatus.ReplicaState.SYNCING;
       }
-      members.add(buildReplica(replica, replicaState));
+      members.add(buildReplica(view, replica, replicaState));
     }
     var others = new ArrayList<LogStatus.Replica>();
     for (ReplicaView replica : view.replicas().values()) {
       if (replica.isDiverged()) {
-        others.add(buildReplica(replica, LogStatus.ReplicaState.DIVERGED));
+        others.add(buildReplica(view, replica, LogStatus.ReplicaState.DIVERGED));
       } else if (view.getChain().learners().contains(replica.getIdentity())) {
-        others.add(buildReplica(replica, LogStatus.ReplicaState.LEARNER));
+        others.add(buildReplica(view, replica, LogStatus.ReplicaState.LEARNER));
       }
     }
     ReplicaReport head =
@@ -230,8 +230,18 @@ public final class StatusBuilder {
         diagnosis.resolution());
   }
 
-  private static LogStatus.Replica buildReplica(ReplicaView replica, LogStatus.ReplicaState state) {
+  private static LogStatus.Replica buildReplica(ChainView view, ReplicaView replica, LogStatus.ReplicaState state) {
     CopyProgress copy = replica.report() == null ? CopyProgress.NONE : replica.report().copy();
+    if (copy.remainingBytes() > 0 && copy.copiedBytes() == 0) {
+      // Until its first reply, a node that holds no entry cannot know their size.
+      copy =
+          new CopyProgress(
+              Math.max(copy.remainingBytes(), view.estimateBytesToCopy(replica)),
+              copy.copiedBytes(),
+              copy.bytesPerSecond(),
+              copy.blocker(),
+              copy.missesDeadline());
+    }
     long timeLeftMs = copy.remainingBytes() == 0 ? 0 : -1;
     if (copy.bytesPerSecond() > 0) {
       timeLeftMs = copy.remainingBytes() * 1000 / copy.bytesPerSecond();

@@ -52,7 +52,8 @@ public final class TopicOperations {
     }
     if (existing != null) {
       throw AdminException.rejectState(
-          "the topic exists with other settings: " + formatTopic(existing));
+          "the topic exists with other settings: %s Its key hash is %s."
+              .formatted(formatTopic(existing), existing.keyHash().getSettingValue()));
     }
     int logCount = state.getLogIds().size();
     if (logCount + request.logCount() > MAX_LOGS) {

@@ -105,6 +105,14 @@ public final class DataDestroyer {
    */
   public void trimUnlistedLog(LogStore log, CopyConfirmations confirmations) {
     ChainConfiguration chain = configurations.apply(log.getLogId());
+    if (chain != null && log.getStartOffset() > 0 && log.hasSuspectSuffix()) {
+      // A complete, active member has every entry of that suffix that has committed.
+      if (confirmations.countCopies(chain, /* belowOffset= */ Long.MAX_VALUE) > 0) {
+        log.releaseSuspectSuffix();
+      } else {
+        confirmations.requestConfirmations(chain);
+      }
+    }
     if (chain == null
         || Math.min(chain.trimOffset(), log.getCommitOffset()) <= log.getStartOffset()) {
       return;

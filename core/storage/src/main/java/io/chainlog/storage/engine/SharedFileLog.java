@@ -269,6 +269,17 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public boolean hasSuspectSuffix() {
+    return state.suspectRanges.overlapsAnyRange(List.of(new OffsetRange(state.endOffset, Long.MAX_VALUE)));
+  }
+
+  @Override
+  public void releaseSuspectSuffix() {
+    state.suspectRanges.removeRange(state.commitOffset, Long.MAX_VALUE);
+    services.checkpoints().requestCheckpoint(CheckpointRequests.Priority.SOON);
+  }
+
+  @Override
   public void clearDamagedSuffix() {
     if (state.damagedSuffix || state.tornSuffix) {
       queueRecord(RecordType.REPAIRED, 0, 0);

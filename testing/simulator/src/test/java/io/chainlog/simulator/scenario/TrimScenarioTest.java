@@ -1,5 +1,7 @@
 package io.chainlog.simulator.scenario;
 
+import java.io.IOException;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -27,6 +29,29 @@ class TrimScenarioTest extends Scenario {
     trimLog(100);
 
     waitUntil("the full node has trimmed", () -> getReplica(nodeC).getStartOffset() == 100);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void releasesSuspectFilesOfFormerMemberWhoseDiskIsFull() throws IOException {
+    startChain(3);
+    appendPastCache();
+    nodeC.crashProcess();
+    RecordDamage.StoredBatch last = RecordDamage.listBatches(nodeC.getDirectory()).getLast();
+    var directory = nodeC.getDirectory();
+    // A write that has reached only one of its sectors.
+    var tornWrite = new byte[2048];
+    Arrays.fill(tornWrite, 1536, 2048, (byte) 1);
+    directory.writeFile(last.fileName(), directory.getFileSize(last.fileName()), List.of(tornWrite));
+    nodeC.recordEntryDamage();
+    waitForMembers(nodeA, nodeB);
+    nodeC.fillDisk(100_000);
+    nodeC.startProcess();
+    runFor(10_000);
+    assertThat(getReplica(nodeC).hasSuspectSuffix()).isTrue();
+
+    trimLog(100);
+
+    waitUntil("the full node keeps no suspect file", () -> !getReplica(nodeC).hasSuspectSuffix());
   }
 
   @RepeatedTest(SEED_COUNT)

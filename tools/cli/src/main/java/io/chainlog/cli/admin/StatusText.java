@@ -144,7 +144,7 @@ final class StatusText {
           log.epoch(),
           log.commitOffset(),
           log.appendsPerSecond(),
-          formatBytes(log.storedBytes()),
+          isSizeUnknown(log) ? "unknown" : formatBytes(log.storedBytes()),
           log.members().stream().map(StatusText::formatMember).collect(joining(" > ")));
     }
     return table.formatLines();
@@ -172,5 +172,12 @@ final class StatusText {
             copy.blocker() == CopyProgress.Blocker.NONE
                 ? ""
                 : ", limited by " + copy.blocker().getDescription());
+  }
+
+  /** Only reports of running members give a log's size. */
+  private static boolean isSizeUnknown(LogStatus log) {
+    return log.storedBytes() == 0
+        && log.state() == LogStatus.State.WAITING
+        && log.members().stream().allMatch(member -> member.state() == LogStatus.ReplicaState.DOWN);
   }
 }

@@ -32,7 +32,8 @@ public final class TopicCommand {
       long retentionBytes,
       long retentionMs,
       boolean ageLimitSuspended,
-      long topicId) {
+      long topicId,
+ String keyHash) {
     Topic(TopicDescriptor topic) {
       this(
           topic.name(),
@@ -42,7 +43,8 @@ public final class TopicCommand {
           topic.retentionBytes(),
           topic.retentionMs(),
           topic.ageLimitSuspended(),
-          topic.topicId());
+          topic.topicId(),
+ topic.keyHash().getSettingValue());
     }
   }
 
@@ -121,7 +123,7 @@ public final class TopicCommand {
     List<Topic> topics = fetchTopics(connection);
     var table =
         new TextTable(
-            "TOPIC", "LOGS", "CHAIN LENGTH", "MINIMUM", "RETENTION SIZE", "RETENTION AGE");
+            "TOPIC", "LOGS", "CHAIN LENGTH", "MINIMUM", "RETENTION SIZE", "RETENTION AGE", "KEY HASH");
     for (Topic topic : topics) {
       table.addRow(
           topic.name(),
@@ -131,7 +133,8 @@ public final class TopicCommand {
           topic.retentionBytes() == 0 ? "none" : TextTable.formatBytes(topic.retentionBytes()),
           topic.retentionMs() == 0
               ? "none"
-              : formatAge(topic.retentionMs()) + (topic.ageLimitSuspended() ? " (suspended)" : ""));
+              : formatAge(topic.retentionMs()) + (topic.ageLimitSuspended() ? " (suspended)" : ""),
+ topic.keyHash());
     }
     output.printResults(topics, table::formatLines);
   }
