@@ -361,7 +361,8 @@ final class ModelNode implements PollConnection {
                     appendsPerSecond,
                     new CopyProgress(
                         // A node knows the size of entries only once it has some.
-                        (cluster.logBytes - replica.storedBytes) / (replica.storedBytes == 0 ? 60 : 1),
+                        (cluster.logBytes - replica.storedBytes)
+                            / (replica.storedBytes == 0 ? 60 : 1),
                         replica.storedBytes,
                         0,
                         copyBlocker,

@@ -31,7 +31,9 @@ public final class ControllerMain {
       WarmUp.startControllerWarmUp();
     }
     NativeLibraries.warnIfUnavailable();
-    ControllerServer server = ServerProcess.startUnlessSignalled(() -> ControllerServer.startServer(config, instrumentation));
+    ControllerServer server =
+        ServerProcess.startUnlessSignalled(
+            () -> ControllerServer.startServer(config, instrumentation));
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }
 }

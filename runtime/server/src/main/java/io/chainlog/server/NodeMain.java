@@ -27,7 +27,8 @@ public final class NodeMain {
     NodeConfig config = NodeSettings.createConfig(settings);
     boolean warmsUp = !settings.isEnabled(CommonSettings.SKIP_WARM_UP);
     NativeLibraries.warnIfUnavailable();
-    NodeServer server = ServerProcess.startUnlessSignalled(() -> NodeServer.startServer(config, instrumentation));
+    NodeServer server =
+        ServerProcess.startUnlessSignalled(() -> NodeServer.startServer(config, instrumentation));
     if (warmsUp) {
       server.setWarmingUp(true);
       WarmUp.startNodeWarmUp(

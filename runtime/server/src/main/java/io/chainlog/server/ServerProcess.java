@@ -27,7 +27,9 @@ public final class ServerProcess {
     T startServer() throws IOException;
   }
 
-  /** Runs {@code factory}. A signal meanwhile halts with status 0, as no start needs to complete. */
+  /**
+   * Runs {@code factory}. A signal meanwhile halts with status 0, as no start needs to complete.
+   */
   public static <T> T startUnlessSignalled(ServerFactory<T> factory) throws IOException {
     Runtime runtime = Runtime.getRuntime();
     var hook = new Thread(() -> runtime.halt(0), "shutdown");

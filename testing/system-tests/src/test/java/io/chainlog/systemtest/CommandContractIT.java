@@ -208,7 +208,8 @@ final class CommandContractIT {
         .contains("default", "parcels");
     assertThat(cli.runCommand("topic list --json").parseJsonLines())
         .allMatch(topic -> topic.get("key_hash").asString().equals("crc32c"));
-    cli.runCommand("topic create parcels --logs 3 --key-hash murmur2").assertFailure("key hash is crc32c");
+    cli.runCommand("topic create parcels --logs 3 --key-hash murmur2")
+        .assertFailure("key hash is crc32c");
   }
 
   @Test

@@ -230,7 +230,8 @@ public final class StatusBuilder {
         diagnosis.resolution());
   }
 
-  private static LogStatus.Replica buildReplica(ChainView view, ReplicaView replica, LogStatus.ReplicaState state) {
+  private static LogStatus.Replica buildReplica(
+      ChainView view, ReplicaView replica, LogStatus.ReplicaState state) {
     CopyProgress copy = replica.report() == null ? CopyProgress.NONE : replica.report().copy();
     if (copy.remainingBytes() > 0 && copy.copiedBytes() == 0) {
       // Until its first reply, a node that holds no entry cannot know their size.

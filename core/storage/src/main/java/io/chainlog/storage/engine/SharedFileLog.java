@@ -270,7 +270,8 @@ final class SharedFileLog implements LogStore {
 
   @Override
   public boolean hasSuspectSuffix() {
-    return state.suspectRanges.overlapsAnyRange(List.of(new OffsetRange(state.endOffset, Long.MAX_VALUE)));
+    return state.suspectRanges.overlapsAnyRange(
+        List.of(new OffsetRange(state.endOffset, Long.MAX_VALUE)));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import java.io.IOException;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -14,6 +12,8 @@ import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.RecordDamage;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -41,7 +41,8 @@ class TrimScenarioTest extends Scenario {
     // A write that has reached only one of its sectors.
     var tornWrite = new byte[2048];
     Arrays.fill(tornWrite, 1536, 2048, (byte) 1);
-    directory.writeFile(last.fileName(), directory.getFileSize(last.fileName()), List.of(tornWrite));
+    directory.writeFile(
+        last.fileName(), directory.getFileSize(last.fileName()), List.of(tornWrite));
     nodeC.recordEntryDamage();
     waitForMembers(nodeA, nodeB);
     nodeC.fillDisk(100_000);

@@ -33,7 +33,7 @@ public final class TopicCommand {
       long retentionMs,
       boolean ageLimitSuspended,
       long topicId,
- String keyHash) {
+      String keyHash) {
     Topic(TopicDescriptor topic) {
       this(
           topic.name(),
@@ -44,7 +44,7 @@ public final class TopicCommand {
           topic.retentionMs(),
           topic.ageLimitSuspended(),
           topic.topicId(),
- topic.keyHash().getSettingValue());
+          topic.keyHash().getSettingValue());
     }
   }
 
@@ -123,7 +123,13 @@ public final class TopicCommand {
     List<Topic> topics = fetchTopics(connection);
     var table =
         new TextTable(
-            "TOPIC", "LOGS", "CHAIN LENGTH", "MINIMUM", "RETENTION SIZE", "RETENTION AGE", "KEY HASH");
+            "TOPIC",
+            "LOGS",
+            "CHAIN LENGTH",
+            "MINIMUM",
+            "RETENTION SIZE",
+            "RETENTION AGE",
+            "KEY HASH");
     for (Topic topic : topics) {
       table.addRow(
           topic.name(),
@@ -134,7 +140,7 @@ public final class TopicCommand {
           topic.retentionMs() == 0
               ? "none"
               : formatAge(topic.retentionMs()) + (topic.ageLimitSuspended() ? " (suspended)" : ""),
- topic.keyHash());
+          topic.keyHash());
     }
     output.printResults(topics, table::formatLines);
   }

@@ -61,9 +61,39 @@ class StatusTextTest {
 
   @Test
   void printsNoSizeForALogWithoutRunningMembers() {
-    var log = new LogStatus("t", 0, 0, 1, LogStatus.State.WAITING, false, 3, 0, 9, 0, 0, 0, List.of(), List.of(), "down", "");
-    var status = new ClusterStatus(1, 1, false, "", 0, List.of(), List.of(), List.of(log), List.of(), new ClusterStatus.Counters(0, 0, 0, 0, 0), List.of());
+    var log =
+        new LogStatus(
+            "t",
+            0,
+            0,
+            1,
+            LogStatus.State.WAITING,
+            false,
+            3,
+            0,
+            9,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            "down",
+            "");
+    var status =
+        new ClusterStatus(
+            1,
+            1,
+            false,
+            "",
+            0,
+            List.of(),
+            List.of(),
+            List.of(log),
+            List.of(),
+            new ClusterStatus.Counters(0, 0, 0, 0, 0),
+            List.of());
 
-    assertThat(StatusText.formatStatus(status)).anyMatch(line -> line.matches("t/0 +WAITING.* unknown.*"));
+    assertThat(StatusText.formatStatus(status))
+        .anyMatch(line -> line.matches("t/0 +WAITING.* unknown.*"));
   }
 }
