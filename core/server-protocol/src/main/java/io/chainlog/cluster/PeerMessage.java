@@ -123,6 +123,15 @@ public sealed interface PeerMessage {
   record ProbeReply(long sequence, long pendingSyncNanos, long recentSyncNanos)
       implements NodeMessage {}
 
+  /**
+   * The sender has been receiving one large frame for {@code elapsedNanos}, behind which probes and
+   * later batches wait.
+   *
+   * @param toSource whether the frame comes from the receiver of this notice
+   */
+  @Tag(17)
+  record TransferNotice(boolean toSource, long elapsedNanos) implements NodeMessage {}
+
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)
   record LeaseRelease(int logId, long epoch) implements PeerMessage {}

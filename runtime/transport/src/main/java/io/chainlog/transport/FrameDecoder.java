@@ -1,5 +1,6 @@
 package io.chainlog.transport;
 
+import org.jspecify.annotations.Nullable;
 import io.chainlog.protocol.FrameFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,8 +20,17 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     void handleFrame(ByteBuf input, int frameBytes);
   }
 
+  /** Learns after each read that {@code byteCount} bytes of an incomplete frame have arrived. */
+  public interface ProgressListener {
+    void handleProgress(int byteCount, long elapsedNanos);
+  }
+
   private int maxFrameBytes;
   private FrameHandler handler;
+  private @Nullable ProgressListener progressListener;
+  private int minObservedBytes;
+  private boolean hasObservedFrame;
+  private long frameStartNanos;
 
   public FrameDecoder(int maxFrameBytes, FrameHandler handler) {
     this.maxFrameBytes = maxFrameBytes;
@@ -33,17 +43,36 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     this.handler = handler;
   }
 
+  /** Reports the progress of each frame that is longer than {@code minFrameBytes}. */
+  public void observeLargeFrames(int minFrameBytes, ProgressListener listener) {
+    this.minObservedBytes = minFrameBytes;
+    this.progressListener = listener;
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
       int frameBytes;
       while ((frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes)) >= 0) {
+        hasObservedFrame = false;
         handler.handleFrame(input, frameBytes);
       }
+      reportProgress(input);
     } catch (RuntimeException exception) {
       // The remaining bytes would be decoded again when the channel closes.
       input.skipBytes(input.readableBytes());
       throw exception;
+    }
+  }
+
+  private void reportProgress(ByteBuf input) {
+    if (progressListener != null && input.readableBytes() >= FrameFormat.LENGTH_BYTES && input.getInt(input.readerIndex()) > minObservedBytes) {
+      long nowNanos = System.nanoTime();
+      if (!hasObservedFrame) {
+        hasObservedFrame = true;
+        frameStartNanos = nowNanos;
+      }
+      progressListener.handleProgress(input.readableBytes(), nowNanos - frameStartNanos);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.chainlog.replication.chain;
 
+import java.util.concurrent.TimeUnit;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
@@ -25,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class MemberRole implements EpochRole {
+  /** Continuous large frames of other logs must not hide a stall for ever. */
+  private static final long MAX_EXPLAINED_STALL_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private final ChainServices services;
+  private final List<ChainMember> members;
   private final LogStore log;
   private final long epoch;
   private final LeaseGrants grants;
@@ -58,7 +63,7 @@ public final class MemberRole implements EpochRole {
     this.log = services.log();
     this.epoch = configuration.epoch();
     this.grants = grants;
-    List<ChainMember> members = configuration.members();
+    this.members = configuration.members();
     int index = configuration.findMemberIndex(services.messenger().getIdentity());
     heartbeats = new HeartbeatRounds(services, configuration, grants);
     learnerStreams = new LearnerStreams(services.log(), services.messenger(), epoch);
@@ -115,6 +120,17 @@ public final class MemberRole implements EpochRole {
   /** Returns how long this member has waited for a commit or for a heartbeat round. */
   public long getStallNanos() {
     return Math.max(commitStall.getTickCount(), roundStall.getTickCount()) * Ticks.TICK_NANOS;
+  }
+
+  /** Returns the part of the stall since a slow frame last moved to or from a member. */
+  public long getUnexplainedStallNanos() {
+    long stallNanos = getStallNanos();
+    if (stallNanos > 0 && stallNanos < MAX_EXPLAINED_STALL_NANOS) {
+      for (ChainMember member : members) {
+        stallNanos = Math.min(stallNanos, services.health().measureTimeSinceSlowFrameNanos(member.identity()));
+      }
+    }
+    return stallNanos;
   }
 
   /** Returns whether the epoch is active and no heartbeat round is in flight. */

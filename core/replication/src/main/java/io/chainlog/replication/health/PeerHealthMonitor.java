@@ -1,5 +1,6 @@
 package io.chainlog.replication.health;
 
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Suspicion;
@@ -36,6 +37,9 @@ public final class PeerHealthMonitor {
     /** Returns the age of the local disk's oldest unsynced write, or 0. */
     long getSyncDelayNanos();
   }
+
+  /** A larger frame holds a large entry or group, which cannot be split into batches. */
+  public static final int LARGE_FRAME_BYTES = 2 * RecordBatch.TARGET_BYTES;
 
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -140,6 +144,36 @@ public final class PeerHealthMonitor {
       session.getStatistics().recordDelay(session.getLastDelayNanos(), runningNanos);
     }
     updateSuspicion(peer);
+  }
+
+  /** The first {@code byteCount} bytes of a large frame have arrived in {@code elapsedNanos}. */
+  public void recordPartialFrame(NodeIdentity sender, int byteCount, long elapsedNanos) {
+    MonitoredPeer source = findPeer(sender);
+    if (source == null || !LargeFrames.hasMinimumRate(byteCount, elapsedNanos)) {
+      return;
+    }
+    LargeFrames frames = source.getSession().getLargeFrames();
+    frames.recordProgress(/* blocksProbes= */ true, elapsedNanos, local.getRunningNanos());
+    if (frames.claimNotice(local.getRunningNanos())) {
+      for (MonitoredPeer peer : peers.values()) {
+        if (peer.equals(source) || LargeFrames.isSlow(elapsedNanos)) {
+          environment.sendMessage(peer.getSession().getPeer(), new PeerMessage.TransferNotice(peer.equals(source), elapsedNanos));
+        }
+      }
+    }
+  }
+
+  public void handleTransferNotice(NodeIdentity sender, PeerMessage.TransferNotice notice) {
+    MonitoredPeer peer = findPeer(sender);
+    if (peer != null) {
+      peer.getSession().getLargeFrames().recordProgress(notice.toSource(), notice.elapsedNanos(), local.getRunningNanos());
+    }
+  }
+
+  /** Returns the time since a slow frame moved to or from the peer, or {@link Long#MAX_VALUE}. */
+  public long measureTimeSinceSlowFrameNanos(NodeIdentity identity) {
+    MonitoredPeer peer = findPeer(identity);
+    return peer == null ? Long.MAX_VALUE : peer.getSession().getLargeFrames().measureTimeSinceSlowFrameNanos(local.getRunningNanos());
   }
 
   /** Any message withdraws the report of a disconnect. */

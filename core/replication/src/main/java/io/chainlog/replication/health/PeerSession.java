@@ -23,6 +23,7 @@ final class PeerSession {
   private final NodeIdentity peer;
   private final SendTimes sendTimes = new SendTimes(256);
   private final DelayStatistics statistics = new DelayStatistics();
+  private final LargeFrames largeFrames = new LargeFrames();
   private long answeredSequence;
 
   /** The last probe that may have waited for the connection's handshake. */
@@ -47,6 +48,10 @@ final class PeerSession {
   }
 
   boolean isProbeDue(long intervalNanos, long nowNanos) {
+    // Thousands of probes would queue behind a large frame, and then delay each other.
+    if (nowNanos < largeFrames.getBlockedEndNanos() && hasUnansweredProbe()) {
+      return false;
+    }
     long sequence = sendTimes.getLastSequence();
     return sequence == 0 || nowNanos - sendTimes.getSendNanos(sequence) >= intervalNanos;
   }
@@ -68,11 +73,19 @@ final class PeerSession {
     }
     answeredSequence = reply.sequence();
     oldestUnansweredNanos = sendTimes.getSendNanos(answeredSequence + 1);
-    roundTripNanos = nowNanos - sendTimes.getSendNanos(answeredSequence);
-    updateBaseline(nowNanos);
+    if (sendTimes.getSendNanos(answeredSequence) >= largeFrames.getBlockedEndNanos()) {
+      roundTripNanos = nowNanos - sendTimes.getSendNanos(answeredSequence);
+      updateBaseline(nowNanos);
+    } else {
+      roundTripNanos = Math.min(roundTripNanos, baselineNanos);
+    }
     pendingSyncNanos = reply.pendingSyncNanos();
     lastDelayNanos = Math.max(roundTripNanos - baselineNanos, reply.recentSyncNanos());
     return true;
+  }
+
+  LargeFrames getLargeFrames() {
+    return largeFrames;
   }
 
   boolean hasUnansweredProbe() {
@@ -81,7 +94,7 @@ final class PeerSession {
 
   /** Returns how far the last or the pending round trip exceeds the link's baseline. */
   long computeNetworkDelayNanos(long nowNanos) {
-    long pendingNanos = hasUnansweredProbe() ? nowNanos - oldestUnansweredNanos : 0;
+    long pendingNanos = hasUnansweredProbe() ? nowNanos - Math.max(oldestUnansweredNanos, largeFrames.getBlockedEndNanos()) : 0;
     return Math.max(roundTripNanos, pendingNanos) - (disconnected ? 0 : baselineNanos);
   }
 

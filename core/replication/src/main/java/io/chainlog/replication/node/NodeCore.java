@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
@@ -144,6 +145,8 @@ public final class NodeCore {
       components.getHealth().handleProbe(sender, probe);
     } else if (message instanceof PeerMessage.ProbeReply reply) {
       components.getHealth().handleProbeReply(sender, reply);
+    } else if (message instanceof PeerMessage.TransferNotice notice) {
+      components.getHealth().handleTransferNotice(sender, notice);
     } else if (replica != null) {
       replica.handlePeerMessage(sender, message);
       if (message instanceof PeerMessage.RangeReport && replica.executeDeletionOrder()) {
@@ -155,6 +158,11 @@ public final class NodeCore {
           new PeerMessage.FetchReply(
               fetch.logId(), fetch.epoch(), fetch.fetchId(), false, false, List.of()));
     }
+  }
+
+  /** See {@link PeerHealthMonitor#recordPartialFrame}. Frames of copies do not count. */
+  public void handlePartialFrame(NodeIdentity sender, int byteCount, long elapsedNanos) {
+    components.getHealth().recordPartialFrame(sender, byteCount, elapsedNanos);
   }
 
   /** A connection to {@code peer} was closed or refused. */

@@ -144,7 +144,7 @@ final class Replica {
   void applyConfiguration(ChainConfiguration next) {
     boolean newEpoch = next.epoch() != getEpoch();
     if (newEpoch && configuration != null && role instanceof MemberRole member) {
-      monitor.handleEpochEnd(configuration, next, member.getStallNanos());
+      monitor.handleEpochEnd(configuration, next, member.getUnexplainedStallNanos());
     }
     configuration = next;
     monitor.recordWork();
@@ -364,7 +364,7 @@ final class Replica {
     }
     boolean isSynced = !log.getDurablePosition().isBefore(log.getEndPosition());
     return monitor.createActivity(
-        member.isHead() ? member.getStallNanos() : 0,
+        member.isHead() ? member.getUnexplainedStallNanos() : 0,
         isSynced ? 0 : node.getStore().getSyncDelayNanos());
   }
 

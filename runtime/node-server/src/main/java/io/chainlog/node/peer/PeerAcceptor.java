@@ -1,5 +1,7 @@
 package io.chainlog.node.peer;
 
+import java.util.function.Function;
+import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
@@ -46,15 +48,17 @@ public final class PeerAcceptor {
   private final NodeLoop coreLoop;
   private final BiConsumer<NodeIdentity, PeerMessage> messageHandler;
   private final Consumer<NodeIdentity> disconnectHandler;
+  private final Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners;
 
   /** The latest replication connection of each sender. Confined to the core loop. */
   private final Map<NodeIdentity, Channel> channels = new HashMap<>();
 
-  /** Both handlers run on the core loop. */
+  /** All handlers run on the core loop. */
   public PeerAcceptor(
       NodeRuntime runtime,
       BiConsumer<NodeIdentity, PeerMessage> messageHandler,
-      Consumer<NodeIdentity> disconnectHandler) {
+      Consumer<NodeIdentity> disconnectHandler, Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners) {
+    this.progressListeners = progressListeners;
     this.runtime = runtime;
     this.holders = runtime.config().livenessConnections() ? ProcessHolders.INSTANCES : List.of();
     this.coreLoop = runtime.coreLoop();
@@ -125,6 +129,7 @@ public final class PeerAcceptor {
           coreLoop.getEventLoop(),
           () -> {
             trackConnection(channel, handshake.sender());
+            channel.pipeline().get(FrameDecoder.class).observeLargeFrames(PeerHealthMonitor.LARGE_FRAME_BYTES, progressListeners.apply(handshake.sender()));
             acceptConnection(channel, handshake.sender(), coreLoop::runGuarded);
           });
     }

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -209,6 +210,12 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
           new PeerChannels(
               network.openChannel(node.getName(), nodeId),
               network.openChannel(node.getName(), nodeId));
+      channels.replication.setProgressListener((messageBytes, byteCount, elapsedNanos) -> {
+        NodeProcess peer = cluster.getNode(nodeId).findProcess();
+        if (peer != null && messageBytes > PeerHealthMonitor.LARGE_FRAME_BYTES) {
+          peer.submitTask(() -> peer.core.handlePartialFrame(identity, byteCount, elapsedNanos));
+        }
+      });
       peerChannels.put(nodeId, channels);
     }
     return channels;

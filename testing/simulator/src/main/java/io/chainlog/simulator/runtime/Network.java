@@ -15,6 +15,12 @@ public final class Network {
     boolean matchesMessage(String from, String to, Object message);
   }
 
+  /** Learns that a part of a message has crossed a link of limited bandwidth. */
+  @FunctionalInterface
+  public interface ProgressListener {
+    void handleProgress(long messageBytes, int byteCount, long elapsedNanos);
+  }
+
   private record Packet(Object message, Runnable delivery) {}
 
   private static final long MAX_STRAY_DELAY_NANOS = EventLoop.convertMillis(3_000);
@@ -143,6 +149,10 @@ public final class Network {
       this.from = from;
       this.to = to;
       this.sendQueue = getUplink(from).new SendQueue();
+    }
+
+    public void setProgressListener(ProgressListener listener) {
+      sendQueue.setProgressListener(listener);
     }
 
     public long getUnsentBytes() {

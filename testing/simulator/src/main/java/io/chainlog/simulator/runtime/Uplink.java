@@ -39,7 +39,7 @@ final class Uplink {
         });
   }
 
-  private record Message(long endByte, Runnable departure) {}
+  private record Message(long byteCount, long endByte, Runnable departure) {}
 
   /** The unsent messages of one connection. */
   final class SendQueue {
@@ -47,6 +47,12 @@ final class Uplink {
     private long queuedBytes;
     private long sentBytes;
     private long backlogStartNanos;
+    private long messageStartNanos;
+    private Network.ProgressListener progressListener = (_, _, _) -> {};
+
+    void setProgressListener(Network.ProgressListener listener) {
+      progressListener = listener;
+    }
 
     boolean isLimited() {
       return bytesPerSecond > 0 || !messages.isEmpty();
@@ -68,7 +74,7 @@ final class Uplink {
         backlogStartNanos = loop.getNowNanos();
       }
       queuedBytes += byteCount;
-      messages.add(new Message(queuedBytes, departure));
+      messages.add(new Message(byteCount, queuedBytes, departure));
       if (messages.size() == 1) {
         busyQueues.add(this);
         if (busyQueues.size() == 1) {
@@ -81,6 +87,14 @@ final class Uplink {
       sentBytes += byteCount;
       while (!messages.isEmpty() && messages.element().endByte() <= sentBytes) {
         messages.remove().departure().run();
+      }
+      Message partial = messages.peek();
+      if (partial != null) {
+        long departedBytes = partial.byteCount() - (partial.endByte() - sentBytes);
+        if (departedBytes <= byteCount) {
+          messageStartNanos = loop.getNowNanos();
+        }
+        progressListener.handleProgress(partial.byteCount(), (int) departedBytes, loop.getNowNanos() - messageStartNanos);
       }
     }
   }
