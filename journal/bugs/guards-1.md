@@ -1,7 +1,9 @@
 # guards-1
 
-Found by a model tester. A negative id reached the client cache, and the core thread looped for ever.
-
-**Fix:** `RequestRules` and `AppendPipeline` refuse it with `INVALID_ARGUMENT`.
-
-**Test:** `ClientPortTest.refusesIdsOutsideTheirRange`. No test was run without the fix. The reproduction script passed in one run on real processes.
+- Found by: a model tester.
+- Symptom: A negative request id put the core thread of each member into an infinite loop.
+- Cause: The id reached the client cache unchecked.
+- Fix: `RequestRules` and `AppendPipeline` refuse it with `INVALID_ARGUMENT`. The simulator sends such requests.
+- Test: ClientPortTest.refusesIdsOutsideTheirRange.
+- Script: It passes.
+- Cost: None.

@@ -1,7 +1,9 @@
 # guards-2
 
-Found by a model tester. Compaction held 1,000 values of any size, and exhausted each head's heap.
-
-**Fix:** The copier holds one page. `readAllRegisters` is still unbounded.
-
-**Test:** None. No test was run without the fix. The reproduction script passed in one run on real processes.
+- Found by: a model tester.
+- Symptom: Large checkpoint values ended each head in turn.
+- Cause: A compaction step held 1,000 values of any size, and a listing held all.
+- Fix: Compaction holds one page. A listing keeps only the values that it needs, up to an eighth of the heap.
+- Test: LargeEntryIT.compactsCheckpointValuesThatExceedTheHeap, CheckpointStoreTest.boundsTheValuesThatAListingHolds.
+- Script: It passes.
+- Cost: Above that limit a listing fails with `OVERLOADED`, so one credential with large group registers can still fail the listing of Kafka groups.

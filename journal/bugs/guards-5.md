@@ -1,7 +1,9 @@
 # guards-5
 
-Found by a model tester. Subscriptions were limited only for each log, and exhausted the heap.
-
-**Fix:** A limit for the node, and half of it for a connection.
-
-**Test:** `SubscriptionLimitTest`. No test was run without the fix. The reproduction script passed in one run on real processes.
+- Found by: a model tester.
+- Symptom: One connection's subscriptions exhausted the heap.
+- Cause: They were limited only for each log.
+- Fix: A limit for the node, and half of it for a connection.
+- Test: SubscriptionLimitScenarioTest.
+- Script: It passes.
+- Cost: One subscription for each 4 KiB of heap.

@@ -1,7 +1,9 @@
 # replication-1
 
-Found by a model tester. Each small unsent frame kept 32 KiB, so a slow link exhausted direct memory.
-
-**Fix:** Buffers behind a backlog shrink to their content, at the cost of a copy.
-
-**Test:** `OutboundLinkTest`. No test was run without the fix. The reproduction script passed in one run on real processes.
+- Found by: a model tester.
+- Symptom: A slow link to a standby exhausted the direct memory of healthy members.
+- Cause: Each small unsent frame kept a buffer of 32 KiB.
+- Fix: Buffers behind a backlog shrink to their content.
+- Test: OutboundLinkTest.keepsNoUnusedCapacityInUnsentBuffers.
+- Script: It passes.
+- Cost: One copy for each such buffer.

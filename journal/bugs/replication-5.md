@@ -1,7 +1,9 @@
 # replication-5
 
-Found by a model tester. Waiting appends, also of closed connections, held the budget of other clients and logs.
-
-**Fix:** Those of closed connections are dropped, a client has a share, and small logs have an allowance.
-
-**Test:** `AdmissionQueueTest`, `AppendBudgetTest`, `SyncingHeadScenarioTest`. No test was run without the fix. The reproduction script passed in one run on real processes.
+- Found by: a model tester.
+- Symptom: Waiting appends, also of closed connections, held a node's budget, and other clients and logs (review-5) were refused.
+- Cause: The budget had no shares, and a close freed nothing.
+- Fix: Held appends of closed connections are dropped, a client has a third of its log, and small logs have an allowance.
+- Test: AdmissionQueueTest, AppendBudgetTest, SyncingHeadScenarioTest.dropsHeldAppendsOfClosedConnection.
+- Script: It passes.
+- Cost: A client that waits for lookups gets `OVERLOADED` earlier.

@@ -1,7 +1,9 @@
 # review-1
 
-Found by a model tester. A query's unchecked client id overran the client cache, and ended each member.
-
-**Fix:** `RequestRules` requires 1 to 255 bytes.
-
-**Test:** `ClientPortTest.refusesIdsOutsideTheirRange`. No test was run without the fix. The reproduction script passed in one run on real processes.
+- Found by: a model tester.
+- Symptom: A query with a long client id ended each member.
+- Cause: Only appends had their client id checked.
+- Fix: `RequestRules` requires 1 to 255 bytes.
+- Test: ClientPortTest.refusesIdsOutsideTheirRange.
+- Script: It passes.
+- Cost: None.

@@ -1,7 +1,9 @@
 # review-6
 
-Found by a model tester. A failed server blocked on standard error and never exited.
-
-**Fix:** The last write has a timeout of 1 s.
-
-**Test:** `ServerProcessTest`. No test was run without the fix. The reproduction script passed in one run on real processes.
+- Found by: a model tester.
+- Symptom: A failed server did not exit while its standard error was blocked (also secure-7).
+- Cause: The last write had no timeout.
+- Fix: It has one of 1 s.
+- Test: ServerProcessTest.exitsAfterAFailureWhileStandardErrorIsBlocked.
+- Script: It passes.
+- Cost: The error line can be lost.

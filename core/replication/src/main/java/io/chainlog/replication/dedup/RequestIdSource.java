@@ -95,13 +95,16 @@ final class RequestIdSource {
     RecordBatch batch = first.batch();
     int entryCount = 0;
     int byteCount = 0;
+    int comparedBytes = 0;
     while (first.offset() + entryCount < batch.getEndOffset()) {
-      int entryBytes = EntryFormat.getEntryLength(batch.getBytes(), first.entryIndex() + byteCount);
-      if (entryBytes > maxBytes - byteCount) {
+      int index = first.entryIndex() + byteCount;
+      // A retry may lack the extension of the stored entry.
+      comparedBytes += EntryFormat.getPayloadLimit(batch.getBytes(), index) - index;
+      if (comparedBytes > maxBytes) {
         break;
       }
       entryCount++;
-      byteCount += entryBytes;
+      byteCount += EntryFormat.getEntryLength(batch.getBytes(), index);
     }
     if (entryCount == 0) {
       return RecordBatch.createGap(1, batch.getEpoch(), first.offset(), batch.getTimestampMs());

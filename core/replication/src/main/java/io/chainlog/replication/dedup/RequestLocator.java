@@ -55,7 +55,7 @@ public final class RequestLocator {
    * Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer.
    *
    * @param comparedBytes how many bytes of the stored batch, from the request's entry on, the
-   *     caller reads. A holder sends only the entries that fit.
+   *     caller reads. A holder sends only the entries that fit without their extensions.
    */
   public void findRequest(
       byte[] clientId, long requestId, int comparedBytes, Consumer<LookupResult> callback) {

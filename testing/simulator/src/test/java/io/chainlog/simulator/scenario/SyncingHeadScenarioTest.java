@@ -1,5 +1,7 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -186,6 +188,23 @@ class SyncingHeadScenarioTest extends Scenario {
     nodeA.pauseProcess();
 
     assertThat(appendEntry(requestId)).isEqualTo(offset);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void acknowledgesRetryThatLacksTheProducerIdOfTheStoredEntry() {
+    startChain(3);
+    byte[] clientId = "writer".getBytes(StandardCharsets.UTF_8);
+    NewEntry entry = NewEntry.of(new LogName(Operator.TOPIC, 0), new byte[10]).withRequestId(0);
+    var stored = (Response.Acknowledged) waitForResponse(sendEntry(nodeA, entry.withProducerId(7).encodeEntry(clientId)));
+    appendPastCache();
+    nodeB.destroyMachine();
+    nodeC.destroyMachine();
+    joinTwoMembers(_ -> false);
+    pauseCompleteHead();
+    nodeA.resumeProcess();
+
+    assertThat(waitForResponse(sendEntry(getHead(), entry.encodeEntry(clientId))))
+        .isInstanceOfSatisfying(Response.Acknowledged.class, retry -> assertThat(retry.offset()).isEqualTo(stored.offset()));
   }
 
   @RepeatedTest(SEED_COUNT)
