@@ -234,7 +234,8 @@ public sealed interface PeerMessage {
    *
    * @param commitPosition identifies the history that the holder has searched
    * @param entry a batch that starts with the request's entry, if it was found. It has the entries
-   *     of the stored batch that, without their extensions, fit in {@link Lookup#comparedBytes}, and is a gap if none does.
+   *     of the stored batch that, without their extensions, fit in {@link Lookup#comparedBytes},
+   *     and is a gap if none does.
    * @param committed whether the request is known to be committed
    * @param possibleRanges the offsets at which its entry may still be
    * @param undecidable whether a removed entry whose id is unknown may have been the request

@@ -64,7 +64,16 @@ final class NodeDriver implements NodeEnvironment {
   void startDriver() throws IOException {
     runtime.coreLoop().execute(core::startNode);
     runtime.coreLoop().execute(delayProbe::probeNextLoop);
-    new PeerAcceptor(runtime, this::handlePeerMessage, core::handlePeerDisconnect, sender -> (byteCount, elapsedNanos) -> runtime.coreLoop().runGuarded(() -> core.handlePartialFrame(sender, byteCount, elapsedNanos))).startListening();
+    new PeerAcceptor(
+            runtime,
+            this::handlePeerMessage,
+            core::handlePeerDisconnect,
+            sender ->
+                (byteCount, elapsedNanos) ->
+                    runtime
+                        .coreLoop()
+                        .runGuarded(() -> core.handlePartialFrame(sender, byteCount, elapsedNanos)))
+        .startListening();
     clientListener.startListening();
   }
 

@@ -1,12 +1,12 @@
 package io.chainlog.transport;
 
-import org.jspecify.annotations.Nullable;
 import io.chainlog.protocol.FrameFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -66,7 +66,9 @@ public final class FrameDecoder extends ByteToMessageDecoder {
   }
 
   private void reportProgress(ByteBuf input) {
-    if (progressListener != null && input.readableBytes() >= FrameFormat.LENGTH_BYTES && input.getInt(input.readerIndex()) > minObservedBytes) {
+    if (progressListener != null
+        && input.readableBytes() >= FrameFormat.LENGTH_BYTES
+        && input.getInt(input.readerIndex()) > minObservedBytes) {
       long nowNanos = System.nanoTime();
       if (!hasObservedFrame) {
         hasObservedFrame = true;

@@ -14,7 +14,8 @@ final class FrameProgressTest {
   void reportsEachReadOfAnIncompleteLargeFrame() {
     var reports = new ArrayList<Progress>();
     var decoder = new FrameDecoder(1000, (input, frameBytes) -> input.skipBytes(frameBytes));
-    decoder.observeLargeFrames(100, (byteCount, elapsedNanos) -> reports.add(new Progress(byteCount, elapsedNanos == 0)));
+    decoder.observeLargeFrames(
+        100, (byteCount, elapsedNanos) -> reports.add(new Progress(byteCount, elapsedNanos == 0)));
     var channel = new EmbeddedChannel(decoder);
 
     for (int bodyBytes : new int[] {200, 100, 200}) {
@@ -23,7 +24,12 @@ final class FrameProgressTest {
       channel.writeInbound(Unpooled.buffer().writeZero(bodyBytes - 50));
     }
 
-    assertThat(reports).containsExactly(new Progress(4, true), new Progress(54, false), new Progress(4, true), new Progress(54, false));
+    assertThat(reports)
+        .containsExactly(
+            new Progress(4, true),
+            new Progress(54, false),
+            new Progress(4, true),
+            new Progress(54, false));
     assertThat(channel.finishAndReleaseAll()).isFalse();
   }
 }

@@ -1,6 +1,5 @@
 package io.chainlog.replication.chain;
 
-import java.util.concurrent.TimeUnit;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
@@ -12,6 +11,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.Ticks;
 import io.chainlog.storage.LogStore;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +127,9 @@ public final class MemberRole implements EpochRole {
     long stallNanos = getStallNanos();
     if (stallNanos > 0 && stallNanos < MAX_EXPLAINED_STALL_NANOS) {
       for (ChainMember member : members) {
-        stallNanos = Math.min(stallNanos, services.health().measureTimeSinceSlowFrameNanos(member.identity()));
+        stallNanos =
+            Math.min(
+                stallNanos, services.health().measureTimeSinceSlowFrameNanos(member.identity()));
       }
     }
     return stallNanos;

@@ -92,8 +92,10 @@ final class StreamReceiver {
     boolean expectsProgress = !isActive || log.getCommitOffset() < log.getEndOffset();
     silentTickCount++;
     // A request would make the source send a batch again that is still arriving.
-    if (!aligned || (silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0
-        && services.health().measureTimeSinceSlowFrameNanos(source) > RETRY_TICKS * Ticks.TICK_NANOS)) {
+    if (!aligned
+        || (silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0
+            && services.health().measureTimeSinceSlowFrameNanos(source)
+                > RETRY_TICKS * Ticks.TICK_NANOS)) {
       repeatRequest();
     }
     caughtUp &= targetAtLastTick == null || hasSynced(targetAtLastTick);

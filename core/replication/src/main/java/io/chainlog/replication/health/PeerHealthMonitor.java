@@ -1,10 +1,10 @@
 package io.chainlog.replication.health;
 
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Scheduler;
 import java.util.Arrays;
@@ -157,7 +157,9 @@ public final class PeerHealthMonitor {
     if (frames.claimNotice(local.getRunningNanos())) {
       for (MonitoredPeer peer : peers.values()) {
         if (peer.equals(source) || LargeFrames.isSlow(elapsedNanos)) {
-          environment.sendMessage(peer.getSession().getPeer(), new PeerMessage.TransferNotice(peer.equals(source), elapsedNanos));
+          environment.sendMessage(
+              peer.getSession().getPeer(),
+              new PeerMessage.TransferNotice(peer.equals(source), elapsedNanos));
         }
       }
     }
@@ -166,14 +168,20 @@ public final class PeerHealthMonitor {
   public void handleTransferNotice(NodeIdentity sender, PeerMessage.TransferNotice notice) {
     MonitoredPeer peer = findPeer(sender);
     if (peer != null) {
-      peer.getSession().getLargeFrames().recordProgress(notice.toSource(), notice.elapsedNanos(), local.getRunningNanos());
+      peer.getSession()
+          .getLargeFrames()
+          .recordProgress(notice.toSource(), notice.elapsedNanos(), local.getRunningNanos());
     }
   }
 
   /** Returns the time since a slow frame moved to or from the peer, or {@link Long#MAX_VALUE}. */
   public long measureTimeSinceSlowFrameNanos(NodeIdentity identity) {
     MonitoredPeer peer = findPeer(identity);
-    return peer == null ? Long.MAX_VALUE : peer.getSession().getLargeFrames().measureTimeSinceSlowFrameNanos(local.getRunningNanos());
+    return peer == null
+        ? Long.MAX_VALUE
+        : peer.getSession()
+            .getLargeFrames()
+            .measureTimeSinceSlowFrameNanos(local.getRunningNanos());
   }
 
   /** Any message withdraws the report of a disconnect. */

@@ -94,7 +94,10 @@ final class PeerSession {
 
   /** Returns how far the last or the pending round trip exceeds the link's baseline. */
   long computeNetworkDelayNanos(long nowNanos) {
-    long pendingNanos = hasUnansweredProbe() ? nowNanos - Math.max(oldestUnansweredNanos, largeFrames.getBlockedEndNanos()) : 0;
+    long pendingNanos =
+        hasUnansweredProbe()
+            ? nowNanos - Math.max(oldestUnansweredNanos, largeFrames.getBlockedEndNanos())
+            : 0;
     return Math.max(roundTripNanos, pendingNanos) - (disconnected ? 0 : baselineNanos);
   }
 

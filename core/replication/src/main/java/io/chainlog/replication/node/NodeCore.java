@@ -1,6 +1,5 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
@@ -22,6 +21,7 @@ import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.Ticks;
 import io.chainlog.replication.health.DelayMeter;
+import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;

@@ -1,7 +1,5 @@
 package io.chainlog.node.peer;
 
-import java.util.function.Function;
-import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
@@ -11,6 +9,7 @@ import io.chainlog.node.runtime.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The incoming connections from other nodes. Handshakes are decoded on the background loop, and
@@ -57,7 +57,8 @@ public final class PeerAcceptor {
   public PeerAcceptor(
       NodeRuntime runtime,
       BiConsumer<NodeIdentity, PeerMessage> messageHandler,
-      Consumer<NodeIdentity> disconnectHandler, Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners) {
+      Consumer<NodeIdentity> disconnectHandler,
+      Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners) {
     this.progressListeners = progressListeners;
     this.runtime = runtime;
     this.holders = runtime.config().livenessConnections() ? ProcessHolders.INSTANCES : List.of();
@@ -129,7 +130,12 @@ public final class PeerAcceptor {
           coreLoop.getEventLoop(),
           () -> {
             trackConnection(channel, handshake.sender());
-            channel.pipeline().get(FrameDecoder.class).observeLargeFrames(PeerHealthMonitor.LARGE_FRAME_BYTES, progressListeners.apply(handshake.sender()));
+            channel
+                .pipeline()
+                .get(FrameDecoder.class)
+                .observeLargeFrames(
+                    PeerHealthMonitor.LARGE_FRAME_BYTES,
+                    progressListeners.apply(handshake.sender()));
             acceptConnection(channel, handshake.sender(), coreLoop::runGuarded);
           });
     }

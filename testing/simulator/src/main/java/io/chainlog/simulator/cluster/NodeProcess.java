@@ -1,10 +1,10 @@
 package io.chainlog.simulator.cluster;
 
-import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.simulator.invariant.ObservedNode;
@@ -210,12 +210,14 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
           new PeerChannels(
               network.openChannel(node.getName(), nodeId),
               network.openChannel(node.getName(), nodeId));
-      channels.replication.setProgressListener((messageBytes, byteCount, elapsedNanos) -> {
-        NodeProcess peer = cluster.getNode(nodeId).findProcess();
-        if (peer != null && messageBytes > PeerHealthMonitor.LARGE_FRAME_BYTES) {
-          peer.submitTask(() -> peer.core.handlePartialFrame(identity, byteCount, elapsedNanos));
-        }
-      });
+      channels.replication.setProgressListener(
+          (messageBytes, byteCount, elapsedNanos) -> {
+            NodeProcess peer = cluster.getNode(nodeId).findProcess();
+            if (peer != null && messageBytes > PeerHealthMonitor.LARGE_FRAME_BYTES) {
+              peer.submitTask(
+                  () -> peer.core.handlePartialFrame(identity, byteCount, elapsedNanos));
+            }
+          });
       peerChannels.put(nodeId, channels);
     }
     return channels;

@@ -94,7 +94,8 @@ final class Uplink {
         if (departedBytes <= byteCount) {
           messageStartNanos = loop.getNowNanos();
         }
-        progressListener.handleProgress(partial.byteCount(), (int) departedBytes, loop.getNowNanos() - messageStartNanos);
+        progressListener.handleProgress(
+            partial.byteCount(), (int) departedBytes, loop.getNowNanos() - messageStartNanos);
       }
     }
   }

@@ -29,7 +29,8 @@ class SlowLinkScenarioTest extends LoadScenario {
     startChain(3);
     warmUp();
     network.setBandwidth(nodeB.getName(), 50_000);
-    var responses = sendEntry(nodeA, EntryFormat.encodeEntry("large".getBytes(UTF_8), 0, new byte[1 << 20]));
+    var responses =
+        sendEntry(nodeA, EntryFormat.encodeEntry("large".getBytes(UTF_8), 0, new byte[1 << 20]));
     runFor(3_000);
 
     assertThat(hasAcknowledgement(responses)).isTrue();

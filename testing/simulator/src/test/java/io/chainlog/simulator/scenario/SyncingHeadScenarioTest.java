@@ -1,9 +1,9 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.client.LogName;
-import io.chainlog.client.NewEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -195,7 +195,9 @@ class SyncingHeadScenarioTest extends Scenario {
     startChain(3);
     byte[] clientId = "writer".getBytes(StandardCharsets.UTF_8);
     NewEntry entry = NewEntry.of(new LogName(Operator.TOPIC, 0), new byte[10]).withRequestId(0);
-    var stored = (Response.Acknowledged) waitForResponse(sendEntry(nodeA, entry.withProducerId(7).encodeEntry(clientId)));
+    var stored =
+        (Response.Acknowledged)
+            waitForResponse(sendEntry(nodeA, entry.withProducerId(7).encodeEntry(clientId)));
     appendPastCache();
     nodeB.destroyMachine();
     nodeC.destroyMachine();
@@ -204,7 +206,9 @@ class SyncingHeadScenarioTest extends Scenario {
     nodeA.resumeProcess();
 
     assertThat(waitForResponse(sendEntry(getHead(), entry.encodeEntry(clientId))))
-        .isInstanceOfSatisfying(Response.Acknowledged.class, retry -> assertThat(retry.offset()).isEqualTo(stored.offset()));
+        .isInstanceOfSatisfying(
+            Response.Acknowledged.class,
+            retry -> assertThat(retry.offset()).isEqualTo(stored.offset()));
   }
 
   @RepeatedTest(SEED_COUNT)
