@@ -14,6 +14,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A destination never holds more than remains free, so appends that wait for an unavailable log
  * take at most half of the remaining space. The requests of one destination proceed in order.
+ * Large bodies leave an eighth for small ones, and all destinations that have lately stalled share
+ * the space of one large body.
  */
 final class BodyBudget {
   /** Bodies below this fraction of the limit are bounded by the number of requests instead. */
@@ -24,6 +26,8 @@ final class BodyBudget {
   /** A healthy log answers an append within this time. */
   static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long STALL_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** Small bodies do not queue behind large ones, because a destination can be a whole topic. */
   private record Share(String destination, boolean isSmall) {}
 
@@ -31,6 +35,7 @@ final class BodyBudget {
   private final Map<Share, Long> bytesByShare = new HashMap<>();
   private final Set<Reservation> waiters = new LinkedHashSet<>();
   private final Set<Reservation> holders = new LinkedHashSet<>();
+  private final Map<String, Long> stallNanosByDestination = new HashMap<>();
   private final LongSupplier nanoClock;
   private long reservedBytes;
 
@@ -46,7 +51,7 @@ final class BodyBudget {
   /** Runs {@code grantHandler} now or after a release. The handler must not call this budget. */
   Reservation requestReservation(String destination, int byteCount, Runnable grantHandler) {
     var share = new Share(destination, byteCount <= MAX_SMALL_BODY_BYTES);
-    var reservation = new Reservation(share, Math.min(byteCount, limitBytes / 2), grantHandler);
+    var reservation = new Reservation(share, Math.min(byteCount, getMaxChargeBytes()), grantHandler);
     if (byteCount <= limitBytes / UNCHARGED_DIVISOR) {
       grantHandler.run();
     } else {
@@ -56,12 +61,26 @@ final class BodyBudget {
     return reservation;
   }
 
+  private long getMaxChargeBytes() {
+    return limitBytes * 3 / 8;
+  }
+
+  private boolean exceedsStalledBytes(Reservation waiter) {
+    return waiter.hasStalledLately()
+        && waiter.byteCount
+                + holders.stream().filter(Reservation::hasStalledLately).mapToLong(holder -> holder.byteCount).sum()
+            > getMaxChargeBytes();
+  }
+
   private void grantReservations() {
+    long nowNanos = nanoClock.getAsLong();
+    stallNanosByDestination.values().removeIf(nanos -> nowNanos - nanos > STALL_EXPIRY_NANOS);
     var blockedShares = new HashSet<Share>();
     for (Reservation waiter : List.copyOf(waiters)) {
       long heldBytes = bytesByShare.getOrDefault(waiter.share, 0L);
-      long minFreeBytes = heldBytes == 0 ? 0 : heldBytes + waiter.byteCount;
+      long minFreeBytes = Math.max(waiter.share.isSmall ? 0 : limitBytes / 8, heldBytes == 0 ? 0 : heldBytes + waiter.byteCount);
       if (blockedShares.contains(waiter.share)
+          || exceedsStalledBytes(waiter)
           || limitBytes - reservedBytes - waiter.byteCount < minFreeBytes) {
         blockedShares.add(waiter.share);
       } else {
@@ -100,14 +119,24 @@ final class BodyBudget {
     /** Returns whether an earlier request of this destination has long been without an answer. */
     boolean isDestinationStalled() {
       long nowNanos = nanoClock.getAsLong();
-      return holders.stream()
+      return (isWaiting() && exceedsStalledBytes(this)) || holders.stream()
           .takeWhile(holder -> nowNanos - holder.grantNanos >= STALL_NANOS)
           .anyMatch(holder -> holder.share.equals(share));
+    }
+
+    private boolean hasStalledLately() {
+      return stallNanosByDestination.containsKey(share.destination);
     }
 
     /** Releases the bytes, or cancels the wait for them. */
     void releaseBytes() {
       if (holders.remove(this)) {
+        long nowNanos = nanoClock.getAsLong();
+        if (nowNanos - grantNanos >= STALL_NANOS) {
+          stallNanosByDestination.put(share.destination, nowNanos);
+        } else {
+          stallNanosByDestination.remove(share.destination);
+        }
         addBytes(share, -byteCount);
       } else if (!waiters.remove(this)) {
         return;

@@ -1,5 +1,6 @@
 package io.chainlog.http.server;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -57,5 +58,23 @@ class BodyBudgetTest {
     assertThat(healthy.isDestinationStalled()).isFalse();
     unanswered.releaseBytes();
     assertThat(blocked.isDestinationStalled()).isFalse();
+  }
+
+  @Test
+  void leavesSpaceForAHealthyLogWhileSeveralAreUnavailable() {
+    var nowNanos = new AtomicLong();
+    var timedBudget = new BodyBudget(4 << 20, nowNanos::get);
+    for (int attempt = 0; attempt < 8; attempt++) {
+      List<BodyBudget.Reservation> unanswered =
+          Stream.of("a", "b", "c", "d")
+              .map(log -> timedBudget.requestReservation(log, 2 << 20, () -> {}))
+              .toList();
+      // Only a failed attempt shows that a log is unavailable.
+      var healthy = timedBudget.requestReservation("up", attempt < 3 ? 10_000 : 2 << 20, () -> {});
+      assertThat(healthy.isWaiting()).as("attempt=%d", attempt).isFalse();
+      healthy.releaseBytes();
+      nowNanos.addAndGet(BodyBudget.STALL_NANOS);
+      unanswered.reversed().forEach(BodyBudget.Reservation::releaseBytes);
+    }
   }
 }
