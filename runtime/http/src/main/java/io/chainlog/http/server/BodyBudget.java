@@ -13,9 +13,9 @@ import java.util.function.LongSupplier;
  * Bounds the request bodies that handlers hold on the heap, on one thread.
  *
  * <p>A destination never holds more than remains free, so appends that wait for an unavailable log
- * take at most half of the remaining space. The requests of one destination proceed in order.
- * Large bodies leave an eighth for small ones, and all destinations that have lately stalled share
- * the space of one large body.
+ * take at most half of the remaining space. The requests of one destination proceed in order. Large
+ * bodies leave an eighth for small ones, and all destinations that have lately stalled share the
+ * space of one large body.
  */
 final class BodyBudget {
   /** Bodies below this fraction of the limit are bounded by the number of requests instead. */
@@ -51,7 +51,8 @@ final class BodyBudget {
   /** Runs {@code grantHandler} now or after a release. The handler must not call this budget. */
   Reservation requestReservation(String destination, int byteCount, Runnable grantHandler) {
     var share = new Share(destination, byteCount <= MAX_SMALL_BODY_BYTES);
-    var reservation = new Reservation(share, Math.min(byteCount, getMaxChargeBytes()), grantHandler);
+    var reservation =
+        new Reservation(share, Math.min(byteCount, getMaxChargeBytes()), grantHandler);
     if (byteCount <= limitBytes / UNCHARGED_DIVISOR) {
       grantHandler.run();
     } else {
@@ -68,7 +69,10 @@ final class BodyBudget {
   private boolean exceedsStalledBytes(Reservation waiter) {
     return waiter.hasStalledLately()
         && waiter.byteCount
-                + holders.stream().filter(Reservation::hasStalledLately).mapToLong(holder -> holder.byteCount).sum()
+                + holders.stream()
+                    .filter(Reservation::hasStalledLately)
+                    .mapToLong(holder -> holder.byteCount)
+                    .sum()
             > getMaxChargeBytes();
   }
 
@@ -78,7 +82,10 @@ final class BodyBudget {
     var blockedShares = new HashSet<Share>();
     for (Reservation waiter : List.copyOf(waiters)) {
       long heldBytes = bytesByShare.getOrDefault(waiter.share, 0L);
-      long minFreeBytes = Math.max(waiter.share.isSmall ? 0 : limitBytes / 8, heldBytes == 0 ? 0 : heldBytes + waiter.byteCount);
+      long minFreeBytes =
+          Math.max(
+              waiter.share.isSmall ? 0 : limitBytes / 8,
+              heldBytes == 0 ? 0 : heldBytes + waiter.byteCount);
       if (blockedShares.contains(waiter.share)
           || exceedsStalledBytes(waiter)
           || limitBytes - reservedBytes - waiter.byteCount < minFreeBytes) {
@@ -119,9 +126,10 @@ final class BodyBudget {
     /** Returns whether an earlier request of this destination has long been without an answer. */
     boolean isDestinationStalled() {
       long nowNanos = nanoClock.getAsLong();
-      return (isWaiting() && exceedsStalledBytes(this)) || holders.stream()
-          .takeWhile(holder -> nowNanos - holder.grantNanos >= STALL_NANOS)
-          .anyMatch(holder -> holder.share.equals(share));
+      return (isWaiting() && exceedsStalledBytes(this))
+          || holders.stream()
+              .takeWhile(holder -> nowNanos - holder.grantNanos >= STALL_NANOS)
+              .anyMatch(holder -> holder.share.equals(share));
     }
 
     private boolean hasStalledLately() {
