@@ -5,6 +5,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.RecordBatch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,17 @@ public final class LogEntry {
   /** Returns the epoch that the log's chain had at the append. */
   public long getEpoch() {
     return batch.getEpoch();
+  }
+
+  /** Returns all entries of the batch in which this entry arrived, which has no partial group. */
+  public List<LogEntry> listBatchEntries() {
+    var entries = new ArrayList<LogEntry>();
+    int index = RecordBatch.HEADER_BYTES;
+    for (long next = batch.getFirstOffset(); next < batch.getEndOffset(); next++) {
+      entries.add(new LogEntry(batch, index, next));
+      index += EntryFormat.getEntryLength(batch.getBytes(), index);
+    }
+    return entries;
   }
 
   public String getClientId() {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the Kafka gateway views of the chain table. The core thread builds one only on demand. */
-final class KafkaViewCache {
+final class KafkaViewCache implements ClusterView.LocalReplicas {
   /** The contact with the controllers can end without a change of the table. */
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -43,11 +43,18 @@ final class KafkaViewCache {
         runtime.clusterId().get(),
         runtime.identity().nodeId(),
         core.isReady(),
-        new ClusterView.Table(
-            table.getTopics(), table::findChain, table::findNode, this::fetchHistory));
+        new ClusterView.Table(table.getTopics(), table::findChain, table::findNode, this));
   }
 
-  private CompletableFuture<EpochHistory> fetchHistory(int logId) {
+  @Override
+  public CompletableFuture<Long> fetchAppendTime(int logId, long offset) {
+    var timestampMs = new CompletableFuture<Long>();
+    runtime.coreLoop().execute(() -> core.findAppendTime(logId, offset, timestampMs::complete));
+    return timestampMs;
+  }
+
+  @Override
+  public CompletableFuture<EpochHistory> fetchHistory(int logId) {
     return CompletableFuture.supplyAsync(() -> core.getEpochHistory(logId), runtime.coreLoop());
   }
 }

@@ -553,6 +553,21 @@ final class KafkaIT {
   }
 
   @Test
+  void continuesAProducerWhoseLastRecordWasLost() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    LocalProcess node = cluster.getNodes().getFirst();
+    try (var producer = createProducer(Map.of())) {
+      var record = new ProducerRecord<String, String>(PARTITION.topic(), "scan");
+      producer.send(record).get();
+      createBackup(node);
+      producer.send(record).get();
+      loseLastRecord();
+
+      assertThat(producer.send(record).get().offset()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void movesBackAConsumerThatHasOnlyLoadedItsOffset() throws Exception {
     produceAroundBackupWithSeparateCoordinator();
     try (var consumer = createConsumer(Map.of());
@@ -659,11 +674,15 @@ final class KafkaIT {
 
   private void produceAroundBackup(LocalProcess node) throws Exception {
     produceRecord(Map.of(), "kept");
+    createBackup(node);
+    produceRecord(Map.of(), "lost");
+  }
+
+  private void createBackup(LocalProcess node) throws IOException {
     // A node that stops would hand its log over.
     node.killProcess();
     Clusters.copyDirectory(node.getDataDirectory(), directory.resolve("backup"));
     node.startProcess();
-    produceRecord(Map.of(), "lost");
   }
 
   private Optional<Integer> fetchLeaderEpoch() {

@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
@@ -26,6 +27,8 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -195,6 +198,22 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  void createsNoCheckpointTopicInAClusterWithoutTopics() throws Exception {
+    startCluster(3, 1);
+    runCommand("topic delete default --yes");
+    var metadata = new MetadataRequestData().setTopics(null);
+    Clusters.createWait("the deletion")
+        .until(() -> socket.callApi(metadata, 1, new MetadataResponseData()).topics().isEmpty());
+
+    var request = new FindCoordinatorRequestData().setKey("billing");
+    assertThat(socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode())
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    assertThat(cluster.fetchStatus().logs()).isEmpty();
+    runCommand("topic create parcels --logs 1");
+    waitForCoordinator();
+  }
+
+  @Test
   void describesMoreGroupsThanTheCoordinatorCanLoad() throws Exception {
     startCluster(1, 1);
     waitForCoordinator();
@@ -210,24 +229,65 @@ final class KafkaProtocolIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "kafka-1", message = "records after a new epoch")
-  void storesARenumberedBatchOnce() throws Exception {
+  void refusesRenumberedBatchesThatMayBeStored() throws Exception {
     startCluster(1, 1);
-    // The producer never reads this response.
-    openSocket(0).sendRequest(createRequest(0, 0, "invoice"), PRODUCE_VERSION);
-    Clusters.createWait("the commit").until(() -> !readValues().isEmpty());
-    produceUntilStored(1, 0, "invoice");
+    // The producer loses these responses with its connection.
+    assertThat(sendBatch(createRequest(0, 0, "a", "b", "c")).errorCode()).isZero();
+    assertThat(sendBatch(createRequest(0, 3, "d", "e")).errorCode()).isZero();
+    socket = openSocket(0);
 
-    assertThat(readValues()).as("records after a new epoch").containsExactly("invoice");
+    // Record "a" has expired at the producer.
+    assertThat(sendBatch(createRequest(1, 0, "b", "c")).errorCode())
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    assertThat(sendBatch(createRequest(2, 0, "d", "e")).errorCode())
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    assertThat(produceValue(3, 0, "f")).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("a", "b", "c", "d", "e", "f");
   }
 
   @Test
-  @ExpectedFailure(bug = "leads-21", message = "append time")
+  void storesEqualRecordsOfANewEpochThatCannotBeRepetitions() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "ping");
+    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.NONE);
+    socket = openSocket(0);
+
+    assertThat(produceValue(2, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(3, 0, "ping")).isEqualTo(Errors.NONE);
+    assertThat(readValues()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafka-1", message = "records after a new epoch")
+  void storesNoDelayedOriginalOfARenumberedBatch() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+    KafkaSocket abandoned = socket;
+    socket = openSocket(0);
+    produceUntilStored(1, 0, "invoice");
+    // This request was held up, as by a paused leader.
+    socket = abandoned;
+    var _ = produceValue(0, 1, "invoice");
+
+    assertThat(readValues()).as("records after a new epoch").containsOnlyOnce("invoice");
+  }
+
+  @Test
   void reportsTheAppendTime() throws Exception {
     startCluster(1, 1);
     produceUntilStored(0, 0, "first");
 
-    assertThat(produceBatch(0, 1, "second").logAppendTimeMs()).as("append time").isPositive();
+    long timestampMs = produceBatch(0, 1, "second").logAppendTimeMs();
+
+    assertThat(Cli.createCli(cluster).runCommand("read --log 0 --from 1 --json").output())
+        .contains("\"timestamp\":" + timestampMs + ",");
+    LocalProcess node = cluster.getNodes().getFirst();
+    node.stopProcess();
+    node.startProcess();
+    cluster.waitUntilWhole(Clusters.TIMEOUT);
+    socket = openSocket(0);
+    produceUntilStored(0, 1, "second");
+    assertThat(produceBatch(0, 1, "second").logAppendTimeMs()).as("a retry").isEqualTo(timestampMs);
   }
 
   private void startCluster(int nodeCount, int logCount) throws IOException {
@@ -349,14 +409,16 @@ final class KafkaProtocolIT {
         .getFirst();
   }
 
-  private ProduceRequestData createRequest(int epoch, int sequence, String value) {
+  private ProduceRequestData createRequest(int epoch, int sequence, String... values) {
     return createRequest(
         MemoryRecords.withIdempotentRecords(
             Compression.NONE,
             PRODUCER_ID,
             (short) epoch,
             sequence,
-            new SimpleRecord(value.getBytes(UTF_8))));
+            Stream.of(values)
+                .map(value -> new SimpleRecord(value.getBytes(UTF_8)))
+                .toArray(SimpleRecord[]::new)));
   }
 
   private ProduceRequestData createRequest(MemoryRecords records) {

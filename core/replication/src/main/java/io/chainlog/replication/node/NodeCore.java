@@ -10,6 +10,7 @@ import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -283,6 +285,26 @@ public final class NodeCore {
         .findAny()
         .map(LogStore::getEpochHistory)
         .orElse(EpochHistory.EMPTY);
+  }
+
+  /** Reports the append time of a committed entry, or -1 if this node does not hold it. */
+  public void findAppendTime(int logId, long offset, LongConsumer callback) {
+    Replica replica = replicas.get(logId);
+    LogStore log = replica == null ? null : replica.getLog();
+    if (log == null || offset < log.getStartOffset() || offset >= log.getCommitOffset()) {
+      callback.accept(-1);
+      return;
+    }
+    RecordBatch cached = log.findCachedBatch(offset);
+    if (cached != null) {
+      callback.accept(cached.getTimestampMs());
+      return;
+    }
+    log.readBatches(
+        offset,
+        offset + 1,
+        1,
+        batches -> callback.accept(batches.isEmpty() ? -1 : batches.getFirst().getTimestampMs()));
   }
 
   public List<ReplicaReport> createReports() {

@@ -133,6 +133,10 @@ final class Replica {
     return role instanceof MemberRole;
   }
 
+  LogStore getLog() {
+    return log;
+  }
+
   boolean isActingHead() {
     return role instanceof MemberRole member && member.isActingHead();
   }

@@ -41,24 +41,29 @@ public final class ClusterView {
 
   private final Map<String, Broker> brokersByNodeId = new LinkedHashMap<>();
   private final List<Broker> brokers;
-  private final IntFunction<CompletableFuture<EpochHistory>> historyFetcher;
+  private final LocalReplicas localReplicas;
 
-  /**
-   * What a view reads of the chain table. It keeps only {@code historyFetcher}, which supplies the
-   * local replica's epoch history by log id, on any thread.
-   */
+  /** Queries of the local node's replicas, which may start on any thread. */
+  public interface LocalReplicas {
+    CompletableFuture<EpochHistory> fetchHistory(int logId);
+
+    /** Returns the append time of a committed entry, or -1 if the node does not hold it. */
+    CompletableFuture<Long> fetchAppendTime(int logId, long offset);
+  }
+
+  /** What a view reads of the chain table. It keeps only {@code localReplicas}. */
   public record Table(
       List<TopicDescriptor> topics,
       IntFunction<@Nullable ChainConfiguration> chainFinder,
       Function<String, @Nullable NodeDescriptor> nodeFinder,
-      IntFunction<CompletableFuture<EpochHistory>> historyFetcher) {}
+      LocalReplicas localReplicas) {}
 
   /** {@code isCurrent} says whether the local node has contact with the controllers. */
   public ClusterView(long clusterId, String localNodeId, boolean isCurrent, Table table) {
     this.clusterId = clusterId;
     this.localNodeId = localNodeId;
     this.isCurrent = isCurrent;
-    historyFetcher = table.historyFetcher();
+    localReplicas = table.localReplicas();
     NodeDescriptor localNode = table.nodeFinder().apply(localNodeId);
     localClientAddress = localNode == null ? "" : localNode.clientAddress();
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
@@ -180,9 +185,9 @@ public final class ClusterView {
     }
   }
 
-  /** Returns the history as it is now, not as it was when this view was made. */
-  public CompletableFuture<EpochHistory> fetchLocalHistory(int logId) {
-    return historyFetcher.apply(logId);
+  /** They answer with their current state, not with that of this view. */
+  public LocalReplicas getLocalReplicas() {
+    return localReplicas;
   }
 
   /** Returns the id of a topic, which changes when it is created again, or -1 if there is none. */

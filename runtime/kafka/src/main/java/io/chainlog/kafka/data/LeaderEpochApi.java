@@ -82,7 +82,8 @@ public final class LeaderEpochApi {
         .getOffsetRange(log)
         .thenCompose(
             range ->
-                view.fetchLocalHistory(logId)
+                view.getLocalReplicas()
+                    .fetchHistory(logId)
                     .thenApply(
                         history -> {
                           // Before the epoch's marker, the replica may still be truncated.

@@ -106,17 +106,29 @@ final class PendingAppends {
   }
 
   /**
-   * An entry that is its own predecessor is never stored. The head answers it once {@code
-   * requestId} is committed or certainly absent.
+   * Returns whether {@code requestId} is used, once it is committed or certainly absent. The probe
+   * is an entry that is its own predecessor, and so is never stored.
    */
+  static CompletableFuture<Boolean> resolveRequest(
+      ClusterAccess cluster, LogName log, String clientId, long requestId) {
+    return cluster
+        .getClient()
+        .appendGroup(
+            log,
+            requestId,
+            EntryFormat.encodeEntry(clientId.getBytes(UTF_8), requestId, new byte[0]))
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                isUnanswered(failure)
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(
+                        ChainlogException.findErrorCode(failure) == ErrorCode.REQUEST_ID_REUSED));
+  }
+
   private void probeHead(LogName log, LogState state, String clientId, long requestId) {
     var _ =
-        cluster
-            .getClient()
-            .appendGroup(
-                log,
-                requestId,
-                EntryFormat.encodeEntry(clientId.getBytes(UTF_8), requestId, new byte[0]))
+        resolveRequest(cluster, log, clientId, requestId)
             .whenCompleteAsync(
                 (_, failure) -> {
                   state.answerCount++;

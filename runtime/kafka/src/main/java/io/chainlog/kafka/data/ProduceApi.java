@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Principal;
@@ -39,6 +40,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  */
 public final class ProduceApi {
   private static final int MAX_STREAMS_PER_CONNECTION = 4096;
+
+  private static final long APPEND_TIME_TIMEOUT_MS = 1000;
 
   /** A request's further batches are retried once its entries have this size. */
   private static final int MAX_REQUEST_ENTRY_BYTES = 16 << 20;
@@ -120,9 +123,12 @@ public final class ProduceApi {
     }
     MemoryRecords records =
         partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
-    return Results.callAsync(
-            () -> appendBatch(exchange, new LogName(topic, partition.index()), records, acks))
-        .thenApply(response::setBaseOffset)
+    var log = new LogName(topic, partition.index());
+    return Results.callAsync(() -> appendBatch(exchange, log, records, acks))
+        .thenCompose(
+            offset ->
+                fetchAppendTime(exchange.getView(), log, offset)
+                    .thenApply(response.setBaseOffset(offset)::setLogAppendTimeMs))
         .exceptionally(
             failure -> {
               Errors error = ProduceErrors.convertFailure(failure);
@@ -159,7 +165,7 @@ public final class ProduceApi {
     var key =
         new StreamKey(principal.userName(), header.producerId(), topic.topicId(), log.index());
     Map<StreamKey, ProducerStream> streams = getStreams(exchange.getChannel());
-    ProducerStream stream = streams.computeIfAbsent(key, _ -> createStream(key, log));
+    ProducerStream stream = streams.computeIfAbsent(key, _ -> createStream(exchange, key, log));
     // Retryable refusals belong in here, because BatchOrder must see every batch that is retried.
     Supplier<byte[]> converter =
         () -> {
@@ -200,6 +206,15 @@ public final class ProduceApi {
             cluster.loop());
   }
 
+  /** A native acknowledgement has no time. A slow disk must not withhold the response. */
+  private CompletableFuture<Long> fetchAppendTime(ClusterView view, LogName log, long offset) {
+    int logId = view.checkPartition(log).logIds().get(log.index());
+    CompletableFuture<Long> timestampMs = view.getLocalReplicas().fetchAppendTime(logId, offset);
+    CompletableFuture<Boolean> timeout = cluster.startTimer(APPEND_TIME_TIMEOUT_MS);
+    var _ = timestampMs.thenRun(() -> timeout.complete(false));
+    return timeout.thenApply(_ -> timestampMs.getNow(-1L));
+  }
+
   private void checkAvailability(KafkaExchange exchange, LogName log, short acks) {
     if (!exchange.getView().isCurrent()) {
       // Only this code makes every client ask another broker for the leader.
@@ -229,12 +244,14 @@ public final class ProduceApi {
     }
   }
 
-  private ProducerStream createStream(StreamKey key, LogName log) {
+  private ProducerStream createStream(KafkaExchange exchange, StreamKey key, LogName log) {
+    // Java's client keeps a partition's epoch until its batches are resolved.
     return new ProducerStream(
         cluster,
         pendingAppends,
         log,
-        key.userName() + "#" + (key.producerId() < 0 ? chooseProducerId() : key.producerId()));
+        key.userName() + "#" + (key.producerId() < 0 ? chooseProducerId() : key.producerId()),
+        /* renumbersBatches= */ !exchange.getSoftware().isJava());
   }
 
   private long chooseProducerId() {

@@ -27,6 +27,8 @@ final class ProducerStream {
   private final ClusterAccess cluster;
   private final PendingAppends pendingAppends;
   private final BatchOrder order = new BatchOrder();
+  private final RenumberingGuard guard;
+  private final boolean renumbersBatches;
   private final LogName log;
   private final String clientId;
 
@@ -41,8 +43,15 @@ final class ProducerStream {
   /** The sequence of the next batch of a producer that has no sequences of its own. */
   private int nextSequence;
 
+  /** {@code renumbersBatches} says whether the client needs a {@link RenumberingGuard}. */
   ProducerStream(
-      ClusterAccess cluster, PendingAppends pendingAppends, LogName log, String clientId) {
+      ClusterAccess cluster,
+      PendingAppends pendingAppends,
+      LogName log,
+      String clientId,
+      boolean renumbersBatches) {
+    this.renumbersBatches = renumbersBatches;
+    guard = new RenumberingGuard(cluster, log, clientId);
     this.pendingAppends = pendingAppends;
     this.cluster = cluster;
     this.log = log;
@@ -81,7 +90,15 @@ final class ProducerStream {
               long requestId = SequenceNumbers.computeRequestId(epoch, sequence, highestId);
               long previousId =
                   isOldest ? Request.NO_REQUEST_ID : SequenceNumbers.findPreviousId(requestId);
-              return appendGroup(requestId, previousId, entries, previousResult);
+              boolean mayRepeatRecords =
+                  renumbersBatches
+                      && epoch > 0
+                      && previousId == Request.NO_REQUEST_ID
+                      && SequenceNumbers.precedesEpoch(highestId, epoch);
+              return (mayRepeatRecords
+                      ? guard.checkBatch(epoch, entries)
+                      : CompletableFuture.allOf())
+                  .thenCompose(_ -> appendGroup(requestId, previousId, entries, previousResult));
             });
     return pendingAppends.trackBatch(log, entries, lastResult);
   }
@@ -103,6 +120,7 @@ final class ProducerStream {
                         .thenCompose(_ -> attempt.get()))
         .thenApplyAsync(
             offset -> {
+              guard.recordAcknowledgement(requestId, entries);
               confirmationNanos = System.nanoTime();
               highestRequestId =
                   requireNonNull(highestRequestId)

@@ -28,6 +28,11 @@ final class SequenceNumbers {
     return ((long) epoch << EPOCH_SHIFT) + wrapCount * SEQUENCE_COUNT + sequence;
   }
 
+  /** Returns whether {@code requestId}, which may be -1, is of an epoch below {@code epoch}. */
+  static boolean precedesEpoch(long requestId, short epoch) {
+    return requestId >> EPOCH_SHIFT < epoch;
+  }
+
   /** Returns the id that must be in the log before {@code requestId}, or -1 at an epoch's start. */
   static long findPreviousId(long requestId) {
     return (requestId & COUNTER_MASK) == 0 ? Request.NO_REQUEST_ID : requestId - 1;

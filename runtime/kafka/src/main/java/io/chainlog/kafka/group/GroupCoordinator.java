@@ -328,7 +328,10 @@ public final class GroupCoordinator {
   }
 
   private CompletableFuture<ClusterView> ensureCheckpointTopic(ClusterView view) {
-    if (view.findTopic(TopicNames.CHECKPOINTS) != null || !view.isCurrent()) {
+    // Controllers without a topic may have lost their disks, and a creation would hide that.
+    if (view.findTopic(TopicNames.CHECKPOINTS) != null
+        || !view.isCurrent()
+        || view.getTopics().isEmpty()) {
       return CompletableFuture.completedFuture(view);
     }
     if (topicCreation == null || topicCreation.isDone()) {
