@@ -1,4 +1,5 @@
 package io.chainlog.controller;
+import io.chainlog.controller.state.NodeRecord;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -105,7 +106,7 @@ final class Leadership {
     guard = new StaleStateGuard(state);
 
     published = new PublishedState(state.getTable(), scheduler::getMonotonicNanos);
-    clock = new ClockEstimator(scheduler::getWallClockMillis, state::getRecordedTimeMs);
+    clock = new ClockEstimator(scheduler::getWallClockMillis, state::getRecordedTimeMs, () -> state.getNodes().stream().filter(node -> node.presence() == NodeRecord.Presence.EXPECTED).map(NodeRecord::descriptor));
     submitter = new CommandSubmitter(environment, state, published, clock);
     adminQueue = new AdminQueue(submitter, this::planCall);
   }
@@ -384,7 +385,7 @@ final class Leadership {
             settings.clusterId() != 0
                 ? settings.clusterId()
                 : environment.generateRandomLong() >>> 1 | 1,
-            environment.getControllers().stream().map(ControllerStatus::address).toList());
+            environment.getControllers());
     return next.equals(state.getSettings()) ? List.of() : List.of(new Change.PutSettings(next));
   }
 

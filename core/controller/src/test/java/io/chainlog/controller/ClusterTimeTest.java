@@ -1,4 +1,6 @@
 package io.chainlog.controller;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,7 +74,7 @@ class ClusterTimeTest {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
     cluster.nodes.getFirst().clockSkewMs = 30 * DAY_MS;
-    var clock = new ClockEstimator(() -> trueTimeMs + 30 * DAY_MS, () -> trueTimeMs - 500);
+    var clock = new ClockEstimator(() -> trueTimeMs + 30 * DAY_MS, () -> trueTimeMs - 500, Stream::empty);
 
     cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
 
@@ -111,13 +113,48 @@ class ClusterTimeTest {
     assertThat(cluster.getStatus().warnings()).singleElement().asString().contains("node n0");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-4000, 4000, -3_600_000})
+  void followsSteadyHostAfterOutageOfControllers(long skewMs) {
+    var cluster = new ModelCluster(2);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    cluster.nodes.getFirst().clockSkewMs = skewMs;
+    cluster.nodes.getLast().clockSteady = true;
+    var clock =
+        new ClockEstimator(() -> trueTimeMs + skewMs, () -> trueTimeMs - DAY_MS, Stream::empty);
+
+    cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
+
+    assertThat(clock.getTimeMs(0)).isEqualTo(trueTimeMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-4000, 86_400_000})
+  void leavesTimePendingUntilAnotherHostBreaksTie(long skewMs) {
+    var cluster = new ModelCluster(3);
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.runFor(70_000);
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSkewMs = skewMs;
+
+    node.startProcess();
+    cluster.runFor(2000);
+
+    assertThat(node.clusterTime).isEqualTo(ClusterTime.PENDING);
+    assertThat(cluster.getStatus().warnings()).anyMatch(text -> text.contains("admits no appends"));
+    cluster.nodes.get(1).startProcess();
+    cluster.runFor(2000);
+    assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
+        .isBetween(0L, 200L);
+  }
+
   @Test
   @ExpectedFailure(bug = "history-1", message = "time after a leader change")
   void ignoresHostThatIsSlowByLessThanAgeOfRecordedTime() {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
     cluster.nodes.getFirst().clockSkewMs = -4000;
-    var clock = new ClockEstimator(() -> trueTimeMs, () -> trueTimeMs - 10_000);
+    var clock = new ClockEstimator(() -> trueTimeMs, () -> trueTimeMs - 10_000, Stream::empty);
 
     cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
 

@@ -92,6 +92,7 @@ final class ModelNode implements PollConnection {
   long confirmedSequence;
   String rejection;
   long clockSkewMs;
+  boolean clockSteady;
   CatalogRecord.Stored catalog;
   ClusterTime clusterTime = ClusterTime.UNKNOWN;
   final Map<String, NodeDescriptor> knownNodes = new TreeMap<>();
@@ -392,6 +393,6 @@ final class ModelNode implements PollConnection {
         catalog == null ? TableStamp.NONE : catalog.getStamp(),
         catalogRequested ? catalog : null,
         warmingUp,
-        failsCatalogWrites ? 0 : tableVersion);
+        failsCatalogWrites ? 0 : tableVersion, clockSteady);
   }
 }

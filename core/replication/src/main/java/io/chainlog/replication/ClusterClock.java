@@ -29,12 +29,16 @@ public final class ClusterClock {
 
   private boolean isConfirmed;
 
+  /** Whether all hosts have voted without a result, so that waiting gains nothing. */
+  private boolean isTieFinal;
+
   public ClusterClock(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
   /** Records the time in a reply that the leader made at most {@code maxAgeMs} ago. */
   public void recordTime(ClusterTime time, long maxAgeMs) {
+    isTieFinal = time.equals(ClusterTime.UNKNOWN);
     long nowMs = readMonotonicMs();
     long stepMs = time.timeMs() - nowMs - offsetMs;
     boolean isStep =
@@ -53,13 +57,24 @@ public final class ClusterClock {
     }
   }
 
+  /** The timestamps of a log never fall, so one from an unchecked clock could move all later ones. */
+  public boolean canAssignTimestamps() {
+    return hostCount > 0 || isTieFinal;
+  }
+
   /** Returns the time for a new batch, in milliseconds since 1970. */
   public long readTimestampMs() {
     long wallClockMs = scheduler.getWallClockMillis();
-    long clusterTimeMs = readMonotonicMs() + offsetMs;
-    return hostCount == 0 || Math.abs(wallClockMs - clusterTimeMs) <= ClusterTime.MAX_SKEW_MS
-        ? wallClockMs
-        : clusterTimeMs;
+    return hostCount == 0 || isNearClusterTime(wallClockMs) ? wallClockMs : readMonotonicMs() + offsetMs;
+  }
+
+  /** See {@link io.chainlog.cluster.Poll#clockSteady}. */
+  public boolean isWallClockSteady() {
+    return hostCount > 1 && isNearClusterTime(scheduler.getWallClockMillis());
+  }
+
+  private boolean isNearClusterTime(long timeMs) {
+    return Math.abs(timeMs - readMonotonicMs() - offsetMs) <= ClusterTime.MAX_SKEW_MS;
   }
 
   /** Returns the cluster time, unless the last reply did not confirm it. */

@@ -58,8 +58,25 @@ class ClusterClockTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "leads-9", message = "the error of a timestamp")
-  void ignoresFastWallClockWithoutClusterTime() {
-    assertThat(measureErrorMs()).as("the error of a timestamp").isLessThan(STEP_MS);
+  void assignsNoTimestampWhileAnotherHostCanBreakTie() {
+    clock.recordTime(ClusterTime.PENDING, 0);
+    assertThat(clock.canAssignTimestamps()).isFalse();
+
+    receiveTime(0, 2);
+    clock.recordTime(ClusterTime.PENDING, 0);
+
+    assertThat(clock.canAssignTimestamps()).isTrue();
+    assertThat(measureErrorMs()).isZero();
+    assertThat(clock.isWallClockSteady()).isFalse();
+  }
+
+  @Test
+  void reportsWallClockThatAgreesWithSeveralHostsAsSteady() {
+    receiveTime(STEP_MS, 1);
+    assertThat(clock.isWallClockSteady()).isFalse();
+
+    receiveTime(STEP_MS, 2);
+
+    assertThat(clock.isWallClockSteady()).isTrue();
   }
 }

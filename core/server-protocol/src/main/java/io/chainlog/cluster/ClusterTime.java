@@ -9,6 +9,9 @@ package io.chainlog.cluster;
 public record ClusterTime(long timeMs, int hostCount) {
   public static final ClusterTime UNKNOWN = new ClusterTime(0, 0);
 
+  /** Unknown too, but a host that has not voted yet can break the tie. */
+  public static final ClusterTime PENDING = new ClusterTime(-1, 0);
+
   /** The number of hosts that outvotes one wrong clock. */
   public static final int QUORUM = 3;
 

@@ -27,4 +27,8 @@ public record NodeDescriptor(
       String rack) {
     this(identity, clientAddress, peerAddress, httpAddress, host, rack, "");
   }
+
+  public boolean sharesAddress(NodeDescriptor other) {
+    return peerAddress.equals(other.peerAddress) || clientAddress.equals(other.clientAddress);
+  }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog present only if a {@link PollReply.Halted} has asked for it
  * @param warmingUp whether the process still compiles its code, and so would delay a chain
  * @param syncedTableVersion the highest table version whose catalog this process has synced, or 0
+ * @param clockSteady whether its wall clock has kept pace with a time that several hosts established
  */
 public record Poll(
     long clusterId,
@@ -40,7 +41,8 @@ public record Poll(
     TableStamp stamp,
     CatalogRecord.@Nullable Stored catalog,
     boolean warmingUp,
-    long syncedTableVersion) {
+    long syncedTableVersion,
+ boolean clockSteady) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -63,7 +65,7 @@ public record Poll(
         stamp,
         catalog,
         warmingUp,
-        syncedTableVersion);
+        syncedTableVersion, clockSteady);
   }
 
   public Poll omitReplicas(IntPredicate isOmittedLogId) {

@@ -34,7 +34,7 @@ public sealed interface PollReply {
    * another history. With {@code needsCatalog}, the next poll carries the node's catalog.
    */
   @Tag(4)
-  record Halted(boolean needsCatalog) implements PollReply {}
+  record Halted(boolean needsCatalog, long clusterId) implements PollReply {}
 
   /** The process must exit: it is of another cluster, was removed, or its node id is in use. */
   @Tag(5)

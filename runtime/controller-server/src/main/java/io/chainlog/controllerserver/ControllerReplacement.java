@@ -93,7 +93,9 @@ final class ControllerReplacement {
                 .formatted(added.id(), added.raftAddress()),
             "Controller %s leaves the group.".formatted(request.oldId()));
     if (request.preview()) {
-      return CompletableFuture.completedFuture(new AdminResponse.Result(false, effects));
+      return recordRequest
+          .get()
+          .thenApply(response -> response instanceof Failure ? response : new AdminResponse.Result(false, effects));
     }
     if (!limitTimeout(STARTUP_TIMEOUT).isPositive()) {
       return createExpiry();

@@ -68,6 +68,23 @@ class ControllerReplacementTest {
         .isEqualTo(new AdminResponse.History(List.of()));
   }
 
+  @Test
+  void refusesFormerIdAtOtherAddressAfterRestartOfLeader() throws Exception {
+    String oldId = listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();
+    ControllerPeer added = FreePorts.createPeer("new");
+    peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
+    startServer(added.id());
+    assertThat(askLeader(createReplacement(oldId, added))).isInstanceOf(AdminResponse.Result.class);
+    stopServers();
+    startServers();
+    ControllerPeer reused = FreePorts.createPeer(oldId);
+
+    AdminResponse response =
+        askLeader(new AdminRequest.ReplaceController("new", oldId, reused.raftAddress(), reused.pollAddress(), true));
+
+    assertThat(response.toString()).contains("choose an unused id");
+  }
+
   private static AdminRequest createReplacement(String oldId, ControllerPeer added) {
     return new AdminRequest.ReplaceController(
         oldId, added.id(), added.raftAddress(), added.pollAddress(), false);

@@ -148,7 +148,7 @@ final class NodeDriver implements NodeEnvironment {
   private void handlePollReply(String controllerAddress, PollReply reply) {
     core.handlePollReply(controllerAddress, reply);
     runtime.topicGeneration().set(core.getTable().getTopicGeneration());
-    runtime.clusterId().set(store.getClusterId());
+    runtime.clusterId().set(core.getClusterId());
     core.getClock().findConfirmedTimeMs().ifPresent(credentialClock::recordClusterTime);
   }
 }

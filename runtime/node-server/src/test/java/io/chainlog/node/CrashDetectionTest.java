@@ -104,7 +104,7 @@ class CrashDetectionTest {
               TableStamp.NONE,
               null,
               false,
-              0);
+              0, false);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

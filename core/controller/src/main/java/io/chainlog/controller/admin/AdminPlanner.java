@@ -57,10 +57,7 @@ public final class AdminPlanner {
       case AdminRequest.DeleteTopic delete ->
           TopicOperations.deleteTopic(
               getTopic(delete.topic()), viewLogs(delete.topic()), delete.preview());
-      // The driver changes the Raft group once the request has been checked and recorded.
-      case AdminRequest.ReplaceController replace ->
-          AdminOutcome.createResult(
-              replace.preview(), List.of(new Change.PutSettings(state.getSettings())), List.of());
+      case AdminRequest.ReplaceController replace -> recordReplacement(replace);
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());
       case AdminRequest.TrimLog trim when trim.topic().equals(TopicNames.CHECKPOINTS) ->
           throw AdminException.rejectArgument(
@@ -108,7 +105,7 @@ public final class AdminPlanner {
                 settings.clusterId(),
                 settings.controllerAddresses(),
                 bytesPerSecond,
-                settings.restore())),
+                settings.restore(), state.getSettings().addressesByControllerId())),
         bytesPerSecond == 0
             ? "Copies have no rate limit."
             : "Each copy is limited to %d bytes a second.".formatted(bytesPerSecond));
@@ -165,5 +162,20 @@ public final class AdminPlanner {
       throw AdminException.rejectNode(nodeId);
     }
     return new NodeOperations(observer.viewNode(node, nowMs), observer.viewChains(nowMs));
+  }
+
+  /**
+   * The driver changes the Raft group once the request has been checked and recorded. A running
+   * controller never forgets the first address of an id.
+   */
+  private AdminOutcome recordReplacement(AdminRequest.ReplaceController request) {
+    String address = state.getSettings().addressesByControllerId().get(request.newId());
+    if (address != null && !address.equals(request.pollAddress())) {
+      throw AdminException.rejectArgument(
+          "controller id '%s' has been used at %s; choose an unused id for %s"
+              .formatted(request.newId(), address, request.pollAddress()));
+    }
+    return AdminOutcome.createResult(
+        request.preview(), List.of(new Change.PutSettings(state.getSettings())), List.of());
   }
 }

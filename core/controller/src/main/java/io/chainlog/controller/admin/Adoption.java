@@ -181,7 +181,7 @@ public final class Adoption {
     changes.add(
         new Change.PutSettings(
             settings
-                .withControllers(clusterId, settings.controllerAddresses())
+                .withClusterId(clusterId)
                 .withRestore(restore)));
   }
 

@@ -164,7 +164,7 @@ final class DataLossAcceptance {
         .orElseThrow(
             () ->
                 AdminException.rejectState(
-                    "log %s can resume only on a node that is up and has no replica of it; add a node"
+                    "log %s can resume only on a node that is up and has no replica of it; add a node, or delete a diverged replica as chainlog cluster status advises"
                         .formatted(view.log().formatName())));
   }
 }

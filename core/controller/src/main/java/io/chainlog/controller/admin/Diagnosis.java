@@ -190,12 +190,12 @@ record Diagnosis(State state, String reason, String resolution) {
               ? new Diagnosis(
                   State.WAITING,
                   "no intact replica of epoch %d is left".formatted(epoch),
-                  acceptLoss)
+                  formatDeletionAdvice(view, recovery) + acceptLoss)
               : new Diagnosis(
                   State.WAITING,
                   "epoch %d is not covered without a report from %s"
                       .formatted(epoch, String.join(", ", missingNodes)),
-                  formatRestartAdvice(view, missingNodes));
+                  formatReportAdvice(view, missingNodes));
       case CoverageRule.BelowCommitOffset(
               long endOffset,
               long commitOffset,
@@ -208,6 +208,27 @@ record Diagnosis(State state, String reason, String resolution) {
                   ? acceptLoss
                   : "start %s, or run: %s".formatted(String.join(", ", missingNodes), acceptLoss));
     };
+  }
+
+  /** A log resumes from no diverged replica, but it can resume on the node once that is empty. */
+  private static String formatDeletionAdvice(ChainView view, RecoveryPlanner recovery) {
+    List<String> divergedIds = selectIds(view.replicas().values(), ReplicaView::isDiverged);
+    return divergedIds.isEmpty() || recovery.findLongestReplica() != null
+        ? ""
+        : "if no other node is up, save the entries of %1$s with chainlog node dump and run: chainlog log delete-replica %2$s --node %1$s; then run: "
+            .formatted(divergedIds.getFirst(), formatLogFlags(view));
+  }
+
+  private static String formatReportAdvice(ChainView view, List<String> nodeIds) {
+    String advice = formatRestartAdvice(view, nodeIds);
+    List<String> replacedIds =
+        selectIds(
+            view.replicas().values(),
+            holder -> nodeIds.contains(holder.getId()) && !view.log().dependsOnStorage(holder.getIdentity()));
+    return !advice.isEmpty() || replacedIds.isEmpty()
+        ? advice
+        : "start %s on the earlier data directory, or for each one that is gone run: chainlog node declare-lost %s"
+            .formatted(String.join(", ", replacedIds), replacedIds.size() == 1 ? replacedIds.getFirst() : "NODE");
   }
 
   private static String formatLossAdvice(ChainView view) {

@@ -1,4 +1,6 @@
 package io.chainlog.controller.admin;
+import io.chainlog.controller.state.EpochRecord;
+import io.chainlog.cluster.NodeIdentity;
 
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
@@ -75,7 +77,7 @@ final class NodeOperations {
     return !node.isLost() && node.timeSinceLastPollMs() < Timeouts.UNREACHABLE_MS;
   }
 
-  static Change planLoss(NodeView node) {
+  static Change.PutNode planLoss(NodeView node) {
     if (mayBeRunning(node)) {
       throw AdminException.rejectState(
           "node %s may be running: it has been silent for only %d ms"
@@ -84,15 +86,31 @@ final class NodeOperations {
     return new Change.PutNode(node.node().withPresence(NodeRecord.Presence.LOST));
   }
 
+  /** Of a running node, it gives up only the earlier directories for which a log waits. */
   AdminOutcome declareLost(boolean preview) {
+    List<NodeIdentity> members =
+        views.stream()
+            .flatMap(view -> view.log().epochs().stream())
+            .flatMap(epoch -> epoch.members().stream())
+            .filter(member -> member.nodeId().equals(node.getId()))
+            .toList();
+    List<NodeIdentity> earlierMembers =
+        members.stream().filter(member -> !EpochRecord.isSameStorage(member, node.getIdentity())).toList();
+    boolean staysExpected = mayBeRunning(node) && !earlierMembers.isEmpty();
+    List<NodeIdentity> lostMembers = staysExpected ? earlierMembers : members;
+    NodeRecord next =
+        (staysExpected ? node.node() : planLoss(node).node())
+            .withLostStorageIds(earlierMembers.stream().map(NodeIdentity::storageId).distinct().toList());
     var effects = new ArrayList<String>();
-    effects.add("No recovery waits for node %s.".formatted(node.getId()));
-    for (String name : listLogs(view -> view.log().dependsOnStorage(node.getIdentity()))) {
+    effects.add(
+        "No recovery waits for %snode %s."
+            .formatted(staysExpected ? "the earlier data directory of " : "", node.getId()));
+    for (String name : listLogs(view -> lostMembers.stream().anyMatch(view.log()::dependsOnStorage))) {
       effects.add(
           "Log %s may resume from one restarted disk. If that disk lost synced writes, the last acknowledged entries are lost."
               .formatted(name));
     }
-    return AdminOutcome.createResult(preview, List.of(planLoss(node)), effects);
+    return AdminOutcome.createResult(preview, List.of(new Change.PutNode(next)), effects);
   }
 
   private List<String> listLogs(Predicate<ChainView> condition) {

@@ -133,7 +133,7 @@ public final class StaleStateGuard {
                         && 2L * foreignNodes.size() > state.countExpectedNodes())));
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
-      return new PollReply.Halted(observations.recordObservation(poll, conflict, nowMs));
+      return new PollReply.Halted(observations.recordObservation(poll, conflict, nowMs), state.getSettings().clusterId());
     }
     if (conflict == null) {
       return null;
@@ -143,7 +143,7 @@ public final class StaleStateGuard {
         state.getLogIds().isEmpty() || (areMostPollersForeign && mayBeOriginal(poll.node()));
     return observations.hasObservedNodes(nowMs) && !mayBeNeeded
         ? new PollReply.Rejected(identity.incarnation(), conflict.formatRejection())
-        : new PollReply.Halted(false);
+        : new PollReply.Halted(false, state.getSettings().clusterId());
   }
 
   /**
@@ -153,13 +153,7 @@ public final class StaleStateGuard {
   private boolean hasOnlyForeignData(long nowMs) {
     return state.getLogIds().isEmpty()
         && foreignNodes.values().stream()
-            .filter(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty())
-            // Clients use no node without a cluster id, so another must join to relay the adoption.
-            .anyMatch(
-                node ->
-                    node.poll().clusterId() != 0
-                        || isOutnumbered
-                        || observations.hasObservedNodes(nowMs));
+            .anyMatch(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty());
   }
 
   /** Returns whether the process may be the node that the table means, and not a copy of it. */
@@ -168,8 +162,7 @@ public final class StaleStateGuard {
     return state.getLogIds().isEmpty()
         || (node != null
             && !consistentNodeIds.contains(process.identity().nodeId())
-            && (node.descriptor().peerAddress().equals(process.peerAddress())
-                || node.descriptor().clientAddress().equals(process.clientAddress())));
+            && node.descriptor().sharesAddress(process));
   }
 
   /** Returns the change that records the halt or ends it without an operator, if one is due. */

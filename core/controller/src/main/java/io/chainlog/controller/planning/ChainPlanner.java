@@ -32,6 +32,11 @@ final class ChainPlanner {
   /** Returns the next epoch, or null if the present one stays. */
   static Change.@Nullable PutLog planEpoch(ChainHealth health, NodeLoads loads) {
     Change.PutLog plan = new ChainPlanner(health).createPlan(loads);
+    if (plan == null && isHeadIsolated(health)) {
+      var failures = new TreeMap<>(health.getFailures());
+      failures.put(health.getWorkingMembers().getFirst().getId(), "no learner reaches it");
+      return planEpoch(new ChainHealth(health.getView(), failures), loads);
+    }
     if (plan == null || plan.log().isFenced()) {
       return plan;
     }
@@ -56,6 +61,25 @@ final class ChainPlanner {
             .anyMatch(node -> node.isLive() && node.getPollAgeMs() < Timeouts.OVERDUE_POLL_MS)
         ? plan
         : null;
+  }
+
+  /**
+   * Returns whether the head is the last working member, and reaches neither a restarted member nor
+   * a spare. Once it has reported in a fenced epoch, that member may lead instead.
+   */
+  private static boolean isHeadIsolated(ChainHealth health) {
+    ChainView view = health.getView();
+    List<ReplicaView> members = health.getWorkingMembers();
+    List<ReplicaView> learners = view.getRegisteredLearners();
+    return members.size() == 1
+        && view.topic().minChainLength() > 1
+        && view.isHead(members.getFirst())
+        && !members.getFirst().avoided()
+        && learners.stream().noneMatch(view::isReadyToJoin)
+        && learners.stream().filter(view::isStalledLearner).count() >= 2
+        && learners.stream()
+            .filter(view::isStalledLearner)
+            .anyMatch(learner -> view.log().dependsOnStorage(learner.getIdentity()));
   }
 
   /**
@@ -175,6 +199,7 @@ final class ChainPlanner {
             .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
             .sorted(
                 Comparator.comparing(learner -> Admission.assessLearner(learner, retainedMembers)))
+            .sorted(Comparator.comparing(learner -> learner.node().isDiskFull()))
             .toList();
     for (ReplicaView learner : readyLearners) {
       if (missingMemberCount > 0 || (!hasJoined && health.savesCopying(learner))) {

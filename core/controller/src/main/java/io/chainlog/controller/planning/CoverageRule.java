@@ -92,6 +92,15 @@ public final class CoverageRule {
         : new BelowCommitOffset(highest.offset(), commitOffset, missingNodes);
   }
 
+  /** Returns whether one restarted disk is all that {@code reports} have of a longer chain. */
+  static boolean reliesOnOneRestartedDisk(EpochRecord epoch, List<Report> reports) {
+    var memberReports =
+        reports.stream().filter(report -> epoch.containsStorage(report.identity())).toList();
+    return memberReports.size() < epoch.members().size()
+        && memberReports.stream().noneMatch(report -> epoch.members().contains(report.identity()))
+        && memberReports.stream().filter(report -> !report.damagedSuffix()).count() == 1;
+  }
+
   private static boolean isCovered(
       EpochRecord epoch, List<Report> memberReports, boolean isNoNodeMissing) {
     // A suffix is discarded at startup, so a process named in the epoch lost nothing of it.

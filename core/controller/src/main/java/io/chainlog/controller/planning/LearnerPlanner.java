@@ -128,21 +128,27 @@ final class LearnerPlanner {
         chosen.add(learner);
       }
     }
-    for (; missingCount > 0 && !placement.isExhausted(); missingCount--) {
+    while (missingCount > 0 && !placement.isExhausted()) {
       ReplicaView candidate = findCandidate(chosen);
       if (candidate == null) {
         break;
       }
       chosen.add(candidate);
-
+      missingCount -= canFillVacancy(candidate) ? 1 : 0;
       placement.recordReplica(view, candidate.node());
     }
     return chosen;
   }
 
+  /** A full learner lets a log recover and serve reads, but appends need another one. */
+  private boolean canFillVacancy(ReplicaView learner) {
+    return view.log().isFenced() || !learner.node().isDiskFull();
+  }
+
   /** A busy chain does not stay short for the sake of a removed member that is still stalled. */
   private boolean isExpectedToJoin(ReplicaView learner) {
-    return !view.isStalledLearner(learner)
+    return canFillVacancy(learner)
+        && !view.isStalledLearner(learner)
         && !(view.isBusy()
             && view.shortMs() >= Timeouts.BUSY_SPARE_DELAY_MS
             && Admission.assessLearner(learner, health.getRetainedMembers())
@@ -154,7 +160,7 @@ final class LearnerPlanner {
     learners.forEach(learner -> peers.add(learner.node()));
     health.getRetainedMembers().forEach(member -> peers.add(member.node()));
     long joiningCount =
-        learners.stream().filter(learner -> !view.isStalledLearner(learner)).count();
+        learners.stream().filter(learner -> canFillVacancy(learner) && !view.isStalledLearner(learner)).count();
     boolean isRequiredToCommit =
         health.countWritableMembers() + joiningCount < view.topic().minChainLength();
     boolean allowsSpare = isRequiredToCommit || (isSpareDue() && hasUnreservedVacancy(learners));

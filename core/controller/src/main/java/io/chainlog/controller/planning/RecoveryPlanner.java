@@ -64,9 +64,10 @@ public final class RecoveryPlanner {
     if (!(result instanceof CoverageRule.Covered)) {
       result = evaluateAllReports();
     }
-    if (!(result instanceof CoverageRule.Covered(LogPosition position))) {
+    if (!(result instanceof CoverageRule.Covered(LogPosition highest))) {
       return null;
     }
+    LogPosition position = omitMarkersOfAvoidedReplicas(highest);
     Change.PutLog epoch = planEpoch(position);
     if (epoch != null) {
       return epoch;
@@ -80,6 +81,33 @@ public final class RecoveryPlanner {
             .orElseThrow();
     return new Change.PutLog(
         view.log().editLog().setReference(createMember(reference), position).buildLog(), null);
+  }
+
+  /**
+   * An unreachable head still writes its marker. A restarted member that has committed up to the end of the
+   * highest position has every committed entry too, so it is preferred if it is not avoided.
+   */
+  private LogPosition omitMarkersOfAvoidedReplicas(LogPosition highest) {
+    return reporters.stream()
+        .filter(replica -> !replica.avoided() && !isUnproven(replica))
+        .map(this::createReport)
+        .filter(report -> report.position().offset() == highest.offset())
+        .filter(
+            report ->
+                report.position().equals(highest)
+                    || (report.position().isBefore(highest)
+                        && report.commitOffset() == highest.offset()
+                        && report.position().epoch() == view.log().activeEpoch()
+                        && isRestartedMember(report.identity())
+                        && view.log().dataLosses().isEmpty()))
+        .map(CoverageRule.Report::position)
+        .max(Comparator.naturalOrder())
+        .orElse(highest);
+  }
+
+  private boolean isRestartedMember(NodeIdentity identity) {
+    EpochRecord epoch = view.log().epochs().getLast();
+    return epoch.containsStorage(identity) && !epoch.members().contains(identity);
   }
 
   private int rankAvoidance(ReplicaView replica) {
@@ -140,15 +168,20 @@ public final class RecoveryPlanner {
             .filter(this::isUnproven)
             .mapToLong(replica -> createReport(replica).commitOffset())
             .reduce(view.recordedCommitOffset(), Math::max);
-    return CoverageRule.evaluateReports(
-        view.log().epochs(),
+    List<EpochRecord> epochs = view.log().epochs();
+    List<CoverageRule.Report> reports =
         reporters.stream()
             .filter(isIncluded)
             .filter(replica -> !isUnproven(replica))
             .map(this::createReport)
-            .toList(),
-        this::isDiskLost,
-        commitOffset);
+            .toList();
+    CoverageRule.Result result =
+        CoverageRule.evaluateReports(epochs, reports, this::isDiskLost, commitOffset);
+    // An empty directory may be an unmounted disk, which knows more than the one that is left.
+    return result instanceof CoverageRule.Covered
+            && epochs.stream().anyMatch(epoch -> CoverageRule.reliesOnOneRestartedDisk(epoch, reports))
+        ? CoverageRule.evaluateReports(epochs, reports, this::isDeclaredLost, commitOffset)
+        : result;
   }
 
   private Change.@Nullable PutLog planEpoch(LogPosition position) {
@@ -244,6 +277,11 @@ public final class RecoveryPlanner {
   private boolean isDiskLost(NodeIdentity member) {
     ReplicaView replica = view.getReplica(member);
     return replica.node().isLost() || !EpochRecord.isSameStorage(replica.getIdentity(), member);
+  }
+
+  private boolean isDeclaredLost(NodeIdentity member) {
+    NodeView node = view.getReplica(member).node();
+    return node.isLost() || node.node().lostStorageIds().contains(member.storageId());
   }
 
   /** Lower is better. */

@@ -1,4 +1,8 @@
 package io.chainlog.controller.retention;
+import io.chainlog.cluster.NodeDescriptor;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.Objects;
 
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.Poll;
@@ -39,8 +43,12 @@ public final class ClockEstimator {
   /** {@code offsetMs} is the cluster time minus the leader's monotonic time. */
   public record Estimate(long offsetMs, int hostCount) {
     public static final Estimate UNKNOWN = new Estimate(0, 0);
+    private static final Estimate PENDING = new Estimate(-1, 0);
 
     public ClusterTime getTime(long nowMs) {
+      if (equals(PENDING)) {
+        return ClusterTime.PENDING;
+      }
       return hostCount == 0 ? ClusterTime.UNKNOWN : new ClusterTime(nowMs + offsetMs, hostCount);
     }
   }
@@ -49,6 +57,7 @@ public final class ClockEstimator {
   private static final class Sample {
     String host = "";
     long pollTimeMs;
+    boolean steady;
 
     /** The highest reading of the current window and the one before it. */
     long offsetMs = Long.MIN_VALUE;
@@ -60,6 +69,7 @@ public final class ClockEstimator {
   private final Map<String, Sample> samples = new TreeMap<>();
   private final LongSupplier wallClock;
   private final LongSupplier recordedTime;
+  private final Supplier<Stream<NodeDescriptor>> expectedNodes;
   private Estimate estimate = Estimate.UNKNOWN;
   private long updateTimeMs;
   private long firstSampleTimeMs;
@@ -69,7 +79,8 @@ public final class ClockEstimator {
   private @Nullable Long referenceOffsetMs;
 
   /** {@code recordedTime} returns the last cluster time in the replicated state. */
-  public ClockEstimator(LongSupplier wallClock, LongSupplier recordedTime) {
+  public ClockEstimator(LongSupplier wallClock, LongSupplier recordedTime, Supplier<Stream<NodeDescriptor>> expectedNodes) {
+    this.expectedNodes = expectedNodes;
     this.recordedTime = recordedTime;
     this.wallClock = wallClock;
   }
@@ -88,7 +99,8 @@ public final class ClockEstimator {
     }
     sample.windowOffsetMs = Math.max(sample.windowOffsetMs, poll.wallClockMs() - nowMs);
     sample.offsetMs = Math.max(sample.offsetMs, sample.windowOffsetMs);
-    sample.host = poll.node().host().isEmpty() ? nodeId : poll.node().host();
+    sample.host = getHost(poll.node());
+    sample.steady = poll.clockSteady();
     sample.pollTimeMs = nowMs;
     if (isNew && estimate.hostCount() < ClusterTime.QUORUM) {
       updateEstimate(nowMs);
@@ -142,6 +154,11 @@ public final class ClockEstimator {
     if (warnings.isEmpty() && !samples.isEmpty() && estimate.hostCount() == 0) {
       warnings.put("hosts", "the wall clocks of the hosts disagree, so retention by age waits");
     }
+    if (estimate.equals(Estimate.PENDING)) {
+      warnings.put(
+          "tie",
+          "a restarted head admits no appends until the wall clocks agree, or a node on another host polls; if those are gone, declare them lost");
+    }
     return warnings;
   }
 
@@ -180,6 +197,15 @@ public final class ClockEstimator {
     long medianMs = findMedian(votes);
     long disagreementMs = votes.get(votes.size() / 2) - medianMs;
     int hostCount = Math.min(offsetsByHost.size(), ClusterTime.QUORUM);
+    Long selectedMs = null;
+    if (disagreementMs > ClusterTime.MAX_SKEW_MS && hostCount < ClusterTime.QUORUM) {
+      selectedMs = hostCount == 2 ? findContinuedVote(votes, offsetsByHost, nowMs) : null;
+      if (selectedMs == null
+          && expectedNodes.get().anyMatch(node -> !offsetsByHost.containsKey(getHost(node)))) {
+        estimate = Estimate.PENDING;
+        return;
+      }
+    }
     if (disagreementMs <= (hostCount == 2 ? ClusterTime.MAX_SKEW_MS : MAX_DISAGREEMENT_MS)) {
       estimate = new Estimate(medianMs, hostCount);
       // The reference must not follow a drifting clock up to the limit of the disagreement.
@@ -191,7 +217,9 @@ public final class ClockEstimator {
       }
       return;
     }
-    Long selectedMs = hostCount == 2 ? selectOneOfTwoVotes(votes, nowMs) : null;
+    if (selectedMs == null && hostCount == 2) {
+      selectedMs = guessOneOfTwoVotes(votes, nowMs);
+    }
     if (selectedMs == null) {
       estimate = Estimate.UNKNOWN;
     } else {
@@ -201,7 +229,7 @@ public final class ClockEstimator {
   }
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
-  private @Nullable Long selectOneOfTwoVotes(List<Long> votes, long nowMs) {
+  private @Nullable Long findContinuedVote(List<Long> votes, Map<String, List<Long>> offsetsByHost, long nowMs) {
     if (referenceOffsetMs != null) {
       List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
       if (!steadyVotes.isEmpty()) {
@@ -210,9 +238,24 @@ public final class ClockEstimator {
             steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
       }
     }
-    // A vote before the recorded time is slow, however close it is.
-    List<Long> plausibleVotes =
-        filterVotes(votes, recordedTime.getAsLong() - nowMs, SAMPLE_EXPIRY_MS);
+    // The nodes remember the time of earlier leaders.
+    List<String> steadyHosts =
+        samples.values().stream().filter(sample -> sample.steady).map(sample -> sample.host).distinct().toList();
+    if (steadyHosts.size() == 1) {
+      return findMedian(Objects.requireNonNull(offsetsByHost.get(steadyHosts.getFirst())));
+    }
+    List<Long> plausibleVotes = filterPlausibleVotes(votes, nowMs);
+    return plausibleVotes.size() == 1 ? plausibleVotes.getFirst() : null;
+  }
+
+  /** A vote before the recorded time is slow, however close it is. */
+  private List<Long> filterPlausibleVotes(List<Long> votes, long nowMs) {
+    return filterVotes(votes, recordedTime.getAsLong() - nowMs, SAMPLE_EXPIRY_MS);
+  }
+
+  /** Returns the lower of the sorted {@code votes} of the only two hosts, or null. */
+  private @Nullable Long guessOneOfTwoVotes(List<Long> votes, long nowMs) {
+    List<Long> plausibleVotes = filterPlausibleVotes(votes, nowMs);
     if (!plausibleVotes.isEmpty()) {
       return plausibleVotes.getFirst();
     }
@@ -224,6 +267,10 @@ public final class ClockEstimator {
     return Math.abs(votes.getFirst() + nowMs - wallClock.getAsLong()) <= ClusterTime.MAX_SKEW_MS
         ? votes.getFirst()
         : null;
+  }
+
+  private static String getHost(NodeDescriptor node) {
+    return node.host().isEmpty() ? node.identity().nodeId() : node.host();
   }
 
   private static List<Long> filterVotes(List<Long> votes, long offsetMs, long maxLeadMs) {

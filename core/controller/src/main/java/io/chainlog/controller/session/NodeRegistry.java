@@ -104,7 +104,43 @@ public final class NodeRegistry {
       return "node id %s is in use by the running process at %s"
           .formatted(nodeId, owner.getPoll().node().clientAddress());
     }
-    return null;
+    LogRecord soleLog =
+        unregistered != null
+                && nowMs - unregistered.getFirstPollTimeMs() >= DUPLICATE_POLLING_MS
+                && !hasOtherLiveOwner(identity, nowMs)
+            ? findLogOfPossibleOriginal(poll.node())
+            : null;
+    return soleLog == null || node == null
+        ? null
+        : "this data directory may be a copy: node %1$s is the only member of log %2$s, and its process at %3$s may have acknowledged later entries; start it at that address, or if that process has ended and this directory has all its writes, first run: chainlog node declare-lost %1$s"
+            .formatted(nodeId, soleLog.formatName(), node.descriptor().clientAddress());
+  }
+
+  /**
+   * Returns a log that the registered process commits alone, if that process may run beside {@code
+   * next} on the original of its directory. No other member would fence it or report its entries.
+   * It has ended if {@code next} has its address, after a shutdown, and after a cold start.
+   */
+  private @Nullable LogRecord findLogOfPossibleOriginal(NodeDescriptor next) {
+    NodeRecord node = state.findNode(next.identity().nodeId());
+    NodeSession owner = sessions.get(next.identity().nodeId());
+    if (node == null
+        || node.getIdentity().equals(next.identity())
+        || node.descriptor().sharesAddress(next)
+        || node.presence() != NodeRecord.Presence.EXPECTED
+        || (owner != null && owner.isDisconnected() && owner.getPoll().stopping())
+        || node.addressUnverified()
+        || (coldStartExpected && sessions.isEmpty())
+        || !EpochRecord.isSameStorage(node.getIdentity(), next.identity())) {
+      return null;
+    }
+    return state.getLogs().stream()
+        .filter(
+            log ->
+                log.epochs().stream()
+                    .anyMatch(epoch -> epoch.members().size() == 1 && epoch.containsStorage(node.getIdentity())))
+        .findFirst()
+        .orElse(null);
   }
 
   /** A storage id that the node has registered before passes: release 1.0.0 admitted copies. */
@@ -201,6 +237,7 @@ public final class NodeRegistry {
   public List<Change> takeRegistrations() {
     var changes = new ArrayList<Change>();
     coldStartExpected &= sessions.isEmpty();
+    dueRegistrations.values().removeIf(next -> findLogOfPossibleOriginal(next) != null);
     if (coldStartExpected && !dueRegistrations.isEmpty()) {
       state.getNodes().stream()
           .filter(node -> !dueRegistrations.containsKey(node.getIdentity().nodeId()))

@@ -1,4 +1,5 @@
 package io.chainlog.controller.state;
+import java.util.LinkedHashSet;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.Catalog;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     which its directory is new or has returned. Restored controllers would not wait for it.
  * @param removedStorageIds its earlier directories that an operator has removed
  * @param abandonedEpoch the first epoch of the adoption that gave it up, or 0 once it has returned
+ * @param lostStorageIds its earlier directories that an operator has declared lost
  */
 public record NodeRecord(
     NodeDescriptor descriptor,
@@ -29,7 +31,8 @@ public record NodeRecord(
     @JsonProperty(defaultValue = "null") @Nullable Maintenance maintenance,
     @JsonProperty(defaultValue = "false") boolean joining,
     @JsonProperty(defaultValue = "[]") List<Long> removedStorageIds,
-    @JsonProperty(defaultValue = "0") long abandonedEpoch) {
+    @JsonProperty(defaultValue = "0") long abandonedEpoch,
+    @JsonProperty(defaultValue = "[]") List<Long> lostStorageIds) {
   private static final int MAX_RETIRED_INCARNATIONS = 16;
 
   /** What an operator has declared about the node's disk. */
@@ -43,7 +46,7 @@ public record NodeRecord(
 
   public static NodeRecord createNode(NodeDescriptor descriptor) {
     return new NodeRecord(
-        descriptor, false, Presence.EXPECTED, List.of(), false, null, false, List.of(), 0);
+        descriptor, false, Presence.EXPECTED, List.of(), false, null, false, List.of(), 0, List.of());
   }
 
   public NodeIdentity getIdentity() {
@@ -63,6 +66,11 @@ public record NodeRecord(
     if (presence == Presence.REMOVED) {
       removed.add(getIdentity().storageId());
     }
+    var lost = new LinkedHashSet<>(lostStorageIds);
+    if (presence != Presence.EXPECTED) {
+      lost.add(getIdentity().storageId());
+    }
+    lost.remove(next.identity().storageId());
     return new NodeRecord(
         next,
         staysDraining,
@@ -72,7 +80,8 @@ public record NodeRecord(
         maintenance,
         false,
         List.copyOf(removed),
-        0);
+        0,
+        List.copyOf(lost));
   }
 
   public NodeRecord withDraining(boolean value) {
@@ -85,7 +94,8 @@ public record NodeRecord(
         maintenance,
         joining,
         removedStorageIds,
-        abandonedEpoch);
+        abandonedEpoch,
+ lostStorageIds);
   }
 
   /** Also ends a maintenance, so that no log waits for a node that is lost. */
@@ -99,7 +109,8 @@ public record NodeRecord(
         null,
         false,
         removedStorageIds,
-        abandonedEpoch);
+        abandonedEpoch,
+ lostStorageIds);
   }
 
   public NodeRecord withMaintenance(@Nullable Maintenance value) {
@@ -112,7 +123,8 @@ public record NodeRecord(
         value,
         joining,
         removedStorageIds,
-        abandonedEpoch);
+        abandonedEpoch,
+ lostStorageIds);
   }
 
   public NodeRecord withUnverifiedAddress() {
@@ -125,7 +137,8 @@ public record NodeRecord(
         maintenance,
         joining,
         removedStorageIds,
-        abandonedEpoch);
+        abandonedEpoch,
+ lostStorageIds);
   }
 
   public NodeRecord withJoining(boolean value) {
@@ -138,7 +151,8 @@ public record NodeRecord(
         maintenance,
         value,
         removedStorageIds,
-        abandonedEpoch);
+        abandonedEpoch,
+ lostStorageIds);
   }
 
   public NodeRecord withExclusions(List<Long> storageIds, long epoch) {
@@ -151,7 +165,22 @@ public record NodeRecord(
         maintenance,
         joining,
         storageIds,
-        epoch);
+        epoch,
+ lostStorageIds);
+  }
+
+  public NodeRecord withLostStorageIds(List<Long> storageIds) {
+    return new NodeRecord(
+        descriptor,
+        draining,
+        presence,
+        retiredIncarnations,
+        addressUnverified,
+        maintenance,
+        joining,
+        removedStorageIds,
+        abandonedEpoch,
+        storageIds);
   }
 
   public boolean hasRemoved(long storageId) {

@@ -361,7 +361,7 @@ class LogPlannerTest {
             TableStamp.NONE,
             null,
             false,
-            0);
+            0, false);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

@@ -198,7 +198,8 @@ public final class AppendPipeline {
     return role.isTermActive()
         && sequencer.hasCapacity()
         && role.isActingHead()
-        && services.majorityContact().getAsBoolean();
+        && services.majorityContact().getAsBoolean()
+        && services.clock().canAssignTimestamps();
   }
 
   private boolean isDiskFull() {

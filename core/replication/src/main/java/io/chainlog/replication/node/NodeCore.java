@@ -66,6 +66,7 @@ public final class NodeCore {
   private boolean stopping;
   private boolean warmingUp;
   private boolean catalogRequested;
+  private long haltedClusterId;
   private long shutdownStartNanos;
   private @Nullable Runnable shutdownCallback;
 
@@ -182,6 +183,7 @@ public final class NodeCore {
       case PollReply.Elected _ -> poller.handleElection(controllerAddress);
       case PollReply.Halted halted -> {
         catalogRequested = halted.needsCatalog();
+        haltedClusterId = halted.clusterId();
         poller.handleConfirmation(controllerAddress, 0);
       }
       case PollReply.NotLeader notLeader -> {
@@ -233,6 +235,14 @@ public final class NodeCore {
 
   public ClusterClock getClock() {
     return components.getClock();
+  }
+
+  /**
+   * Returns the id for handshakes, or 0. A rebuilt directory has none before its adoption, which it
+   * may have to relay, and clients use no node without one.
+   */
+  public long getClusterId() {
+    return store.getClusterId() == 0 && !replicas.isEmpty() ? haltedClusterId : store.getClusterId();
   }
 
   public ChainTable getTable() {
@@ -330,7 +340,7 @@ public final class NodeCore {
         catalogKeeper.getStamp(),
         catalogRequested ? catalogKeeper.findCatalog() : null,
         warmingUp,
-        catalogKeeper.getSyncedTableVersion());
+        catalogKeeper.getSyncedTableVersion(), getClock().isWallClockSteady());
   }
 
   private void recordSync() {

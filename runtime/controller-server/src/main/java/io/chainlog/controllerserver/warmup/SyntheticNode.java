@@ -67,7 +67,7 @@ public final class SyntheticNode {
         TableStamp.NONE,
         null,
         false,
-        tableVersion);
+        tableVersion, false);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the topic and watches the status. It runs a repair command only if the status names it:
- * {@code node declare-lost} for a destroyed machine, and {@code log accept-data-loss} if every
+ * {@code node declare-lost} for a destroyed machine or directory, and {@code log accept-data-loss} if every
  * member of one epoch has lost its disk or the end of its log. The invariants allow only the loss
  * of ranges of which a fault destroyed every copy.
  */
@@ -306,7 +306,7 @@ public final class Operator {
 
   private void declareDestroyedNodesLost(String advice) {
     for (SimulatedNode node : cluster.getNodes()) {
-      if (node.isDestroyed()
+      if ((node.isDestroyed() || advice.contains("on the earlier data directory"))
           && advice.contains("node declare-lost")
           && List.of(advice.split("\\W+", -1)).contains(node.getName())) {
         cluster.countState(RareState.NODE_DECLARED_LOST);

@@ -121,7 +121,7 @@ final class ControlPlaneFaults {
             stamp,
             null,
             false,
-            0);
+            0, false);
     cluster
         .getConsensus()
         .getLeader()

@@ -1,0 +1,118 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that start on a copy of their directory, or on an empty one. */
+class DataDirectoryTest {
+  private static ModelCluster startChain(int nodeCount, int chainLength) {
+    var cluster = new ModelCluster(nodeCount);
+    cluster.sendAdmin(
+        new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, chainLength, chainLength, 0, 0));
+    cluster.endOffset = 1000;
+    cluster.waitUntilWhole(2000);
+    cluster.runFor(2000);
+    return cluster;
+  }
+
+  private static void restartAtOtherAddress(ModelNode node) {
+    node.host += "-moved";
+    node.startProcess();
+  }
+
+  private static void declareLost(ModelCluster cluster, ModelNode node) {
+    assertThat(cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)))
+        .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void refusesCopyOfSoleMemberWhileOriginalIsCutOff() {
+    var cluster = startChain(1, 1);
+    ModelNode original = cluster.getMember(0);
+    long epoch = cluster.getLog().epoch();
+    original.cutOffFromController = true;
+
+    var copy = new ModelNode(cluster, original.id);
+    copy.identity = original.identity;
+    copy.clusterId = original.clusterId;
+    copy.catalog = original.catalog;
+    restartAtOtherAddress(copy);
+    cluster.runFor(5000);
+
+    assertThat(copy.tableVersion).isZero();
+    assertThat(copy.rejection).contains("may be a copy", "declare-lost n0");
+    original.cutOffFromController = false;
+    cluster.waitUntilWhole(2000);
+    assertThat(cluster.getLog().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void admitsCrashedSoleMemberAtOtherAddressOnceDeclaredLost() {
+    var cluster = startChain(1, 1);
+    ModelNode node = cluster.getMember(0);
+    node.killProcess();
+    restartAtOtherAddress(node);
+    cluster.waitUntil(5000, () -> node.rejection != null);
+
+    declareLost(cluster, node);
+    node.startProcess();
+
+    cluster.waitUntilWhole(5000);
+  }
+
+  @Test
+  void admitsSoleMemberAtOtherAddressAfterShutdown() {
+    var cluster = startChain(1, 1);
+    ModelNode node = cluster.getMember(0);
+    node.stopping = true;
+    cluster.runFor(500);
+    node.killProcess();
+
+    restartAtOtherAddress(node);
+
+    cluster.waitUntilWhole(2000);
+  }
+
+  @Test
+  void waitsForIntactDirectoryInsteadOfTrustingOneRestartedDisk() {
+    var cluster = startChain(2, 2);
+    ModelNode node = cluster.getMember(1);
+    var identity = node.identity;
+    var replica = node.replicas.get(0);
+    restartWithEmptyDirectory(cluster, node);
+
+    node.killProcess();
+    node.identity = identity;
+    node.replicas.put(0, replica);
+    node.startProcess();
+
+    cluster.waitUntilWhole(5000);
+  }
+
+  @Test
+  void resumesFromOneRestartedDiskOnceEarlierDirectoryIsDeclaredLost() {
+    var cluster = startChain(2, 2);
+    ModelNode node = cluster.getMember(1);
+    restartWithEmptyDirectory(cluster, node);
+
+    declareLost(cluster, node);
+
+    cluster.waitUntilWhole(5000);
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)), "may be running");
+  }
+
+  private static void restartWithEmptyDirectory(ModelCluster cluster, ModelNode node) {
+    cluster.nodes.forEach(ModelNode::killProcess);
+    node.wipeDisk();
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+
+    assertThat(cluster.getLog().active()).isFalse();
+    assertThat(cluster.getLog().resolution())
+        .contains("earlier data directory", "declare-lost " + node.id);
+  }
+}

@@ -1,0 +1,33 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FullDiskRepairTest {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void movesLogToSparesIfMembersAndFormerMembersAreFull(int spareCount) {
+    var cluster = ModelCluster.startCluster(6, 1, 1 << 20);
+    for (int generation = 0; generation < 2; generation++) {
+      cluster.waitUntilWhole(20_000);
+      cluster.getMemberIds().forEach(id -> cluster.getNode(id).diskFull = true);
+      cluster.runFor(5000);
+    }
+    assertThat(cluster.nodes).allMatch(node -> node.diskFull);
+
+    for (int index = 0; index < spareCount; index++) {
+      cluster.addNode();
+    }
+
+    List<String> spareIds = cluster.nodes.stream().skip(6).map(node -> node.id).toList();
+    cluster.waitUntil(
+        20_000,
+        () ->
+            cluster.getLog().active()
+                && cluster.getMemberIds().size() == spareCount
+                && spareIds.containsAll(cluster.getMemberIds()));
+  }
+}

@@ -1,0 +1,79 @@
+package io.chainlog.simulator.scenario;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.cluster.PeerMessage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.cluster.Poll;
+import io.chainlog.simulator.cluster.Operator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** Two faults at once in a chain of two, or of one. */
+class ShortChainScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void resumesFromRestartedMemberIfTheOtherReachesNoNode(RepetitionInfo repetition) {
+    startChain(2);
+    runFor(5_000);
+    SimulatedNode isolated = repetition.getCurrentRepetition() % 2 == 0 ? nodeA : nodeB;
+    SimulatedNode restarted = isolated.equals(nodeA) ? nodeB : nodeA;
+    Network.Rule isolation = Network.matchMachine(isolated.getName());
+    network.dropMessages(
+        (from, to, message) ->
+            isolation.matchesMessage(from, to, message) && message instanceof PeerMessage);
+    restartNode(restarted);
+    SimulatedNode spare = cluster.addNode();
+
+    waitForMembers(restarted, spare);
+    appendEntries(1);
+
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsEntriesOfUnmountedDiskBesideOldDisk() {
+    startChain(2);
+    runFor(3_000);
+    MemoryDirectory oldImage = nodeA.getDirectory().copySyncedState();
+    Network.Rule polls = network.dropMessages((_, _, message) -> message instanceof Poll);
+    appendEntries(3);
+    nodeA.crashProcess();
+    nodeB.crashProcess();
+    MemoryDirectory intactImage = nodeB.getDirectory().copySyncedState();
+    network.removeRule(polls);
+
+    nodeA.rollBackDisk(oldImage);
+    nodeB.wipeDisk();
+    List.of(nodeA, nodeB).forEach(SimulatedNode::startProcess);
+    assertAppendsWait();
+
+    nodeB.rollBackDisk(intactImage);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void delaysAppendsOfSoleMemberWithFastClockUntilAnotherHostVotes() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 1, 2, 1, 200_000, 1_000_000));
+    startCluster();
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 1, 1, false));
+    waitUntil("one member is left", () -> getMembers().size() == 1);
+    runFor(3_000);
+    SimulatedNode head = getMembers().getFirst();
+    cluster.getNodes().forEach(SimulatedNode::crashProcess);
+    runFor(70_000);
+
+    head.setWallClockStepMs(TimeUnit.DAYS.toMillis(1));
+    head.startProcess();
+    assertAppendsWait();
+
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    assertThat(appendEntry(createRequestId())).isPositive();
+  }
+}
