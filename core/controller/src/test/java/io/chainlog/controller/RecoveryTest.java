@@ -155,6 +155,8 @@ class RecoveryTest {
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, true));
     assertWaiting("declare-lost");
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    assertWaiting("chainlog node declare-lost " + head.id);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(head.id, false));
     cluster.waitUntilWhole(10_000);
     assertThat(cluster.getMember(0)).isSameAs(middle);
   }

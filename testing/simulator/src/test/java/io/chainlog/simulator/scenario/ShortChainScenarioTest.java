@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
-/** Two faults at once in a chain of two, or of one. */
+/** Two faults at once in a chain of two. */
 class ShortChainScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void resumesFromRestartedMemberIfTheOtherReachesNoNode(RepetitionInfo repetition) {
@@ -59,18 +59,18 @@ class ShortChainScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void delaysAppendsOfSoleMemberWithFastClockUntilAnotherHostVotes() {
-    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 1, 2, 1, 200_000, 1_000_000));
-    startCluster();
-    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 1, 1, false));
-    waitUntil("one member is left", () -> getMembers().size() == 1);
+  void delaysAppendsOfHeadWithFastClockUntilThirdHostVotes() {
+    startChain(2);
+    cluster.addNode();
     runFor(3_000);
-    SimulatedNode head = getMembers().getFirst();
     cluster.getNodes().forEach(SimulatedNode::crashProcess);
-    runFor(70_000);
+    runFor(200_000);
+    cluster.getConsensus().getLeader().crashProcess();
+    runFor(3_000);
 
-    head.setWallClockStepMs(TimeUnit.DAYS.toMillis(1));
-    head.startProcess();
+    nodeA.setWallClockStepMs(TimeUnit.DAYS.toMillis(1));
+    List.of(nodeA, nodeB).forEach(SimulatedNode::startProcess);
+    waitUntil("the chain is whole", operator::areChainsWhole);
     assertAppendsWait();
 
     cluster.getNodes().forEach(SimulatedNode::startProcess);

@@ -173,6 +173,11 @@ class SurvivorScenarioTest extends Scenario {
 
     nodeA.wipeDisk();
     nodeB.wipeDisk();
+    nodeA.startProcess();
+    nodeB.startProcess();
+    assertAppendsWait();
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeB.getName(), false));
 
     assertRecovery();
   }
