@@ -65,7 +65,7 @@ class ShortChainScenarioTest extends Scenario {
     runFor(3_000);
     cluster.getNodes().forEach(SimulatedNode::crashProcess);
     runFor(200_000);
-    cluster.getConsensus().getLeader().crashProcess();
+    cluster.getConsensus().getLeader().crashProcess(true);
     runFor(3_000);
 
     nodeA.setWallClockStepMs(TimeUnit.DAYS.toMillis(1));
