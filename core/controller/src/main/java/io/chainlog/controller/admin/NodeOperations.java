@@ -88,16 +88,13 @@ final class NodeOperations {
 
   /** Of a running node, it gives up only the earlier directories for which a log waits. */
   AdminOutcome declareLost(boolean preview) {
-    List<NodeIdentity> members =
-        views.stream()
-            .flatMap(view -> view.log().epochs().stream())
-            .flatMap(epoch -> epoch.members().stream())
-            .filter(member -> member.nodeId().equals(node.getId()))
-            .toList();
     List<NodeIdentity> earlierMembers =
-        members.stream().filter(member -> !EpochRecord.isSameStorage(member, node.getIdentity())).toList();
+        views.stream().flatMap(view -> view.log().listEarlierStorages(node.getIdentity()).stream()).toList();
     boolean staysExpected = mayBeRunning(node) && !earlierMembers.isEmpty();
-    List<NodeIdentity> lostMembers = staysExpected ? earlierMembers : members;
+    var lostMembers = new ArrayList<>(earlierMembers);
+    if (!staysExpected) {
+      lostMembers.add(node.getIdentity());
+    }
     NodeRecord next =
         (staysExpected ? node.node() : planLoss(node).node())
             .withLostStorageIds(earlierMembers.stream().map(NodeIdentity::storageId).distinct().toList());

@@ -98,6 +98,14 @@ public record LogRecord(
     return epochs.stream().anyMatch(epoch -> epoch.containsStorage(identity));
   }
 
+  /** Returns the members that ran under the id of {@code node}, on another data directory. */
+  public List<NodeIdentity> listEarlierStorages(NodeIdentity node) {
+    return epochs.stream()
+        .flatMap(epoch -> epoch.members().stream())
+        .filter(member -> member.nodeId().equals(node.nodeId()) && member.storageId() != node.storageId())
+        .toList();
+  }
+
   /** Returns whether a replica holds entries that were given up. */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
     boolean isNeeded =
