@@ -3,9 +3,10 @@
 - **Found by:** a model tester.
 - **Symptom:** The replacement deposed the leader after 30 s, and said that the new controller did not answer.
 - **Cause:** Ratis keeps the first address of an id, and has no method to change it.
-- **Fix:** The leader refuses at once an id that it knows at another address, and asks for an unused one, as the manual does. A
-  leader that has restarted since may not know the id; followers that do then reach the new member only after their restart.
+- **Fix:** The leader refuses at once an id that it knows at another address, and asks for an unused one, as the manual does. The
+  replicated state keeps the poll address of every former id, so a restarted leader refuses it too.
 - **Test:** `ControllerServerTest.replacesRunningLeader`; its new assertion was not run on the former code.
+  `ControllerReplacementTest.refusesFormerIdAtOtherAddressAfterRestartOfLeader` failed without the stored ids.
 - **Rerun:** The original script requires success, and so still fails. A copy requires the quick refusal, the same leader, and
   success with an unused id; it passed in one run.
 - **Cost:** None known.

@@ -1,4 +1,5 @@
 package io.chainlog.controller;
+import io.chainlog.testkit.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +24,14 @@ class DataDirectoryTest {
     node.startProcess();
   }
 
+  private static ModelNode copyNode(ModelCluster cluster, ModelNode original) {
+    var copy = new ModelNode(cluster, original.id);
+    copy.identity = original.identity;
+    copy.clusterId = original.clusterId;
+    copy.catalog = original.catalog;
+    return copy;
+  }
+
   private static void declareLost(ModelCluster cluster, ModelNode node) {
     assertThat(cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)))
         .isInstanceOf(AdminResponse.Result.class);
@@ -35,10 +44,7 @@ class DataDirectoryTest {
     long epoch = cluster.getLog().epoch();
     original.cutOffFromController = true;
 
-    var copy = new ModelNode(cluster, original.id);
-    copy.identity = original.identity;
-    copy.clusterId = original.clusterId;
-    copy.catalog = original.catalog;
+    ModelNode copy = copyNode(cluster, original);
     restartAtOtherAddress(copy);
     cluster.runFor(5000);
 
@@ -47,6 +53,41 @@ class DataDirectoryTest {
     original.cutOffFromController = false;
     cluster.waitUntilWhole(2000);
     assertThat(cluster.getLog().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t1-1", message = "the table version of the copy")
+  void refusesCopyOfSoleMemberThatAdvertisesSameAddress() {
+    var cluster = startChain(1, 1);
+    ModelNode original = cluster.getMember(0);
+    original.cutOffFromController = true;
+    ModelNode copy = copyNode(cluster, original);
+
+    copy.startProcess();
+    cluster.runFor(5000);
+
+    assertThat(copy.tableVersion).as("the table version of the copy").isZero();
+  }
+
+  @Test
+  void resumesOnNodeWhoseDivergedReplicaWasDeleted() {
+    var cluster = startChain(1, 1);
+    ModelNode lost = cluster.getMember(0);
+    ModelNode diverged = cluster.addNode();
+    cluster.runFor(2000);
+    diverged.replicas.computeIfAbsent(0, _ -> new ModelNode.Replica()).diverged = true;
+    cluster.runFor(3000);
+    lost.killProcess();
+    cluster.runFor(2000);
+    declareLost(cluster, lost);
+    cluster.runFor(2000);
+    assertThat(cluster.getLog().resolution()).contains("delete-replica", "--node " + diverged.id);
+
+    cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, diverged.id, false));
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, false));
+
+    cluster.waitUntilChain(5000, diverged);
   }
 
   @Test

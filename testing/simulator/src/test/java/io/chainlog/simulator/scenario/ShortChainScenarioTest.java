@@ -76,4 +76,18 @@ class ShortChainScenarioTest extends Scenario {
     cluster.getNodes().forEach(SimulatedNode::startProcess);
     assertThat(appendEntry(createRequestId())).isPositive();
   }
+
+  /** A rebuilt directory has replicas and no cluster id. */
+  @RepeatedTest(SEED_COUNT)
+  void announcesIdOfHaltedControllersOnDirectoryWithoutClusterId() {
+    startChain(2);
+    operator.setAdoptsNodeState(true);
+    nodeB.crashProcess();
+    cluster.getConsensus().restoreLog(0);
+    nodeA.getProcess().getStore().setClusterId(0);
+
+    waitUntil("it announces an id", () -> nodeA.getProcess().getCore().getClusterId() != 0);
+
+    assertThat(nodeA.getProcess().getStore().getClusterId()).isZero();
+  }
 }

@@ -1,0 +1,14 @@
+# t1-1: A copy of a sole member's directory replaced the running original
+
+- **Found by:** a model tester.
+- **Symptom:** The original, cut off from the controllers, and a copy at another address both acknowledged offset 10. The original's entry was lost.
+- **Cause:** A process took over a node id after 500 ms of silence, and counted as a restart. In a longer chain the other members fence the
+  original and report its entries. A lease wait would not help, because the copy lacks what the original acknowledged after it was made.
+- **Fix:** While an epoch has that node as its only member, a process at another address is not registered, and exits after 3 s. It is admitted
+  after the original's shutdown, after `node declare-lost`, and after a start of the whole cluster.
+- **Test:** `DataDirectoryTest.refusesCopyOfSoleMemberWhileOriginalIsCutOff` failed without the fix.
+- **Rerun:** A new script failed before the fix and passed after it. Moves after SIGTERM, and after SIGKILL and `declare-lost`, passed too.
+- **Cost:** A sole member that crashes and changes its address needs `node declare-lost`. So does one that was shut down under an earlier controller leader.
+- **Open:** A copy that advertises the original's address looks like a restart after a power loss, and so does a copy that is the first node to poll
+  after an outage of the controllers. A block-level copy has no local difference either. It is the only disk left and lacks synced writes.
+  `DataDirectoryTest.refusesCopyOfSoleMemberThatAdvertisesSameAddress` is expected to fail.
