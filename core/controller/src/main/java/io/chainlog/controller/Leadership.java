@@ -1,5 +1,4 @@
 package io.chainlog.controller;
-import io.chainlog.controller.state.NodeRecord;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -27,6 +26,7 @@ import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
+import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -106,7 +106,14 @@ final class Leadership {
     guard = new StaleStateGuard(state);
 
     published = new PublishedState(state.getTable(), scheduler::getMonotonicNanos);
-    clock = new ClockEstimator(scheduler::getWallClockMillis, state::getRecordedTimeMs, () -> state.getNodes().stream().filter(node -> node.presence() == NodeRecord.Presence.EXPECTED).map(NodeRecord::descriptor));
+    clock =
+        new ClockEstimator(
+            scheduler::getWallClockMillis,
+            state::getRecordedTimeMs,
+            () ->
+                state.getNodes().stream()
+                    .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED)
+                    .map(NodeRecord::descriptor));
     submitter = new CommandSubmitter(environment, state, published, clock);
     adminQueue = new AdminQueue(submitter, this::planCall);
   }

@@ -1,6 +1,4 @@
 package io.chainlog.controller;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +9,11 @@ import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.testkit.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong wall clocks, and gaps in the cluster time. */
 class ClusterTimeTest {
@@ -74,7 +74,8 @@ class ClusterTimeTest {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
     cluster.nodes.getFirst().clockSkewMs = 30 * DAY_MS;
-    var clock = new ClockEstimator(() -> trueTimeMs + 30 * DAY_MS, () -> trueTimeMs - 500, Stream::empty);
+    var clock =
+        new ClockEstimator(() -> trueTimeMs + 30 * DAY_MS, () -> trueTimeMs - 500, Stream::empty);
 
     cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
 

@@ -1,10 +1,10 @@
 package io.chainlog.controller;
-import io.chainlog.testkit.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that start on a copy of their directory, or on an empty one. */

@@ -393,6 +393,7 @@ final class ModelNode implements PollConnection {
         catalog == null ? TableStamp.NONE : catalog.getStamp(),
         catalogRequested ? catalog : null,
         warmingUp,
-        failsCatalogWrites ? 0 : tableVersion, clockSteady);
+        failsCatalogWrites ? 0 : tableVersion,
+        clockSteady);
   }
 }

@@ -57,7 +57,9 @@ public final class ClusterClock {
     }
   }
 
-  /** The timestamps of a log never fall, so one from an unchecked clock could move all later ones. */
+  /**
+   * The timestamps of a log never fall, so one from an unchecked clock could move all later ones.
+   */
   public boolean canAssignTimestamps() {
     return hostCount > 0 || isTieFinal;
   }
@@ -65,7 +67,9 @@ public final class ClusterClock {
   /** Returns the time for a new batch, in milliseconds since 1970. */
   public long readTimestampMs() {
     long wallClockMs = scheduler.getWallClockMillis();
-    return hostCount == 0 || isNearClusterTime(wallClockMs) ? wallClockMs : readMonotonicMs() + offsetMs;
+    return hostCount == 0 || isNearClusterTime(wallClockMs)
+        ? wallClockMs
+        : readMonotonicMs() + offsetMs;
   }
 
   /** See {@link io.chainlog.cluster.Poll#clockSteady}. */

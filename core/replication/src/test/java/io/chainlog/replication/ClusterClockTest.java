@@ -3,7 +3,6 @@ package io.chainlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
-import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.testkit.ManualScheduler;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param catalog present only if a {@link PollReply.Halted} has asked for it
  * @param warmingUp whether the process still compiles its code, and so would delay a chain
  * @param syncedTableVersion the highest table version whose catalog this process has synced, or 0
- * @param clockSteady whether its wall clock has kept pace with a time that several hosts established
+ * @param clockSteady whether its wall clock has kept pace with a time that several hosts
+ *     established
  */
 public record Poll(
     long clusterId,
@@ -42,7 +43,7 @@ public record Poll(
     CatalogRecord.@Nullable Stored catalog,
     boolean warmingUp,
     long syncedTableVersion,
- boolean clockSteady) {
+    boolean clockSteady) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -65,7 +66,8 @@ public record Poll(
         stamp,
         catalog,
         warmingUp,
-        syncedTableVersion, clockSteady);
+        syncedTableVersion,
+        clockSteady);
   }
 
   public Poll omitReplicas(IntPredicate isOmittedLogId) {

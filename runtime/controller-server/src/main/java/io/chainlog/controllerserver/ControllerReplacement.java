@@ -95,7 +95,11 @@ final class ControllerReplacement {
     if (request.preview()) {
       return recordRequest
           .get()
-          .thenApply(response -> response instanceof Failure ? response : new AdminResponse.Result(false, effects));
+          .thenApply(
+              response ->
+                  response instanceof Failure
+                      ? response
+                      : new AdminResponse.Result(false, effects));
     }
     if (!limitTimeout(STARTUP_TIMEOUT).isPositive()) {
       return createExpiry();

@@ -70,7 +70,8 @@ class ControllerReplacementTest {
 
   @Test
   void refusesFormerIdAtOtherAddressAfterRestartOfLeader() throws Exception {
-    String oldId = listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();
+    String oldId =
+        listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();
     ControllerPeer added = FreePorts.createPeer("new");
     peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
     startServer(added.id());
@@ -80,7 +81,9 @@ class ControllerReplacementTest {
     ControllerPeer reused = FreePorts.createPeer(oldId);
 
     AdminResponse response =
-        askLeader(new AdminRequest.ReplaceController("new", oldId, reused.raftAddress(), reused.pollAddress(), true));
+        askLeader(
+            new AdminRequest.ReplaceController(
+                "new", oldId, reused.raftAddress(), reused.pollAddress(), true));
 
     assertThat(response.toString()).contains("choose an unused id");
   }

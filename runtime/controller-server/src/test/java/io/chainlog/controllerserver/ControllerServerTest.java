@@ -157,7 +157,8 @@ class ControllerServerTest {
                   TableStamp.NONE,
                   null,
                   false,
-                  0, false)));
+                  0,
+                  false)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -104,7 +104,8 @@ class CrashDetectionTest {
               TableStamp.NONE,
               null,
               false,
-              0, false);
+              0,
+              false);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

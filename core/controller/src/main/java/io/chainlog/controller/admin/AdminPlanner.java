@@ -105,7 +105,8 @@ public final class AdminPlanner {
                 settings.clusterId(),
                 settings.controllerAddresses(),
                 bytesPerSecond,
-                settings.restore(), state.getSettings().addressesByControllerId())),
+                settings.restore(),
+                state.getSettings().addressesByControllerId())),
         bytesPerSecond == 0
             ? "Copies have no rate limit."
             : "Each copy is limited to %d bytes a second.".formatted(bytesPerSecond));

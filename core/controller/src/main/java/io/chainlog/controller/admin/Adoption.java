@@ -178,11 +178,7 @@ public final class Adoption {
             minLogId,
             /* awaitsNodes= */ false,
             List.of());
-    changes.add(
-        new Change.PutSettings(
-            settings
-                .withClusterId(clusterId)
-                .withRestore(restore)));
+    changes.add(new Change.PutSettings(settings.withClusterId(clusterId).withRestore(restore)));
   }
 
   private void registerNodes() {

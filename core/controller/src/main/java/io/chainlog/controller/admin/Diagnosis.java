@@ -224,11 +224,15 @@ record Diagnosis(State state, String reason, String resolution) {
     List<String> replacedIds =
         selectIds(
             view.replicas().values(),
-            holder -> nodeIds.contains(holder.getId()) && !view.log().listEarlierStorages(holder.getIdentity()).isEmpty());
+            holder ->
+                nodeIds.contains(holder.getId())
+                    && !view.log().listEarlierStorages(holder.getIdentity()).isEmpty());
     return !advice.isEmpty() || replacedIds.isEmpty()
         ? advice
         : "start %s on the earlier data directory, or for each one that is gone run: chainlog node declare-lost %s"
-            .formatted(String.join(", ", replacedIds), replacedIds.size() == 1 ? replacedIds.getFirst() : "NODE");
+            .formatted(
+                String.join(", ", replacedIds),
+                replacedIds.size() == 1 ? replacedIds.getFirst() : "NODE");
   }
 
   private static String formatLossAdvice(ChainView view) {

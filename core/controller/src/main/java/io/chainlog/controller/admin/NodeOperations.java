@@ -1,7 +1,6 @@
 package io.chainlog.controller.admin;
-import io.chainlog.controller.state.EpochRecord;
-import io.chainlog.cluster.NodeIdentity;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
@@ -89,7 +88,9 @@ final class NodeOperations {
   /** Of a running node, it gives up only the earlier directories for which a log waits. */
   AdminOutcome declareLost(boolean preview) {
     List<NodeIdentity> earlierMembers =
-        views.stream().flatMap(view -> view.log().listEarlierStorages(node.getIdentity()).stream()).toList();
+        views.stream()
+            .flatMap(view -> view.log().listEarlierStorages(node.getIdentity()).stream())
+            .toList();
     boolean staysExpected = mayBeRunning(node) && !earlierMembers.isEmpty();
     var lostMembers = new ArrayList<>(earlierMembers);
     if (!staysExpected) {
@@ -97,12 +98,14 @@ final class NodeOperations {
     }
     NodeRecord next =
         (staysExpected ? node.node() : planLoss(node).node())
-            .withLostStorageIds(earlierMembers.stream().map(NodeIdentity::storageId).distinct().toList());
+            .withLostStorageIds(
+                earlierMembers.stream().map(NodeIdentity::storageId).distinct().toList());
     var effects = new ArrayList<String>();
     effects.add(
         "No recovery waits for %snode %s."
             .formatted(staysExpected ? "the earlier data directory of " : "", node.getId()));
-    for (String name : listLogs(view -> lostMembers.stream().anyMatch(view.log()::dependsOnStorage))) {
+    for (String name :
+        listLogs(view -> lostMembers.stream().anyMatch(view.log()::dependsOnStorage))) {
       effects.add(
           "Log %s may resume from one restarted disk. If that disk lost synced writes, the last acknowledged entries are lost."
               .formatted(name));

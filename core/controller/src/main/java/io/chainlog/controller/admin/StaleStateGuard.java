@@ -133,7 +133,8 @@ public final class StaleStateGuard {
                         && 2L * foreignNodes.size() > state.countExpectedNodes())));
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
-      return new PollReply.Halted(observations.recordObservation(poll, conflict, nowMs), state.getSettings().clusterId());
+      return new PollReply.Halted(
+          observations.recordObservation(poll, conflict, nowMs), state.getSettings().clusterId());
     }
     if (conflict == null) {
       return null;

@@ -160,7 +160,9 @@ final class LearnerPlanner {
     learners.forEach(learner -> peers.add(learner.node()));
     health.getRetainedMembers().forEach(member -> peers.add(member.node()));
     long joiningCount =
-        learners.stream().filter(learner -> canFillVacancy(learner) && !view.isStalledLearner(learner)).count();
+        learners.stream()
+            .filter(learner -> canFillVacancy(learner) && !view.isStalledLearner(learner))
+            .count();
     boolean isRequiredToCommit =
         health.countWritableMembers() + joiningCount < view.topic().minChainLength();
     boolean allowsSpare = isRequiredToCommit || (isSpareDue() && hasUnreservedVacancy(learners));

@@ -84,8 +84,9 @@ public final class RecoveryPlanner {
   }
 
   /**
-   * An unreachable head still writes its marker. A restarted member that has committed up to the end of the
-   * highest position has every committed entry too, so it is preferred if it is not avoided.
+   * An unreachable head still writes its marker. A restarted member that has committed up to the
+   * end of the highest position has every committed entry too, so it is preferred if it is not
+   * avoided.
    */
   private LogPosition omitMarkersOfAvoidedReplicas(LogPosition highest) {
     return reporters.stream()
@@ -179,7 +180,8 @@ public final class RecoveryPlanner {
         CoverageRule.evaluateReports(epochs, reports, this::isDiskLost, commitOffset);
     // An empty directory may be an unmounted disk, which knows more than the one that is left.
     return result instanceof CoverageRule.Covered
-            && epochs.stream().anyMatch(epoch -> CoverageRule.reliesOnOneRestartedDisk(epoch, reports))
+            && epochs.stream()
+                .anyMatch(epoch -> CoverageRule.reliesOnOneRestartedDisk(epoch, reports))
         ? CoverageRule.evaluateReports(epochs, reports, this::isDeclaredLost, commitOffset)
         : result;
   }

@@ -1,10 +1,7 @@
 package io.chainlog.controller.retention;
-import io.chainlog.cluster.NodeDescriptor;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.Objects;
 
 import io.chainlog.cluster.ClusterTime;
+import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.DurationFormat;
 import java.util.ArrayList;
@@ -14,9 +11,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +79,10 @@ public final class ClockEstimator {
   private @Nullable Long referenceOffsetMs;
 
   /** {@code recordedTime} returns the last cluster time in the replicated state. */
-  public ClockEstimator(LongSupplier wallClock, LongSupplier recordedTime, Supplier<Stream<NodeDescriptor>> expectedNodes) {
+  public ClockEstimator(
+      LongSupplier wallClock,
+      LongSupplier recordedTime,
+      Supplier<Stream<NodeDescriptor>> expectedNodes) {
     this.expectedNodes = expectedNodes;
     this.recordedTime = recordedTime;
     this.wallClock = wallClock;
@@ -229,7 +232,8 @@ public final class ClockEstimator {
   }
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
-  private @Nullable Long findContinuedVote(List<Long> votes, Map<String, List<Long>> offsetsByHost, long nowMs) {
+  private @Nullable Long findContinuedVote(
+      List<Long> votes, Map<String, List<Long>> offsetsByHost, long nowMs) {
     if (referenceOffsetMs != null) {
       List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
       if (!steadyVotes.isEmpty()) {
@@ -240,7 +244,11 @@ public final class ClockEstimator {
     }
     // The nodes remember the time of earlier leaders.
     List<String> steadyHosts =
-        samples.values().stream().filter(sample -> sample.steady).map(sample -> sample.host).distinct().toList();
+        samples.values().stream()
+            .filter(sample -> sample.steady)
+            .map(sample -> sample.host)
+            .distinct()
+            .toList();
     if (steadyHosts.size() == 1) {
       return findMedian(Objects.requireNonNull(offsetsByHost.get(steadyHosts.getFirst())));
     }

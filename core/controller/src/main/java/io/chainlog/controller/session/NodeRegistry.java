@@ -138,7 +138,10 @@ public final class NodeRegistry {
         .filter(
             log ->
                 log.epochs().stream()
-                    .anyMatch(epoch -> epoch.members().size() == 1 && epoch.containsStorage(node.getIdentity())))
+                    .anyMatch(
+                        epoch ->
+                            epoch.members().size() == 1
+                                && epoch.containsStorage(node.getIdentity())))
         .findFirst()
         .orElse(null);
   }

@@ -1,10 +1,10 @@
 package io.chainlog.controller.state;
-import io.chainlog.cluster.admin.ControllerStatus;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.TreeMap;
-import java.util.Map;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.admin.ControllerStatus;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The cluster-wide values of the table. {@code clusterId} is 0 until the first leader sets it.
@@ -18,7 +18,8 @@ public record ClusterSettings(
     RestoreRecord restore,
     @JsonProperty(defaultValue = "{}") Map<String, String> addressesByControllerId) {
   public ClusterSettings withRestore(RestoreRecord value) {
-    return new ClusterSettings(clusterId, controllerAddresses, copyLimitBytesPerSecond, value, addressesByControllerId);
+    return new ClusterSettings(
+        clusterId, controllerAddresses, copyLimitBytesPerSecond, value, addressesByControllerId);
   }
 
   public ClusterSettings withControllers(long id, List<ControllerStatus> controllers) {
@@ -33,6 +34,7 @@ public record ClusterSettings(
   }
 
   public ClusterSettings withClusterId(long id) {
-    return new ClusterSettings(id, controllerAddresses, copyLimitBytesPerSecond, restore, addressesByControllerId);
+    return new ClusterSettings(
+        id, controllerAddresses, copyLimitBytesPerSecond, restore, addressesByControllerId);
   }
 }

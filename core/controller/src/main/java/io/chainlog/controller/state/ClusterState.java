@@ -49,7 +49,8 @@ public final class ClusterState {
   /** The last catalog that was needed. Most table versions share it. */
   private @Nullable Versioned<Catalog> catalog;
 
-  private ClusterSettings settings = new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE, Map.of());
+  private ClusterSettings settings =
+      new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE, Map.of());
 
   /** The table version at which the {@link Catalog} last changed. */
   private long catalogVersion;

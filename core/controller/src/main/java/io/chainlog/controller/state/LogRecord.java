@@ -102,7 +102,9 @@ public record LogRecord(
   public List<NodeIdentity> listEarlierStorages(NodeIdentity node) {
     return epochs.stream()
         .flatMap(epoch -> epoch.members().stream())
-        .filter(member -> member.nodeId().equals(node.nodeId()) && member.storageId() != node.storageId())
+        .filter(
+            member ->
+                member.nodeId().equals(node.nodeId()) && member.storageId() != node.storageId())
         .toList();
   }
 

@@ -1,5 +1,4 @@
 package io.chainlog.controller.state;
-import java.util.LinkedHashSet;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.Catalog;
@@ -7,6 +6,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,16 @@ public record NodeRecord(
 
   public static NodeRecord createNode(NodeDescriptor descriptor) {
     return new NodeRecord(
-        descriptor, false, Presence.EXPECTED, List.of(), false, null, false, List.of(), 0, List.of());
+        descriptor,
+        false,
+        Presence.EXPECTED,
+        List.of(),
+        false,
+        null,
+        false,
+        List.of(),
+        0,
+        List.of());
   }
 
   public NodeIdentity getIdentity() {
@@ -95,7 +104,7 @@ public record NodeRecord(
         joining,
         removedStorageIds,
         abandonedEpoch,
- lostStorageIds);
+        lostStorageIds);
   }
 
   /** Also ends a maintenance, so that no log waits for a node that is lost. */
@@ -110,7 +119,7 @@ public record NodeRecord(
         false,
         removedStorageIds,
         abandonedEpoch,
- lostStorageIds);
+        lostStorageIds);
   }
 
   public NodeRecord withMaintenance(@Nullable Maintenance value) {
@@ -124,7 +133,7 @@ public record NodeRecord(
         joining,
         removedStorageIds,
         abandonedEpoch,
- lostStorageIds);
+        lostStorageIds);
   }
 
   public NodeRecord withUnverifiedAddress() {
@@ -138,7 +147,7 @@ public record NodeRecord(
         joining,
         removedStorageIds,
         abandonedEpoch,
- lostStorageIds);
+        lostStorageIds);
   }
 
   public NodeRecord withJoining(boolean value) {
@@ -152,7 +161,7 @@ public record NodeRecord(
         value,
         removedStorageIds,
         abandonedEpoch,
- lostStorageIds);
+        lostStorageIds);
   }
 
   public NodeRecord withExclusions(List<Long> storageIds, long epoch) {
@@ -166,7 +175,7 @@ public record NodeRecord(
         joining,
         storageIds,
         epoch,
- lostStorageIds);
+        lostStorageIds);
   }
 
   public NodeRecord withLostStorageIds(List<Long> storageIds) {

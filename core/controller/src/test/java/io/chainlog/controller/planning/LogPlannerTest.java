@@ -361,7 +361,8 @@ class LogPlannerTest {
             TableStamp.NONE,
             null,
             false,
-            0, false);
+            0,
+            false);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

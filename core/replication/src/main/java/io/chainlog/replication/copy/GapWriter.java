@@ -56,7 +56,9 @@ final class GapWriter {
       lostRanges.forEach(range -> log.abandonRequestIds(range.fromOffset(), range.toOffset()));
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();
-    if (!writing && clock.canAssignTimestamps() && log.getDurablePosition().epoch() == chain.epoch()) {
+    if (!writing
+        && clock.canAssignTimestamps()
+        && log.getDurablePosition().epoch() == chain.epoch()) {
       OffsetRanges.intersectRanges(lostRanges, missingRanges).stream()
           .filter(range -> OffsetRanges.findRange(missingRanges, range.toOffset()) == null)
           .findFirst()

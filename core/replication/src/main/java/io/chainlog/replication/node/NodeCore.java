@@ -242,7 +242,9 @@ public final class NodeCore {
    * may have to relay, and clients use no node without one.
    */
   public long getClusterId() {
-    return store.getClusterId() == 0 && !replicas.isEmpty() ? haltedClusterId : store.getClusterId();
+    return store.getClusterId() == 0 && !replicas.isEmpty()
+        ? haltedClusterId
+        : store.getClusterId();
   }
 
   public ChainTable getTable() {
@@ -340,7 +342,8 @@ public final class NodeCore {
         catalogKeeper.getStamp(),
         catalogRequested ? catalogKeeper.findCatalog() : null,
         warmingUp,
-        catalogKeeper.getSyncedTableVersion(), getClock().isWallClockSteady());
+        catalogKeeper.getSyncedTableVersion(),
+        getClock().isWallClockSteady());
   }
 
   private void recordSync() {

@@ -67,7 +67,8 @@ public final class SyntheticNode {
         TableStamp.NONE,
         null,
         false,
-        tableVersion, false);
+        tableVersion,
+        false);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

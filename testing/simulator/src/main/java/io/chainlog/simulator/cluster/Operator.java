@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the topic and watches the status. It runs a repair command only if the status names it:
- * {@code node declare-lost} for a destroyed machine or directory, and {@code log accept-data-loss} if every
- * member of one epoch has lost its disk or the end of its log. The invariants allow only the loss
- * of ranges of which a fault destroyed every copy.
+ * {@code node declare-lost} for a destroyed machine or directory, and {@code log accept-data-loss}
+ * if every member of one epoch has lost its disk or the end of its log. The invariants allow only
+ * the loss of ranges of which a fault destroyed every copy.
  */
 public final class Operator {
   public static final String TOPIC = "events";

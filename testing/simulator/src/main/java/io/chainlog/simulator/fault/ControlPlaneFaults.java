@@ -121,7 +121,8 @@ final class ControlPlaneFaults {
             stamp,
             null,
             false,
-            0, false);
+            0,
+            false);
     cluster
         .getConsensus()
         .getLeader()

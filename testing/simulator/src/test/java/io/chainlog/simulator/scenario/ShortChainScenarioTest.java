@@ -1,16 +1,12 @@
 package io.chainlog.simulator.scenario;
-import io.chainlog.simulator.cluster.ClusterShape;
-import io.chainlog.simulator.cluster.SimulatedCluster;
-import io.chainlog.cluster.PeerMessage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.storage.memory.MemoryDirectory;
-import io.chainlog.cluster.Poll;
-import io.chainlog.simulator.cluster.Operator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.RepeatedTest;
