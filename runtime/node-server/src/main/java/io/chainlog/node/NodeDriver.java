@@ -25,7 +25,6 @@ import java.util.List;
 /** Connects a {@link NodeCore} to the sockets of its clients, peers and controllers. */
 final class NodeDriver implements NodeEnvironment {
   private final NodeRuntime runtime;
-  private final NodeStore store;
   private final NodeDescriptor descriptor;
   private final NodeCore core;
   private final PeerSender peerSender;
@@ -37,7 +36,6 @@ final class NodeDriver implements NodeEnvironment {
   NodeDriver(
       NodeRuntime runtime, NodeStore store, CatalogFile catalogFile, List<NodeLoop> clientLoops) {
     this.runtime = runtime;
-    this.store = store;
     credentialClock = runtime.sockets().getSecurity().getClock();
     credentialClock.distrustWallClock();
     NodeConfig config = runtime.config();
