@@ -11,4 +11,4 @@
   `releasesItsReservedSpaceForAWriteThatFails`. Seen to fail without the fix.
 - **Rerun:** 6,777 of 6,777 confirmed events arrive from a full tmpfs of 8 MiB.
 - **Cost:** Up to 1,088 KiB of disk for each queue. Undeliverable events that exceed the reserve hold up their log until there is
-  space.
+  space; `sendsLaterEventsWhileAnUndeliverableOneCannotBeWritten` is the expected failure.

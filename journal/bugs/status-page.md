@@ -3,6 +3,6 @@
 Found by a model tester.
 
 - **Cause:** the page took an unknown time or size for a stall or zero, ignored fences, merged failures, counted only the state `UP`, and used the browser's clock.
-- **Fix:** each is corrected, and the page says what a missing majority means. **Open, for lack of time and without a test:** the address that `cluster start` prints for a restarted node refuses at first. A stop by SIGTERM is listed under other changes.
-- **Test:** two new tests of `StatusPageTest`, in Chromium with a scripted status. The node count, the clock, repeated failures and the majority notice have none, but a second model tester could not break the page on a live cluster under faults. [status-sizes](status-sizes.md) has two further fixes.
+- **Fix:** each is corrected, and the page says what a missing majority means. A stop by SIGTERM is listed under other changes.
+- **Test:** two new tests of `StatusPageTest`, in Chromium with a scripted status. The node count, the clock, repeated failures and the majority notice have none, but a second model tester could not break the page on a live cluster under faults. [status-sizes](status-sizes.md) and [cluster-start-address](cluster-start-address.md) have the other fixes.
 - **Cost:** None known.

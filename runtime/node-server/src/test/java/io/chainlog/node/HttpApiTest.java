@@ -520,6 +520,17 @@ class HttpApiTest {
   }
 
   @Test
+  void refusesABatchWhoseRepeatedKeyExceedsTheLimit() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
+    String body =
+        IntStream.range(0, 10_000)
+            .mapToObj("{\"request_id\":%d,\"payload\":\"\"}\n"::formatted)
+            .collect(Collectors.joining());
+
+    assertThat(http.sendPost(BATCH + "&key=" + "k".repeat(3500), body)).startsWith("413");
+  }
+
+  @Test
   void refusesADeclaredBodyOutsideTheApiAtOnce() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
     for (String path : List.of("/health", "/metrics")) {

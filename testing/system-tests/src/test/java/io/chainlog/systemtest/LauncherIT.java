@@ -1,5 +1,10 @@
 package io.chainlog.systemtest;
 
+import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalProcess;
+import java.net.Socket;
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +40,22 @@ final class LauncherIT {
           .containsExactly("LANGUAGE=C");
     } finally {
       process.destroyForcibly();
+    }
+  }
+
+  @Test
+  void returnsOnlyOnceARestartedSpareNodeListens(@TempDir Path clusterDirectory) throws IOException {
+    var options = Clusters.createOptions(clusterDirectory, 2, 1).setChainLength(1).setControllerCount(1).build();
+    try (var cluster = LocalCluster.startCluster(options)) {
+      LocalProcess member = Clusters.fetchWholeChain(cluster).getFirst();
+      LocalProcess spare = cluster.getNodes().stream().filter(node -> !node.getId().equals(member.getId())).findAny().orElseThrow();
+      spare.killProcess();
+      URI address = URI.create("http://" + spare.getHttpAddress());
+
+      try (var _ = LocalCluster.startCluster(options);
+          var socket = new Socket(address.getHost(), address.getPort())) {
+        assertThat(socket.isConnected()).isTrue();
+      }
     }
   }
 }

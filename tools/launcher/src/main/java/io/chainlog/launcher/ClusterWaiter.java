@@ -1,5 +1,8 @@
 package io.chainlog.launcher;
 
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
@@ -67,6 +70,12 @@ final class ClusterWaiter {
         });
   }
 
+  /** A node without a replica delays no other wait. */
+  void waitUntilListening(List<LocalProcess> nodes) {
+    waitForStatus(
+        _ -> nodes.stream().filter(node -> !isListening(node)).findFirst().map(node -> node.getId() + " does not listen yet"));
+  }
+
   void waitUntilWritable() {
     waitForStatus(status -> describeLog(status, log -> log.state() == LogStatus.State.WAITING));
     long graceEndNs = System.nanoTime() + WHOLE_GRACE_PERIOD.toNanos();
@@ -128,6 +137,15 @@ final class ClusterWaiter {
             log ->
                 "log %s/%d is %s: %s"
                     .formatted(log.topic(), log.log(), log.state(), log.waitReason()));
+  }
+
+  private static boolean isListening(LocalProcess node) {
+    URI address = URI.create("http://" + node.getHttpAddress());
+    try (var _ = new Socket(address.getHost(), address.getPort())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static void checkRunning(LocalProcess process) {

@@ -222,6 +222,7 @@ public final class LocalCluster implements AutoCloseable {
       var waiter = new ClusterWaiter(getClient(), stopped, START_TIMEOUT);
       waiter.createDefaultTopic(layout);
       waiter.waitUntilWritable();
+      waiter.waitUntilListening(nodes.stream().filter(stopped::contains).toList());
     } catch (RuntimeException e) {
       closeClient();
       killProcesses(stopped);

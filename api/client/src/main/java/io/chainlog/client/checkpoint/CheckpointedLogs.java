@@ -105,14 +105,17 @@ final class CheckpointedLogs {
                 }));
   }
 
+  /** Returns whether the entry before {@code position} was replaced or given up. */
   CompletableFuture<Boolean> hasHistoryChanged(LogName log, ReadPosition position) {
-    return checkPosition(log, position)
+    return tolerateDenial(log, position, queryLog(reader -> reader.checkPosition(log, position)).thenApply(unused -> position))
         .thenApply(unused -> false)
         .exceptionallyCompose(
-            failure ->
-                ChainlogException.findErrorCode(failure) == ErrorCode.HISTORY_CHANGED
-                    ? CompletableFuture.completedFuture(true)
-                    : CompletableFuture.failedFuture(failure));
+            failure -> {
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              return code == ErrorCode.HISTORY_CHANGED || (code != null && code.isEntryRemoved())
+                  ? CompletableFuture.completedFuture(code != ErrorCode.OFFSET_TRIMMED)
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   CompletableFuture<LogRange> getOffsetRange(LogName log) {

@@ -388,6 +388,32 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void listsPositionAfterLostEntryAsChanged() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLogStore = new CheckpointStore(client, "single");
+    singleLogStore.saveOffset("reader", LOG, 5).get();
+    server.changeCluster(fake -> fake.getLog(LOG.topic(), LOG.index()).lostOffset = 4);
+
+    assertThat(singleLogStore.listStatuses().get().values())
+        .extracting(CheckpointStatus::hasHistoryChanged)
+        .containsExactly(true);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "lost-checkpoint-listing", message = "the listed offsets")
+  void listsNoFormerOffsetOfLostValue() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLogStore = new CheckpointStore(client, "single");
+    singleLogStore.saveOffset("reader", LOG, 5).get();
+    singleLogStore.saveOffset("reader", LOG, 9).get();
+    server.changeCluster(fake -> fake.getLog("single", 0).lostOffset = 1);
+
+    assertThat(singleLogStore.listStatuses().get().values())
+        .as("the listed offsets")
+        .noneMatch(status -> status.nextOffset().isPresent());
+  }
+
+  @Test
   void replacesLostValueOnlyByReset() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var readerStore = new CheckpointStore(client, "single");

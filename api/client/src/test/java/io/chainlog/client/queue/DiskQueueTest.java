@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -400,6 +401,29 @@ class DiskQueueTest {
       assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
     }
     assertThat(server.getPayloads()).containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "client-4", message = "the events after the undeliverable one")
+  void sendsLaterEventsWhileAnUndeliverableOneCannotBeWritten() throws Exception {
+    Files.createFile(directory.resolve("undeliverable"));
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Append append && append.entry().length > 1000
+                        ? refuseRequest(request, ErrorCode.PAYLOAD_TOO_LARGE)
+                        : null);
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(LOG, new byte[2000]);
+      queue.enqueueEvent(LOG, "b".getBytes(UTF_8));
+      long deadlineNanos = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+      while (server.getPayloads().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(10);
+      }
+
+      assertThat(server.getPayloads()).as("the events after the undeliverable one").containsExactly("b");
+    }
   }
 
   @Test

@@ -30,6 +30,8 @@ public final class AppendEndpoints {
   /** About the size of one line of a response. */
   private static final int RESULT_BYTES = 200;
 
+  private static final int MAX_REPEATED_KEY_BYTES = 4 << 20;
+
   private final ClientGateway gateway;
 
   public AppendEndpoints(ClientGateway gateway) {
@@ -80,6 +82,7 @@ public final class AppendEndpoints {
         BatchParser.parseBatch(
             exchange.getBody(), parameters.getText("topic"), findDestination(parameters));
     boolean isAtomic = isAtomic(parameters);
+    checkRepeatedKey(exchange, entries.size());
     // Once the entries are submitted, their response cannot be refused.
     if (!exchange.getOutputAccount().requestAppendSpace((long) entries.size() * RESULT_BYTES)) {
       throw new HttpError(ErrorCode.OVERLOADED, "the memory for unsent responses is full");
@@ -93,6 +96,17 @@ public final class AppendEndpoints {
                         .thenComposeAsync(
                             batch -> submitEntries(client, batch), client.getEventLoop())),
         results -> sendResults(exchange, client.getClientId(), results));
+  }
+
+  /** Each entry stores the key of the URL. A batch above the client's buffer would never pass. */
+  private static void checkRepeatedKey(HttpExchange exchange, int entryCount) {
+    Parameters parameters = exchange.getParameters();
+    long keyBytes = parameters.hasParameter("key") ? (long) entryCount * parameters.getBytes("key").length : 0;
+    if (keyBytes > MAX_REPEATED_KEY_BYTES) {
+      throw new HttpError(
+          ErrorCode.PAYLOAD_TOO_LARGE,
+          "parameter 'key' takes %d bytes in %d lines, which exceeds %d".formatted(keyBytes, entryCount, MAX_REPEATED_KEY_BYTES));
+    }
   }
 
   private static boolean isAtomic(Parameters parameters) {
