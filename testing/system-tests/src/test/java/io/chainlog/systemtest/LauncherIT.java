@@ -1,15 +1,15 @@
 package io.chainlog.systemtest;
 
-import io.chainlog.systemtest.support.Clusters;
-import io.chainlog.launcher.LocalCluster;
-import io.chainlog.launcher.LocalProcess;
-import java.net.Socket;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.Clusters;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -44,11 +44,20 @@ final class LauncherIT {
   }
 
   @Test
-  void returnsOnlyOnceARestartedSpareNodeListens(@TempDir Path clusterDirectory) throws IOException {
-    var options = Clusters.createOptions(clusterDirectory, 2, 1).setChainLength(1).setControllerCount(1).build();
+  void returnsOnlyOnceARestartedSpareNodeListens(@TempDir Path clusterDirectory)
+      throws IOException {
+    var options =
+        Clusters.createOptions(clusterDirectory, 2, 1)
+            .setChainLength(1)
+            .setControllerCount(1)
+            .build();
     try (var cluster = LocalCluster.startCluster(options)) {
       LocalProcess member = Clusters.fetchWholeChain(cluster).getFirst();
-      LocalProcess spare = cluster.getNodes().stream().filter(node -> !node.getId().equals(member.getId())).findAny().orElseThrow();
+      LocalProcess spare =
+          cluster.getNodes().stream()
+              .filter(node -> !node.getId().equals(member.getId()))
+              .findAny()
+              .orElseThrow();
       spare.killProcess();
       URI address = URI.create("http://" + spare.getHttpAddress());
 

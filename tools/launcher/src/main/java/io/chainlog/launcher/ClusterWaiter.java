@@ -1,8 +1,5 @@
 package io.chainlog.launcher;
 
-import java.io.IOException;
-import java.net.Socket;
-import java.net.URI;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
@@ -11,6 +8,9 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -73,7 +73,11 @@ final class ClusterWaiter {
   /** A node without a replica delays no other wait. */
   void waitUntilListening(List<LocalProcess> nodes) {
     waitForStatus(
-        _ -> nodes.stream().filter(node -> !isListening(node)).findFirst().map(node -> node.getId() + " does not listen yet"));
+        _ ->
+            nodes.stream()
+                .filter(node -> !isListening(node))
+                .findFirst()
+                .map(node -> node.getId() + " does not listen yet"));
   }
 
   void waitUntilWritable() {

@@ -107,7 +107,10 @@ final class CheckpointedLogs {
 
   /** Returns whether the entry before {@code position} was replaced or given up. */
   CompletableFuture<Boolean> hasHistoryChanged(LogName log, ReadPosition position) {
-    return tolerateDenial(log, position, queryLog(reader -> reader.checkPosition(log, position)).thenApply(unused -> position))
+    return tolerateDenial(
+            log,
+            position,
+            queryLog(reader -> reader.checkPosition(log, position)).thenApply(unused -> position))
         .thenApply(unused -> false)
         .exceptionallyCompose(
             failure -> {

@@ -1,6 +1,5 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,6 +17,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -422,7 +422,9 @@ class DiskQueueTest {
         Thread.sleep(10);
       }
 
-      assertThat(server.getPayloads()).as("the events after the undeliverable one").containsExactly("b");
+      assertThat(server.getPayloads())
+          .as("the events after the undeliverable one")
+          .containsExactly("b");
     }
   }
 

@@ -101,11 +101,13 @@ public final class AppendEndpoints {
   /** Each entry stores the key of the URL. A batch above the client's buffer would never pass. */
   private static void checkRepeatedKey(HttpExchange exchange, int entryCount) {
     Parameters parameters = exchange.getParameters();
-    long keyBytes = parameters.hasParameter("key") ? (long) entryCount * parameters.getBytes("key").length : 0;
+    long keyBytes =
+        parameters.hasParameter("key") ? (long) entryCount * parameters.getBytes("key").length : 0;
     if (keyBytes > MAX_REPEATED_KEY_BYTES) {
       throw new HttpError(
           ErrorCode.PAYLOAD_TOO_LARGE,
-          "parameter 'key' takes %d bytes in %d lines, which exceeds %d".formatted(keyBytes, entryCount, MAX_REPEATED_KEY_BYTES));
+          "parameter 'key' takes %d bytes in %d lines, which exceeds %d"
+              .formatted(keyBytes, entryCount, MAX_REPEATED_KEY_BYTES));
     }
   }
 
