@@ -50,7 +50,8 @@ wrong. Reading the source for other causes found these, none of which was reprod
 | An appender that throws is replaced by one for a joining member, whose higher term the leader ignores. | `FilteredLogAppender` retries, or ends the term. |
 | The status query lowered a follower's indexes while the appender raised them, which can make the appender throw. | The appender's thread does it. |
 | With `append-entries.compose`, a batch that starts at the same index as a pending one is acknowledged and dropped, even if it is longer. | Off; a lock orders the appends. |
-| Resent entries are acknowledged before their first sync has ended. | The reply's match index is capped at the synced index. |
+| Resent entries are acknowledged before their first sync has ended. | The reply's match index is capped at the synced index, and a truncation ends before the next append starts. |
+| Resent entries and snapshots remove newer member lists. | See [raft-member-list](bugs/raft-member-list.md). |
 
 ## Election timeout
 

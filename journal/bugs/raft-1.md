@@ -8,4 +8,5 @@
 - **Test:** `RpcFilterTest.refusesRequestsForAnotherMember` and `LivenessTest.replacesConnectionOnWhichAnotherMemberAnswers`
   failed without the fix.
 - **Rerun:** Its scripts passed in one run each.
-- **Cost:** None known.
+- **Cost:** A comparison for each request. A peer whose address reaches another controller counts as down, and gets a new channel
+  about every 2 s.

@@ -6,4 +6,4 @@
 - **Fix:** Such a request commits nothing.
 - **Test:** `RpcFilterTest.commitsNoEntryAtHeartbeatWithoutPreviousEntry` failed without the fix.
 - **Rerun:** Its script passed in one run.
-- **Cost:** None known.
+- **Cost:** A follower applies the entries of a request without a previous entry one request later.

@@ -9,4 +9,5 @@
 - **Test:** `RpcFilterTest.acknowledgesNothingAfterFailedDirectorySync` and `syncsNameOfNewSegmentBeforeAcknowledging` failed
   without the fix.
 - **Rerun:** Its script passed in one run.
-- **Cost:** One directory listing for each sync of the log; not measured.
+- **Cost:** One directory listing for each sync of the log, and one more sync for each new segment, so also in the first commit of
+  a term. With slow disks that probably made t6-4 worse. A failed sync or snapshot write stops the controller.

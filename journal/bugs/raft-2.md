@@ -9,4 +9,4 @@
 - **Test:** `RpcFilterTest.discardsLogThatExtendsPastConflictingSnapshot` and `ignoresMemberListInSnapshotOfDeposedLeader` failed
   without the fix. The deletion at a start has no test.
 - **Rerun:** Its script passed in one run.
-- **Cost:** None known.
+- **Cost:** A local heartbeat before each snapshot request, and a truncation if the log conflicts; not measured.

@@ -9,4 +9,5 @@
 - **Test:** `RpcFilterTest.failsControllerAfterFailedWriteOfTerm` and
   `DamagedDirectoryTest.keepsLogsAndTermsAfterFailedWriteOfTermOnEveryController` failed without the fix.
 - **Rerun:** Its scripts passed in one run each.
-- **Cost:** A link, a read and a rename for each term and vote.
+- **Cost:** A link, a read and a rename for each term and vote. A controller with a full disk stops at its next term. Threads that
+  waited for one term each synced the directory, until t6-4.

@@ -8,4 +8,5 @@
 - **Test:** `LivenessTest.electsNewMemberWithVoteOfFollowerThatMissedItsAddition` and
   `RpcFilterTest.grantsOneVoteInEachTermToCandidatesOutsideItsMemberList` failed without the fix.
 - **Rerun:** Its script passed in one run.
-- **Cost:** None known.
+- **Cost:** Any candidate with a longer log can raise the term of a follower. The stored vote names no candidate, so a restarted
+  voter cannot repeat it.

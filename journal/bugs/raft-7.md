@@ -4,7 +4,6 @@
 - **Symptom:** Both commands succeeded, and the removed controller was a voter again.
 - **Cause:** The member list was read before a probe of up to 20 s, and set unconditionally.
 - **Fix:** The change is a compare-and-set on the list that was read.
-- **Test:** `RaftReplicaTest.refusesMemberChangeThatWouldUndoCompletedOne` uses the new parameter, and was not run on the former
-  code.
+- **Test:** `RaftReplicaTest.refusesMemberChangeThatWouldUndoCompletedOne` failed with an unconditional change.
 - **Rerun:** Its script passed in one run.
-- **Cost:** None known.
+- **Cost:** The later of two overlapping replacements fails, and must be repeated.

@@ -74,7 +74,9 @@ public final class ControllerCore {
             .toList()
             .indexOf(environment.getControllerId());
     long nowMs = Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000);
-    if (rank >= 0 && takeoverRule.recordPoll(poll, state, leaderAddress, rank, nowMs)) {
+    // A leader answers no poll before its first command has committed, however long that takes.
+    String readyLeaderAddress = environment.hasAppliedCurrentCommand() ? leaderAddress : "";
+    if (rank >= 0 && takeoverRule.recordPoll(poll, state, readyLeaderAddress, rank, nowMs)) {
       LOGGER.warn("Most nodes get no answer from leader={}; starting an election", leaderAddress);
       environment.startElection();
     }

@@ -15,6 +15,11 @@ public interface ControllerEnvironment {
   /** Makes this follower campaign, although the leader still reaches the other controllers. */
   default void startElection() {}
 
+  /** Returns whether this controller has applied a command of the known leader's term. */
+  default boolean hasAppliedCurrentCommand() {
+    return true;
+  }
+
   /** Returns this controller's id in {@link #getControllers}, or empty if it never campaigns. */
   default String getControllerId() {
     return "";

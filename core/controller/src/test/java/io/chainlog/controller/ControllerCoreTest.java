@@ -67,6 +67,21 @@ class ControllerCoreTest {
   }
 
   @Test
+  void campaignsAgainstSilentLeaderOnlyAfterItsFirstCommand() {
+    cluster.core.handleLeadershipLoss();
+    cluster.followerIds = List.of("c1");
+    cluster.currentCommandApplied = false;
+    cluster.runFor(5000);
+    assertThat(cluster.electionCount).isZero();
+
+    cluster.currentCommandApplied = true;
+    cluster.runFor(400);
+    assertThat(cluster.electionCount).isZero();
+    cluster.runFor(600);
+    assertThat(cluster.electionCount).isPositive();
+  }
+
+  @Test
   void notifiesRedirectedNodesOfItsElection() {
     cluster.core.handleLeadershipLoss();
     List<PollReply> replies = sendPoll(node.createPoll());

@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.TopicDescriptor;
@@ -38,6 +39,12 @@ final class ModelCluster implements ControllerEnvironment {
   long restoreId;
   boolean directoryCopied;
   boolean logCurrent = true;
+  boolean currentCommandApplied = true;
+
+  /** If there are followers, the core is the first of them. */
+  List<String> followerIds = List.of();
+
+  int electionCount;
   long logBytes;
   long endOffset;
   long copiedBytes;
@@ -96,7 +103,24 @@ final class ModelCluster implements ControllerEnvironment {
 
   @Override
   public List<ControllerStatus> getControllers() {
-    return List.of(new ControllerStatus("c0", "c0:1", true, true));
+    return Stream.concat(Stream.of("c0"), followerIds.stream())
+        .map(id -> new ControllerStatus(id, id + ":1", id.equals("c0"), true))
+        .toList();
+  }
+
+  @Override
+  public String getControllerId() {
+    return followerIds.isEmpty() ? "" : followerIds.getFirst();
+  }
+
+  @Override
+  public boolean hasAppliedCurrentCommand() {
+    return currentCommandApplied;
+  }
+
+  @Override
+  public void startElection() {
+    electionCount++;
   }
 
   @Override

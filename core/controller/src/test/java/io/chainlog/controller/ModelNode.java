@@ -383,7 +383,7 @@ final class ModelNode implements PollConnection {
         stopping,
         diskFull,
         majorityContact,
-        true,
+        /* leaderContact= */ cluster.followerIds.isEmpty(),
         getFreeBytes(),
         extraDelayMs,
         NodeDelay.UNKNOWN,

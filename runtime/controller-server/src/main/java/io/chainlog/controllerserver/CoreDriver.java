@@ -210,6 +210,11 @@ final class CoreDriver implements ReplicatedState {
     }
 
     @Override
+    public boolean hasAppliedCurrentCommand() {
+      return getReplica().hasAppliedCurrentCommand();
+    }
+
+    @Override
     public String getControllerId() {
       return getReplica().getId();
     }

@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import java.util.List;
 import io.chainlog.controllerserver.filter.EntryId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -27,9 +29,15 @@ final class FilteredLogAppender extends GrpcLogAppender {
   private static final long RETRY_INTERVAL_MS = 50;
   private static final long NO_REWIND = -1;
 
+  /** A larger burst can overflow the queue of a slow link, after which TCP stalls for seconds. */
+  private static final int MAX_BATCH_BYTES = 32_000;
+
   private final RpcFilter filter;
   private final GrpcServicesImpl transport;
   private final AtomicLong rewindIndex = new AtomicLong(NO_REWIND);
+
+  /** Whether the last request with entries left some behind. Such a request is not pipelined. */
+  private volatile boolean hasBacklog;
 
   FilteredLogAppender(
       RaftServer.Division division,
@@ -96,24 +104,67 @@ final class FilteredLogAppender extends GrpcLogAppender {
     }
     // The entry at nextIndex may be purged, in which case the next iteration sends a snapshot.
     AppendEntriesRequestProto request =
-        super.newAppendEntriesRequest(callId, heartbeat || nextIndex != NO_REWIND);
-    return request == null
-        ? null
-        : request.toBuilder()
-            .setServerRequest(filter.prepareHeader(request.getServerRequest()))
-            .build();
+        super.newAppendEntriesRequest(
+            callId, heartbeat || nextIndex != NO_REWIND || isBacklogBatchPending());
+    if (request == null) {
+      return null;
+    }
+    List<LogEntryProto> batch = limitBatch(request.getEntriesList());
+    if (!batch.isEmpty()) {
+      hasBacklog = batch.size() < request.getEntriesCount();
+    }
+    return request.toBuilder()
+        .setServerRequest(filter.prepareHeader(request.getServerRequest()))
+        .clearEntries()
+        .addAllEntries(batch)
+        .build();
+  }
+
+  @Override
+  public boolean hasAppendEntries() {
+    return super.hasAppendEntries() && !isBacklogBatchPending();
+  }
+
+  private boolean isBacklogBatchPending() {
+    return hasBacklog && hasPendingDataRequests();
+  }
+
+  /**
+   * A follower keeps only complete requests when a term or a connection ends. The setting of Ratis
+   * for this would also limit the size of an entry.
+   */
+  private static List<LogEntryProto> limitBatch(List<LogEntryProto> entries) {
+    int byteCount = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      byteCount += entries.get(index).getSerializedSize();
+      if (index > 0 && byteCount > MAX_BATCH_BYTES) {
+        return entries.subList(0, index);
+      }
+    }
+    return entries;
   }
 
   @Override
   public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
       String requestId, SnapshotInfo snapshot) {
     ((RatisStateMachine) getServer().getStateMachine()).repairLatestSnapshot();
+    // Ratis sends its latest member list, which the follower forgets at the next earlier entry.
+    LogEntryProto members = readMembers(snapshot);
     return Iterables.transform(
         super.newInstallSnapshotRequests(requestId, snapshot),
         request ->
             request.toBuilder()
                 .setServerRequest(filter.prepareHeader(request.getServerRequest()))
+                .setLastRaftConfigurationLogEntryProto(members)
                 .build());
+  }
+
+  private static LogEntryProto readMembers(SnapshotInfo snapshot) {
+    try {
+      return SnapshotFile.readSnapshot(snapshot.getFiles().getFirst().getPath()).configurationEntry();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static void sleepBeforeRetry() throws InterruptedIOException {

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
@@ -175,13 +176,47 @@ final class LocalVoter {
         lastEntry,
         leader,
         testFilter(rules -> rules.isRefilling(lastEntry)),
-        identity.restoredTerm() != 0 && identity.restoredTerm() == lastEntry.term(),
+        isRestorePending(identity.restoredTerm(), lastEntry),
         getMembership());
+  }
+
+  /**
+   * See {@link PeerStatus#restored}. Each term starts with a member list, and its leader appends a
+   * command only after a commit, so only a command shows that a majority has the restored log.
+   */
+  private boolean isRestorePending(long restoredTerm, EntryId lastEntry) {
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    if (restoredTerm == 0
+        || lastEntry.term() < restoredTerm
+        || (snapshot != null && snapshot.getTerm() > restoredTerm)) {
+      return false;
+    }
+    RaftLog log = division.getRaftLog();
+    for (long index = lastEntry.index(); ; index--) {
+      TermIndex entry = log.getTermIndex(index);
+      if (entry == null || entry.getTerm() <= restoredTerm) {
+        return true;
+      }
+      if (Stream.of(log.getEntries(index, index + 1))
+          .anyMatch(header -> header.getLogEntryBodyCase() != LogEntryBodyCase.CONFIGURATIONENTRY)) {
+        return false;
+      }
+    }
   }
 
   /** Makes the current term durable, unless it is already. */
   void syncTerm() throws IOException {
     getStateMachine().getSyncer().syncTerm(division.getInfo().getCurrentTerm());
+  }
+
+  /**
+   * Precedes a request of {@code requestTerm}. A candidate writes its term without the lock of
+   * Ratis, and a request of a later term would write the same temporary file meanwhile.
+   */
+  void awaitTermWrite(long requestTerm) throws IOException {
+    if (requestTerm > division.getInfo().getCurrentTerm()) {
+      syncTerm();
+    }
   }
 
   /** Campaigns at once, as if the leader of the term of {@code lastEntry} had handed over. */

@@ -210,6 +210,11 @@ public final class RaftReplica implements Closeable {
     return voter.getStateMachine().hasFollowedLeader();
   }
 
+  /** See {@link io.chainlog.controller.ControllerEnvironment#hasAppliedCurrentCommand}. */
+  public boolean hasAppliedCurrentCommand() {
+    return voter.hasAppliedCurrentCommand();
+  }
+
   /** Returns the Raft address that this process uses for a present or former member. */
   public Optional<String> findRaftAddress(String id) {
     return ((OutboundTransport) server.getServerRpc()).findAddress(id);
@@ -247,6 +252,10 @@ public final class RaftReplica implements Closeable {
 
   LocalVoter getVoter() {
     return voter;
+  }
+
+  RpcFilter getFilter() {
+    return filter;
   }
 
   public long getGroupId() {

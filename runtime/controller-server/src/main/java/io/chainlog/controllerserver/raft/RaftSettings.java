@@ -23,6 +23,12 @@ import org.apache.ratis.util.TimeDuration;
 final class RaftSettings {
   static final long REQUEST_TIMEOUT_MS = 2000;
 
+  /**
+   * Bounds the bytes in flight of a snapshot or a large entry. A status query waits behind those
+   * bytes, and {@link PeerChannels} replaces the channel if it misses its deadline.
+   */
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 128 << 10;
+
   private RaftSettings() {}
 
   static RaftProperties createProperties(Path storage, HostPort bind, int snapshotIntervalEntries) {
@@ -33,6 +39,7 @@ final class RaftSettings {
     GrpcConfigKeys.Server.setPort(properties, bind.port());
     // With a second stream for heartbeats, every error on one stream leaks the other.
     GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
+    GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf(FLOW_CONTROL_WINDOW_BYTES));
     configureElections(properties);
     configureLog(properties, snapshotIntervalEntries);
     return properties;
@@ -68,10 +75,19 @@ final class RaftSettings {
     return parameters;
   }
 
+  /**
+   * Ratis uses the short first timeout for every election until one ends, and reads it each time.
+   * The maximum changes first, so that it is never below the minimum.
+   */
+  static void extendFirstElectionTimeout(RaftProperties properties) {
+    Rpc.setFirstElectionTimeoutMax(properties, Rpc.timeoutMax(properties));
+    Rpc.setFirstElectionTimeoutMin(properties, Rpc.timeoutMin(properties));
+  }
+
   private static void configureElections(RaftProperties properties) {
-    // An election's syncs must fit in this timeout. LeaderWatch notices a lost leader sooner.
+    // The two syncs of a vote must fit in this timeout. LeaderWatch notices a lost leader sooner.
     Rpc.setTimeoutMin(properties, toDuration(1000));
-    Rpc.setTimeoutMax(properties, toDuration(1500));
+    Rpc.setTimeoutMax(properties, toDuration(REQUEST_TIMEOUT_MS));
     Rpc.setFirstElectionTimeoutMin(properties, toDuration(300));
     Rpc.setFirstElectionTimeoutMax(properties, toDuration(600));
     Rpc.setRequestTimeout(properties, toDuration(REQUEST_TIMEOUT_MS));

@@ -123,7 +123,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
-    // Ratis also reports the leader's latest list, which may be uncommitted, with each snapshot.
+    // Ratis also reports the list of a received snapshot, before that is loaded.
     if (index == getLastAppliedTermIndex().getIndex() + 1) {
       configurationEntry =
           LogEntryProto.newBuilder()

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import org.apache.ratis.util.IOUtils;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.Membership;
@@ -91,9 +92,13 @@ final class RpcFilter {
     appenders.put(appender.getFollowerId(), appender);
   }
 
+  @Nullable FilteredLogAppender findAppender(RaftPeerId peerId) {
+    return appenders.get(peerId);
+  }
+
   /** Returns the highest index that {@code peerId} has acknowledged to this leader, or -1. */
   long getMatchIndex(RaftPeerId peerId) {
-    FilteredLogAppender appender = appenders.get(peerId);
+    FilteredLogAppender appender = findAppender(peerId);
     return appender == null ? -1 : appender.getFollower().getMatchIndex();
   }
 
@@ -154,6 +159,7 @@ final class RpcFilter {
     if (request.getPreVote()) {
       return callPeer(rpc, request);
     }
+    RaftSettings.extendFirstElectionTimeout(getServer(voter).getProperties());
     RequestVoteReplyProto reply = callPeer(rpc, request);
     // Its own vote must be durable before it can win.
     voter.syncTerm();
@@ -195,6 +201,9 @@ final class RpcFilter {
     if (!voter.testFilter(allowsSender(header).and(allowsVote(request)))) {
       return createRefusal(request);
     }
+    if (!request.getPreVote()) {
+      voter.awaitTermWrite(request.getCandidateTerm());
+    }
     boolean isFromNewMember =
         !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8())
             && voter.getLastEntry().isBefore(getCandidateLastEntry(request));
@@ -215,30 +224,43 @@ final class RpcFilter {
       AppendEntriesRequestProto request)
       throws IOException {
     LocalVoter voter = admitLeader(request.getServerRequest(), request.getLeaderTerm());
+    RaftLog log = voter.getDivision().getRaftLog();
     CompletableFuture<AppendEntriesReplyProto> appended;
     synchronized (appendLock) {
-      // Ratis takes an absent previous entry for a match at index 0, and would commit that entry.
-      appended =
-          server.sendRequest(
-              request.hasPreviousLog() ? request : request.toBuilder().setLeaderCommit(-1).build());
+      appended = appendEntries(server, ResentEntries.removeFromRequest(request, log), log);
     }
     voter.syncTerm();
     return appended.thenApply(
-        reply -> {
+        localReply -> {
+          // The flush index is read before the term, because a later term may truncate the log.
+          AppendEntriesReplyProto reply = ResentEntries.addToReply(localReply, request, log);
           // Ratis appends outside its lock, so a later term's vote or status may lack the entries.
           long term = voter.getDivision().getInfo().getCurrentTerm();
           if (term > request.getLeaderTerm()) {
             return reply.toBuilder().setTerm(term).setResult(AppendResult.NOT_LEADER).build();
           }
-          if (reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()) {
-            return skipUncommittedEntries(voter, request.getPreviousLog(), reply);
-          }
-          // Ratis acknowledges resent entries at once, even if their sync has not ended.
-          long flushIndex = voter.getDivision().getRaftLog().getFlushIndex();
-          return reply.getMatchIndex() > flushIndex
-              ? reply.toBuilder().setMatchIndex(flushIndex).build()
+          return reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()
+              ? skipUncommittedEntries(voter, request.getPreviousLog(), reply)
               : reply;
         });
+  }
+
+  private static CompletableFuture<AppendEntriesReplyProto> appendEntries(
+      Call<AppendEntriesRequestProto, CompletableFuture<AppendEntriesReplyProto>> server,
+      AppendEntriesRequestProto request,
+      RaftLog log)
+      throws IOException {
+    boolean hasConflict =
+        request.getEntriesCount() > 0 && log.getTermIndex(request.getEntries(0).getIndex()) != null;
+    // Ratis takes an absent previous entry for a match at index 0, and would commit that entry.
+    CompletableFuture<AppendEntriesReplyProto> appended =
+        server.sendRequest(
+            request.hasPreviousLog() ? request : request.toBuilder().setLeaderCommit(-1).build());
+    if (hasConflict) {
+      // Until the queued truncation has run, the flush index counts the replaced entries.
+      var _ = IOUtils.getFromFuture(appended, () -> "truncation of the Raft log");
+    }
+    return appended;
   }
 
   /**
@@ -283,18 +305,19 @@ final class RpcFilter {
             .setLeaderCommit(-1)
             .setInitializing(true)
             .build();
-    if (getServer(voter).appendEntries(heartbeat).getResult() == AppendResult.NOT_LEADER) {
-      // Ratis adopts the member list even of a snapshot that it refuses.
+    RaftLog log = voter.getDivision().getRaftLog();
+    TermIndex snapshotEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+    if (getServer(voter).appendEntries(heartbeat).getResult() == AppendResult.NOT_LEADER
+        || !request.getSnapshotChunk().getDone()
+        || log.contains(snapshotEntry)
+        || Math.max(log.getLastCommittedIndex(), log.getSnapshotIndex())
+            >= snapshotEntry.getIndex()) {
+      // Ratis adopts the member list of every request, even if the log stays and has a newer one.
       return getServer(voter)
           .installSnapshot(request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
     }
     // Ratis keeps a segment that extends past the snapshot, even if the two conflict.
-    RaftLog log = voter.getDivision().getRaftLog();
-    TermIndexProto snapshotEntry = request.getSnapshotChunk().getTermIndex();
-    TermIndex localEntry = log.getTermIndex(snapshotEntry.getIndex());
-    if (request.getSnapshotChunk().getDone()
-        && localEntry != null
-        && localEntry.getTerm() != snapshotEntry.getTerm()) {
+    if (log.getTermIndex(snapshotEntry.getIndex()) != null) {
       var _ = log.truncate(snapshotEntry.getIndex()).join();
     }
     return getServer(voter).installSnapshot(request);
@@ -322,6 +345,7 @@ final class RpcFilter {
     }
     RpcExtensions.findClusterTimeMs(header).ifPresent(clock::recordClusterTime);
     leaderWatch.recordLeaderContact();
+    voter.awaitTermWrite(term);
     return voter;
   }
 
@@ -343,7 +367,7 @@ final class RpcFilter {
     PeerStatus sender = query.sender();
     if (voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
       DivisionInfo info = voter.getDivision().getInfo();
-      FilteredLogAppender appender = appenders.get(RaftPeerId.valueOf(sender.id()));
+      FilteredLogAppender appender = findAppender(RaftPeerId.valueOf(sender.id()));
       if (info.isLeader() && info.getCurrentTerm() < query.fenceTerm() - 1) {
         // The sender has seen a later term, so its filter refuses this leader.
         advanceTerm(voter, RaftPeerId.valueOf(sender.id()), query.fenceTerm());
@@ -360,6 +384,7 @@ final class RpcFilter {
    */
   private static void advanceTerm(LocalVoter voter, RaftPeerId senderId, long term)
       throws IOException {
+    voter.awaitTermWrite(term);
     var _ =
         getServer(voter)
             .requestVote(

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.Arrays;
 import io.chainlog.platform.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,6 +22,9 @@ final class TermFile {
   private final Path file;
   private final Path retainedFile;
 
+  /** All threads that wait for one version share its sync, or an election would wait for each. */
+  private byte[] syncedContent = new byte[0];
+
   TermFile(Path logDirectory) {
     file = logDirectory.resolve("raft-meta");
     retainedFile = logDirectory.resolve("raft-meta.retained");
@@ -39,10 +43,12 @@ final class TermFile {
     Path link = file.resolveSibling("raft-meta.link");
     // Ratis raises the term before it writes the file, and a candidate holds no lock meanwhile.
     // Counting iterations keeps a pause of the process from expiring the timeout.
+    byte[] content;
     for (long idleMs = 0; ; ) {
       Files.deleteIfExists(link);
       DurableFiles.linkOrCopyFile(file, link);
-      if (parseTerm(Files.readAllBytes(link)) >= term) {
+      content = Files.readAllBytes(link);
+      if (parseTerm(content) >= term) {
         break;
       }
       idleMs = DurableFiles.isPresent(file.resolveSibling("raft-meta.tmp")) ? 0 : idleMs + 1;
@@ -54,7 +60,10 @@ final class TermFile {
     Files.move(link, retainedFile, StandardCopyOption.ATOMIC_MOVE);
     // rename(2) keeps both names if they are links to one inode.
     Files.deleteIfExists(link);
-    DurableFiles.syncPath(file.resolveSibling(""));
+    if (!Arrays.equals(content, syncedContent)) {
+      DurableFiles.syncPath(file.resolveSibling(""));
+      syncedContent = content;
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import io.chainlog.transport.HostPort;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class BlackholeProxy implements Closeable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private volatile HostPort target;
+  private volatile long bytesPerSecond = Long.MAX_VALUE;
   private volatile boolean blackholesNewConnections;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Socket> blackholedSockets = ConcurrentHashMap.newKeySet();
@@ -34,6 +37,11 @@ final class BlackholeProxy implements Closeable {
   /** Makes new connections half-open before their first byte, or stops doing so. */
   void setBlackholesNewConnections(boolean isEnabled) {
     blackholesNewConnections = isEnabled;
+  }
+
+  /** Limits each direction of each connection. */
+  void setBytesPerSecond(long rate) {
+    bytesPerSecond = rate;
   }
 
   int getBlackholedSocketCount() {
@@ -85,6 +93,7 @@ final class BlackholeProxy implements Closeable {
     try (Closeable _ = () -> closeUnlessBlackholed(destination)) {
       destination.setTcpNoDelay(true);
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(length) / bytesPerSecond);
         if (!blackholedSockets.contains(destination)) {
           destination.getOutputStream().write(buffer, 0, length);
         }

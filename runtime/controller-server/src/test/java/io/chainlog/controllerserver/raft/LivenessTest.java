@@ -102,6 +102,26 @@ class LivenessTest {
     }
   }
 
+  /** The second case needs a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5})
+  void refillsFollowerOverSlowLink(int commandCount) throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startProxies();
+      group.startAll();
+      group.assertNothingLost();
+      String follower = group.findFollowers().getFirst();
+      group.stopReplica(follower);
+      group.wipeDirectory(follower);
+      group.commitCommands(commandCount, 3_000_000 / commandCount);
+      group.getProxy(follower).setBytesPerSecond(300_000);
+
+      group.startAll();
+
+      group.assertNothingLost();
+    }
+  }
+
   @Test
   void electsNewMemberWithVoteOfFollowerThatMissedItsAddition() throws Exception {
     try (var group = new TestGroup(root, 3)) {

@@ -141,6 +141,35 @@ class LostDiskTest {
     }
   }
 
+  /** The second start finds what a crash leaves between a new term and its first commit. */
+  @Test
+  void keepsRestoreValidUntilCommandOfLaterTerm() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      group.stopAll();
+      ControllerRecovery.restoreMajority(group.getDirectory("c0"), false);
+      restartWithEmptyFollowers(group);
+      group.waitForLeader();
+      TestGroup.waitUntil(
+() -> group.getReplica("c0").commands.size() > 0);
+
+      restartWithEmptyFollowers(group);
+      group.assertNothingLost();
+
+      restartWithEmptyFollowers(group);
+      TestGroup.waitUntil(
+          () -> group.getReplica("c0").replica.getStatus().waitReason().contains("restore"));
+    }
+  }
+
+  private static void restartWithEmptyFollowers(TestGroup group) throws IOException {
+    group.stopAll();
+    group.wipeDirectory("c1");
+    group.wipeDirectory("c2");
+    group.startAll();
+  }
+
   @Test
   @EnabledIfSystemProperty(named = "user.name", matches = "root")
   void keepsOwnerOfIdentityFileInRestoreByRoot() throws IOException {

@@ -1,5 +1,9 @@
 package io.chainlog.controllerserver.raft;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.protocol.RaftPeerId;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -176,6 +180,28 @@ class RaftReplicaTest {
           .hasMessageContaining("SetConfigurationException");
 
       assertThat(leader.getMembers()).containsExactlyInAnyOrderElementsOf(group.peers);
+    }
+  }
+
+  /** A follower forgets a member list of a later index when it gets the entries before that. */
+  @Test
+  void sendsSnapshotWithItsOwnMemberList() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.commitCommands(TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5);
+      String formerLeaderId = group.waitForLeader();
+      group.stopReplica(formerLeaderId);
+      RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
+      SnapshotInfo snapshot =
+          TestGroup.createWait()
+              .until(leader.getVoter().getStateMachine()::getLatestSnapshot, Objects::nonNull);
+
+      var appender = leader.getFilter().findAppender(RaftPeerId.valueOf(formerLeaderId));
+
+      assertThat(appender.newInstallSnapshotRequests("request", snapshot))
+          .singleElement()
+          .extracting(InstallSnapshotRequestProto::getLastRaftConfigurationLogEntryProto)
+          .matches(entry -> entry.hasConfigurationEntry() && entry.getIndex() <= snapshot.getIndex());
     }
   }
 

@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import org.apache.ratis.server.RaftServerConfigKeys;
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -202,6 +204,123 @@ class RpcFilterTest {
         .isEqualTo(InstallSnapshotResult.NOT_LEADER);
 
     assertThat(voter.getMembership().listIds()).hasSize(5);
+  }
+
+  @Test
+  void keepsNewerMemberListAfterLateDuplicateAppend() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createAppendWithMemberChange(5)).get();
+
+    var reply = filter.handleAppend(server::appendEntriesAsync, createAppend(1, 3)).get();
+
+    assertThat(voter.getMembership().listIds()).containsExactly("c0", "c1");
+    assertThat(reply.getMatchIndex()).isEqualTo(2);
+    assertThat(reply.getIsHearbeat()).isFalse();
+  }
+
+  @Test
+  void keepsNewerMemberListAfterLateSnapshot() throws Exception {
+    var snapshot = createSnapshotRequest(1).toBuilder();
+    snapshot.setLastRaftConfigurationLogEntryProto(createMemberEntry(0, 5));
+    filter.handleAppend(server::appendEntriesAsync, createAppendWithMemberChange(12)).get();
+
+    filter.handleSnapshot(snapshot.build());
+
+    assertThat(voter.getMembership().listIds()).containsExactly("c0", "c1");
+  }
+
+  private AppendEntriesRequestProto createAppendWithMemberChange(int changeIndex) {
+    return createAppend(1, changeIndex).toBuilder()
+        .addEntries(createMemberEntry(changeIndex, 2))
+        .build();
+  }
+
+  private LogEntryProto createMemberEntry(long index, int memberCount) {
+    var entry = LogEntryProto.newBuilder().setTerm(1).setIndex(index);
+    for (int memberIndex = 0; memberIndex < memberCount; memberIndex++) {
+      var id = RaftPeerId.valueOf("c" + memberIndex);
+      entry
+          .getConfigurationEntryBuilder()
+          .addPeers(voter.getDivision().getRaftConf().getPeer(id).getRaftPeerProto());
+    }
+    return entry.build();
+  }
+
+  @Test
+  void acknowledgesNoResentEntryWhileTruncationIsQueued() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 10)).get();
+    var truncation = new CompletableFuture<AppendEntriesReplyProto>();
+    var hasStarted = new AtomicBoolean();
+    RpcFilter.Call<AppendEntriesRequestProto, CompletableFuture<AppendEntriesReplyProto>> ratis =
+        _ ->
+            hasStarted.getAndSet(true)
+                ? CompletableFuture.completedFuture(createAcknowledgement(4))
+                : truncation;
+    var first = new FutureTask<>(() -> filter.handleAppend(ratis, createAppend(2, 5)).get());
+    var resent = new FutureTask<>(() -> filter.handleAppend(ratis, createAppend(2, 5)).get());
+    Thread firstThread = Thread.ofPlatform().start(first);
+    TestGroup.waitUntil(() -> hasStarted.get() && firstThread.getState() == Thread.State.WAITING);
+
+    Thread resentThread = Thread.ofPlatform().start(resent);
+    TestGroup.waitUntil(() -> resentThread.getState() == Thread.State.BLOCKED || resent.isDone());
+    boolean isAcknowledgedEarly = resent.isDone();
+    truncation.complete(createAcknowledgement(4));
+
+    assertThat(isAcknowledgedEarly).isFalse();
+    assertThat(List.of(first.get(), resent.get())).allMatch(reply -> reply.getMatchIndex() == 4);
+  }
+
+  /** The test finishes the write of term 2, as a candidate does without the lock of Ratis. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writesLaterTermOnlyAfterWriteInProgress(boolean isVote) throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
+    Path temporaryFile = Files.createDirectory(getLogDirectory().resolve("raft-meta.tmp"));
+    assertThatThrownBy(() -> server.appendEntries(createHeartbeat(2)))
+        .isInstanceOf(IOException.class);
+    Files.delete(temporaryFile);
+    Files.writeString(temporaryFile, "term=2\nvotedFor=c0\n");
+    var request =
+        new FutureTask<>(
+            () ->
+                isVote
+                    ? filter.handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 3)).getTerm()
+                    : filter
+                        .handleAppend(server::appendEntriesAsync, createHeartbeat(3))
+                        .get()
+                        .getTerm());
+
+    Thread thread = Thread.ofPlatform().start(request);
+    TestGroup.waitUntil(() -> thread.getState() == Thread.State.TIMED_WAITING || request.isDone());
+
+    assertThat(temporaryFile).content().contains("term=2");
+    Files.move(temporaryFile, temporaryFile.resolveSibling("raft-meta"), StandardCopyOption.ATOMIC_MOVE);
+    request.get();
+    assertThat(voter.getFiles().getTermFile().readTerm(3)).isEqualTo(3);
+  }
+
+  @Test
+  void syncsVoteOnceForAllThreadsThatWaitForIt() throws Throwable {
+    server.requestVote(createVoteRequest(PEER_ID, LOCAL_ID, 1));
+
+    List<RecordedEvent> syncs =
+        recordSyncs(
+            () -> {
+              voter.syncTerm();
+              filter.handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 1));
+            });
+
+    assertThat(syncs)
+        .filteredOn(event -> getLogDirectory().toString().equals(event.getString("path")))
+        .hasSize(1);
+  }
+
+  @Test
+  void usesFullTimeoutAfterFirstElectionRound() throws IOException {
+    filter.sendVoteRequest(
+        _ -> RequestVoteReplyProto.getDefaultInstance(), createVoteRequest(LOCAL_ID, PEER_ID, 1));
+
+    assertThat(RaftServerConfigKeys.Rpc.firstElectionTimeoutMin(server.getProperties()))
+        .isEqualTo(voter.getDivision().properties().minRpcTimeout());
   }
 
   @Test

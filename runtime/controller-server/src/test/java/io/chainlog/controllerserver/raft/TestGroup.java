@@ -149,8 +149,12 @@ final class TestGroup implements AutoCloseable {
   }
 
   void commitCommands(int count) {
+    commitCommands(count, 0);
+  }
+
+  void commitCommands(int count, int paddingBytes) {
     for (int index = 0; index < count; index++) {
-      String command = root + "#" + acknowledged.size();
+      String command = root + "#" + acknowledged.size() + "-".repeat(paddingBytes);
       waitUntil(
           () -> {
             TestReplica leader = running.get(waitForLeader());

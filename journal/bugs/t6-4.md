@@ -1,0 +1,18 @@
+# t6-4: With slow syncs, no leader was elected after a crash
+
+- **Found by:** a model tester.
+- **Symptom:** With 200 ms for each sync, no append was acknowledged for 51 s and 30 terms. One follower with 400 ms had the same
+  effect.
+- **Cause:** Followers campaigned after 500 ms against a leader that still waited for its first commits. Each thread that waited
+  for a vote synced the directory again. The first elections after a start had 300 to 600 ms, and a first commit had 2 s.
+- **Fix:** A follower takes over only after it has applied a command of the term. Threads share one sync of a vote. The short
+  timeout ends with the first request for votes, the longest timeout is 2 s instead of 1.5 s, and `CommitWatchdog` doubles its
+  timeout until a commit.
+- **Test:** `ControllerCoreTest.campaignsAgainstSilentLeaderOnlyAfterItsFirstCommand`, `CommitWatchdogTest`,
+  `RpcFilterTest.syncsVoteOnceForAllThreadsThatWaitForIt` and `usesFullTimeoutAfterFirstElectionRound` failed without the fix.
+  Only the script covers the timeout of 2 s.
+- **Rerun:** Its script passed in one run each, before the timeout became 2 s: the outage was 0.3 s with syncs of 200 ms, 3.2 s
+  with 400 ms, 9.4 s with 600 ms, and 1.3 s with one follower at 400 ms. With 800 ms no leader was elected; with the timeout of 2
+  s the outage was 36 s, above the script's 30 s. A vote needs two syncs in one request of 2 s, so no election ends from 1 s on.
+- **Cost:** An election that `LeaderWatch` does not start comes after 1 to 2 s instead of 1 to 1.5 s. A leader that commits
+  nothing in repeated terms stays for up to 16 s.
