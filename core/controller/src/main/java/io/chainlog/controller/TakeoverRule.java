@@ -28,7 +28,8 @@ final class TakeoverRule {
   /**
    * Records a poll that this follower has redirected, and returns whether it should campaign.
    *
-   * @param knownLeaderAddress empty during an election, and until the leader has committed a command
+   * @param knownLeaderAddress empty during an election, and until the leader has committed a
+   *     command
    * @param rank the follower's index among the followers
    */
   boolean recordPoll(

@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.TopicDescriptor;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** One {@link ControllerCore} on a consensus log that commits after 5 ms, with model nodes. */
 final class ModelCluster implements ControllerEnvironment {

@@ -7,7 +7,8 @@ package io.chainlog.controllerserver.filter;
  * @param term its current term, which is on its disk
  * @param leader whether it is the leader of {@code term}
  * @param refilling whether it started with an empty or damaged log and has not caught up since
- * @param restored whether an operator declared its log to be the whole history, and it has no command of a later term
+ * @param restored whether an operator declared its log to be the whole history, and it has no
+ *     command of a later term
  */
 public record PeerStatus(
     String id,

@@ -66,7 +66,10 @@ public final class StartupFilter {
       }
     }
     // This controller's own member list may be as old as its disk.
-    PeerStatus longest = statuses.stream().max(Comparator.comparing(PeerStatus::lastEntry).thenComparing(PeerStatus::restored)).get();
+    PeerStatus longest =
+        statuses.stream()
+            .max(Comparator.comparing(PeerStatus::lastEntry).thenComparing(PeerStatus::restored))
+            .get();
     var round = new Round(self.id(), statuses, longest.membership());
     long highestTerm = statuses.stream().mapToLong(PeerStatus::term).max().orElseThrow();
 

@@ -1,16 +1,16 @@
 package io.chainlog.controllerserver.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import java.util.List;
 import io.chainlog.controllerserver.filter.EntryId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.exceptions.AlreadyClosedException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -161,7 +161,8 @@ final class FilteredLogAppender extends GrpcLogAppender {
 
   private static LogEntryProto readMembers(SnapshotInfo snapshot) {
     try {
-      return SnapshotFile.readSnapshot(snapshot.getFiles().getFirst().getPath()).configurationEntry();
+      return SnapshotFile.readSnapshot(snapshot.getFiles().getFirst().getPath())
+          .configurationEntry();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

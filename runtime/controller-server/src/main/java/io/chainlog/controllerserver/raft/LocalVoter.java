@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -198,7 +198,8 @@ final class LocalVoter {
         return true;
       }
       if (Stream.of(log.getEntries(index, index + 1))
-          .anyMatch(header -> header.getLogEntryBodyCase() != LogEntryBodyCase.CONFIGURATIONENTRY)) {
+          .anyMatch(
+              header -> header.getLogEntryBodyCase() != LogEntryBodyCase.CONFIGURATIONENTRY)) {
         return false;
       }
     }

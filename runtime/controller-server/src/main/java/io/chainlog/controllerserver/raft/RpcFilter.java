@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import org.apache.ratis.util.IOUtils;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.Membership;
@@ -37,6 +36,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link StartupFilter} and the {@link VoteTally} to the requests of Ratis. */

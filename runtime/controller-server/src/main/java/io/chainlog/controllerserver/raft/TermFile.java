@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.Arrays;
 import io.chainlog.platform.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Properties;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 

@@ -1,7 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import io.chainlog.transport.HostPort;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** A loopback TCP proxy that can make its connections half-open, as a peer's power loss does. */
 final class BlackholeProxy implements Closeable {

@@ -151,8 +151,7 @@ class LostDiskTest {
       ControllerRecovery.restoreMajority(group.getDirectory("c0"), false);
       restartWithEmptyFollowers(group);
       group.waitForLeader();
-      TestGroup.waitUntil(
-() -> group.getReplica("c0").commands.size() > 0);
+      TestGroup.waitUntil(() -> group.getReplica("c0").commands.size() > 0);
 
       restartWithEmptyFollowers(group);
       group.assertNothingLost();

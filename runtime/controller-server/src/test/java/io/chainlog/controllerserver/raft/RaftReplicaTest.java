@@ -1,9 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.protocol.RaftPeerId;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +13,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -201,7 +201,8 @@ class RaftReplicaTest {
       assertThat(appender.newInstallSnapshotRequests("request", snapshot))
           .singleElement()
           .extracting(InstallSnapshotRequestProto::getLastRaftConfigurationLogEntryProto)
-          .matches(entry -> entry.hasConfigurationEntry() && entry.getIndex() <= snapshot.getIndex());
+          .matches(
+              entry -> entry.hasConfigurationEntry() && entry.getIndex() <= snapshot.getIndex());
     }
   }
 

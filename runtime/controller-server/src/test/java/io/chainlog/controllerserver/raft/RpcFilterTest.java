@@ -1,7 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import org.apache.ratis.server.RaftServerConfigKeys;
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +14,7 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -40,6 +39,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
@@ -293,7 +293,8 @@ class RpcFilterTest {
     TestGroup.waitUntil(() -> thread.getState() == Thread.State.TIMED_WAITING || request.isDone());
 
     assertThat(temporaryFile).content().contains("term=2");
-    Files.move(temporaryFile, temporaryFile.resolveSibling("raft-meta"), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(
+        temporaryFile, temporaryFile.resolveSibling("raft-meta"), StandardCopyOption.ATOMIC_MOVE);
     request.get();
     assertThat(voter.getFiles().getTermFile().readTerm(3)).isEqualTo(3);
   }
