@@ -6,3 +6,4 @@
 - Fix: A file with a partial page stays open, and a write never reads.
 - Test: DiskDirectoryTest.appendsWithoutReadingLastPageAfterUseOfManyFiles.
 - Script: Its set-up requires the stream file to be closed, which no longer happens.
+- Cost: None known. Speed was not measured.

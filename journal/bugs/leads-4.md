@@ -6,3 +6,4 @@
 - Fix: The log ids must match.
 - Test: HistoryEvidenceTest.
 - Script: It passes.
+- Cost: None known. Speed was not measured.

@@ -6,3 +6,4 @@
 - Fix: It is stored with the first table that the node receives.
 - Test: FormatCompatibilityTest.bindsVersion1DirectoryOnlyToConfirmedNodeId.
 - Script: It passes.
+- Cost: None known. Speed was not measured.

@@ -6,3 +6,4 @@
 - Fix: Errors are rethrown.
 - Test: RangeReaderTest.reportsExhaustedMemoryAsError.
 - Script: There is none.
+- Cost: None known. Speed was not measured.

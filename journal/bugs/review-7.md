@@ -6,3 +6,4 @@
 - Fix: The launcher sets `LANGUAGE=C`.
 - Test: LauncherIT, which was not run without the fix.
 - Script: It passes.
+- Cost: None known. Speed was not measured.

@@ -6,3 +6,4 @@
 - Fix: It stops the store, also in a gradual deletion, which has no test.
 - Test: UnreadableDataTest.stopsAfterFailedDirectorySyncOfDeletion.
 - Script: It passes.
+- Cost: None known. Speed was not measured.

@@ -6,3 +6,4 @@
 - Fix: Only committed bytes count.
 - Test: SizeAccountingTest.excludesUncommittedBytesFromSizeBoundary.
 - Script: It passes.
+- Cost: None known. Speed was not measured.

@@ -6,3 +6,4 @@
 - Fix: A replica outside the chain trims once an active member confirms its history.
 - Test: TrimScenarioTest.trimsFormerMemberWhoseDiskIsFull.
 - Script: It passes.
+- Cost: None known. Speed was not measured.

@@ -6,3 +6,4 @@
 - Fix: Both are repeated later.
 - Test: UnreadableDataTest.continuesAfterReadErrorOfDirectory.
 - Script: It passes.
+- Cost: None known. Speed was not measured.

@@ -6,3 +6,4 @@
 - Fix: It skips gaps.
 - Test: DumpCommandTest.
 - Script: It passes.
+- Cost: None known. Speed was not measured.
