@@ -88,6 +88,23 @@ class ControllerReplacementTest {
     assertThat(response.toString()).contains("choose an unused id");
   }
 
+  @Test
+  void replacesControllerAfterAttemptWithWrongAddress() throws Exception {
+    String oldId = listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();
+    ControllerPeer added = FreePorts.createPeer("new");
+    peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
+    startServer(added.id());
+
+    AdminResponse failure = askLeader(createReplacement(oldId, FreePorts.createPeer("new")));
+    AdminResponse success = askLeader(createReplacement(oldId, added));
+
+    assertThat(failure.toString()).contains("FAILED_PRECONDITION", "'new' does not answer at");
+    assertThat(success).isInstanceOf(AdminResponse.Result.class);
+    assertThat(listControllers())
+        .extracting(ControllerStatus::id)
+        .containsExactlyInAnyOrderElementsOf(peers.stream().map(ControllerPeer::id).toList());
+  }
+
   private static AdminRequest createReplacement(String oldId, ControllerPeer added) {
     return new AdminRequest.ReplaceController(
         oldId, added.id(), added.raftAddress(), added.pollAddress(), false);
