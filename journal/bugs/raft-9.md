@@ -10,5 +10,5 @@
   `restoresClosedSegmentThatIsTruncatedDuringStart` failed without the fix. So did `keepsLogAfterWrongReadAtStart` for a
   segment, a snapshot, its checksum and the identity; its case for the term failed only because the former code did not read the FIFO.
 - **Rerun:** Its scripts passed in one run each. A script with three wrong reads during the verification failed before the repeated
-  reads, and passed with them. The script for the closed segment can no longer inject its fault, which needs a read of a linked file.
+  reads, and passed with them. The script for the closed segment misreads only linked files, which are no longer read; a copy that misreads the rewritten segment passed.
 - **Cost:** A start rewrites the closed segments too, and reads the open one 16 times.
