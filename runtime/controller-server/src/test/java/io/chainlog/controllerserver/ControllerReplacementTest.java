@@ -90,7 +90,8 @@ class ControllerReplacementTest {
 
   @Test
   void replacesControllerAfterAttemptWithWrongAddress() throws Exception {
-    String oldId = listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();
+    String oldId =
+        listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();
     ControllerPeer added = FreePorts.createPeer("new");
     peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
     startServer(added.id());
