@@ -12,3 +12,6 @@
 - **Rerun:** Its script passed in one run, with no dropped packet.
 - **Cost:** A follower catches up by 32 KB for each round trip and sync. A snapshot or a large entry moves at most 128 KiB in a
   round trip.
+
+A status query during a snapshot also rewound the follower afterwards. Such a rewind is now dropped, which took the snapshot case
+of the test from 20 s to 15 s; no test fails without that.

@@ -1,11 +1,11 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.chainlog.controllerserver.filter.EntryId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -27,17 +27,19 @@ import org.slf4j.LoggerFactory;
 final class FilteredLogAppender extends GrpcLogAppender {
   private static final Logger LOGGER = LoggerFactory.getLogger(FilteredLogAppender.class);
   private static final long RETRY_INTERVAL_MS = 50;
-  private static final long NO_REWIND = -1;
 
   /** A larger burst can overflow the queue of a slow link, after which TCP stalls for seconds. */
   private static final int MAX_BATCH_BYTES = 32_000;
 
   private final RpcFilter filter;
   private final GrpcServicesImpl transport;
-  private final AtomicLong rewindIndex = new AtomicLong(NO_REWIND);
+  private final AtomicReference<@Nullable Rewind> pendingRewind = new AtomicReference<>();
 
   /** Whether the last request with entries left some behind. Such a request is not pipelined. */
   private volatile boolean hasBacklog;
+
+  /** Void once the match index has changed, as by a snapshot; the follower repeats its query. */
+  private record Rewind(long matchIndex, long nextIndex) {}
 
   FilteredLogAppender(
       RaftServer.Division division,
@@ -66,7 +68,7 @@ final class FilteredLogAppender extends GrpcLogAppender {
     TermIndex matched = getRaftLog().getTermIndex(matchIndex);
     if (lastEntry.index() < matchIndex
         || (matched != null && lastEntry.term() < matched.getTerm())) {
-      rewindIndex.set(Math.min(lastEntry.index(), matchIndex) + 1);
+      pendingRewind.set(new Rewind(matchIndex, Math.min(lastEntry.index(), matchIndex) + 1));
       triggerHeartbeat();
     }
   }
@@ -96,16 +98,16 @@ final class FilteredLogAppender extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
-    long nextIndex = rewindIndex.getAndSet(NO_REWIND);
-    if (nextIndex != NO_REWIND) {
+    Rewind rewind = pendingRewind.getAndSet(null);
+    if (rewind != null && rewind.matchIndex() == getFollower().getMatchIndex()) {
       // The only method that sets the match index to a lower value.
       getFollower().setSnapshotIndex(-1);
-      getFollower().setNextIndex(nextIndex);
+      getFollower().setNextIndex(rewind.nextIndex());
     }
     // The entry at nextIndex may be purged, in which case the next iteration sends a snapshot.
     AppendEntriesRequestProto request =
         super.newAppendEntriesRequest(
-            callId, heartbeat || nextIndex != NO_REWIND || isBacklogBatchPending());
+            callId, heartbeat || rewind != null || isBacklogBatchPending());
     if (request == null) {
       return null;
     }
