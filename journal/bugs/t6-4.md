@@ -11,8 +11,8 @@
 - **Test:** `ControllerCoreTest.campaignsAgainstSilentLeaderOnlyAfterItsFirstCommand`, `CommitWatchdogTest`,
   `RpcFilterTest.syncsVoteOnceForAllThreadsThatWaitForIt` and `usesFullTimeoutAfterFirstElectionRound` failed without the fix.
   Only the script covers the timeout of 2 s.
-- **Rerun:** Its script passed in one run each, before the timeout became 2 s: the outage was 0.3 s with syncs of 200 ms, 3.2 s
-  with 400 ms, 9.4 s with 600 ms, and 1.3 s with one follower at 400 ms. With 800 ms no leader was elected; with the timeout of 2
-  s the outage was 36 s, above the script's 30 s. A vote needs two syncs in one request of 2 s, so no election ends from 1 s on.
+- **Rerun:** Its script passed in one run each: the outage was 0.3 s with syncs of 200 ms, 5.7 s with 600 ms, and 0.9 s with one
+  follower at 400 ms. It failed with 800 ms, where the outage was 36 s; with the timeout of 1.5 s no leader was elected there. A
+  vote needs two syncs in one request of 2 s, so no election can end from 1 s on.
 - **Cost:** An election that `LeaderWatch` does not start comes after 1 to 2 s instead of 1 to 1.5 s. A leader that commits
   nothing in repeated terms stays for up to 16 s.
