@@ -1,11 +1,11 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.chainlog.controllerserver.filter.EntryId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
