@@ -28,7 +28,7 @@ final class CheckpointLister {
           .thenComparing(id -> id.log().topic())
           .thenComparingInt(id -> id.log().index());
 
-  private record LogPosition(LogName log, ReadPosition position) {}
+  private record LogPosition(LogName log, ReadPosition position, long epoch) {}
 
   private final CheckpointTopic topic;
   private final CheckpointedLogs logs;
@@ -73,10 +73,10 @@ final class CheckpointLister {
       Map<CheckpointId, CheckpointRecord> records) {
     Map<CheckpointId, LogPosition> positions = new LinkedHashMap<>();
     records.forEach(
-        (id, record) -> positions.put(id, new LogPosition(id.log(), record.position())));
+        (id, record) -> positions.put(id, new LogPosition(id.log(), record.position(), record.epoch())));
     return queryDistinct(
             positions.values().stream(),
-            saved -> logs.hasHistoryChanged(saved.log(), saved.position()))
+            saved -> logs.hasHistoryChanged(saved.log(), saved.position(), saved.epoch()))
         .thenCombine(
             queryDistinct(positions.values().stream().map(LogPosition::log), logs::getOffsetRange),
             (changes, ranges) -> {

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Keeps readers' positions as entries of a topic, so checkpoints are as durable as appends and the
@@ -75,13 +76,18 @@ public final class CheckpointStore {
                 getWriter(id).recordLoad(null);
                 return CompletableFuture.completedFuture(record);
               }
-              return logs.checkPosition(id.log(), record.get().position())
+              return checkRecord(id.log(), record.get())
                   .thenApply(
                       unused -> {
                         getWriter(id).recordLoad(record.get());
                         return record;
                       });
             });
+  }
+
+  /** Fails with {@code HISTORY_CHANGED} if {@code record} belongs to another history of the log. */
+  public CompletableFuture<Void> checkRecord(LogName log, CheckpointRecord record) {
+    return logs.checkPosition(log, record.position(), record.epoch()).thenAccept(unused -> {});
   }
 
   /**
@@ -108,7 +114,16 @@ public final class CheckpointStore {
   /** Like {@link #savePosition}, with a text that {@link #loadRecord} returns. */
   public CompletableFuture<Void> saveRecord(
       CheckpointId id, ReadPosition position, String metadata) {
-    return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, false));
+    return saveRecord(id, position, metadata, 0);
+  }
+
+  /**
+   * If {@code maxEpoch} is above 0, the save does not read the log. A load then fails with {@code
+   * HISTORY_CHANGED} if the entry before {@code position} is missing or has a higher epoch.
+   */
+  public CompletableFuture<Void> saveRecord(
+      CheckpointId id, ReadPosition position, String metadata, long maxEpoch) {
+    return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, null, maxEpoch));
   }
 
   /** Sets a checkpoint whatever its value is. Running readers cannot undo that. */
@@ -119,7 +134,22 @@ public final class CheckpointStore {
   /** Like {@link #resetOffset}, with a text that {@link #loadRecord} returns. */
   public CompletableFuture<Void> resetRecord(
       CheckpointId id, ReadPosition position, String metadata) {
-    return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, true));
+    return replaceRecord(id, position, metadata, 0, CompletableFuture::allOf);
+  }
+
+  /**
+   * Like {@link #resetRecord}, but it replaces only a value that was stored before a successful
+   * call of {@code guard}, and fails if a call fails.
+   *
+   * @param maxEpoch as in {@link #saveRecord(CheckpointId, ReadPosition, String, long)}
+   */
+  public CompletableFuture<Void> replaceRecord(
+      CheckpointId id,
+      ReadPosition position,
+      String metadata,
+      long maxEpoch,
+      Supplier<CompletableFuture<?>> guard) {
+    return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, guard, maxEpoch));
   }
 
   /** Returns the checkpoint and the log's range after it, from which the lag follows. */

@@ -42,7 +42,7 @@ public final class CheckpointTopic {
 
   private final ChainlogClient client;
   private final LogName registryLog;
-  private final long producerId = AutomaticRequestIds.chooseProducerId(new SecureRandom());
+  private final SecureRandom random = new SecureRandom();
 
   public CheckpointTopic(ChainlogClient client, String topic) {
     this.client = client;
@@ -60,6 +60,9 @@ public final class CheckpointTopic {
    */
   public CompletableFuture<Boolean> writeRegister(
       String clientId, long requestId, byte[] payload, List<Header> headers) {
+    // Compaction repeats a value under the next request id. With the same producer id, a write of
+    // that value would succeed as a retry of the copy, even after another writer has replaced it.
+    long producerId = AutomaticRequestIds.chooseProducerId(random);
     ChainlogClient writer = client.withClientId(clientId);
     CompletableFuture<?> append =
         findLog(clientId)

@@ -24,12 +24,21 @@ final class CheckpointWriter {
   /**
    * A requested change.
    *
-   * @param isReset whether it replaces any current value
-   * @param epoch see {@link CheckpointRecord}
+   * @param resetGuard null unless the save replaces any current value; see {@link
+   *     CheckpointStore#replaceRecord}
+   * @param epoch see {@link CheckpointRecord}; the log is not read if it is above 0
    */
-  record Save(ReadPosition position, String metadata, boolean isReset, long epoch) {
-    Save(ReadPosition position, String metadata, boolean isReset) {
-      this(position, metadata, isReset, 0);
+  record Save(
+      ReadPosition position,
+      String metadata,
+      @Nullable Supplier<CompletableFuture<?>> resetGuard,
+      long epoch) {
+    boolean isReset() {
+      return resetGuard != null;
+    }
+
+    CompletableFuture<?> runGuard() {
+      return resetGuard == null ? CompletableFuture.allOf() : resetGuard.get();
     }
   }
 
@@ -175,7 +184,7 @@ final class CheckpointWriter {
                                 new Save(
                                     completed.position(),
                                     save.metadata(),
-                                    save.isReset(),
+                                    save.resetGuard(),
                                     completed.epoch()),
                                 submission.view())));
   }
@@ -185,6 +194,10 @@ final class CheckpointWriter {
    * reader last loaded or saved. That is therefore checked after the read.
    */
   private CompletableFuture<CompletedPosition> completePosition(Save save, View view) {
+    if (save.epoch() > 0) {
+      return CompletableFuture.completedFuture(
+          new CompletedPosition(save.position(), save.epoch()));
+    }
     CompletableFuture<CompletedPosition> completed =
         logs.completePosition(id.log(), save.position());
     CheckpointRecord seen = view.seenRecord;
@@ -192,7 +205,7 @@ final class CheckpointWriter {
       return completed;
     }
     return completed.thenCompose(
-        position -> logs.checkPosition(id.log(), seen.position()).thenApply(unused -> position));
+        position -> logs.checkPosition(id.log(), seen.position(), seen.epoch()).thenApply(unused -> position));
   }
 
   private CompletableFuture<Void> writeAfterSeenRecord(String clientId, Save save, View view) {
@@ -236,8 +249,11 @@ final class CheckpointWriter {
             ? new CheckpointRecord(
                 0, save.position(), save.isReset() ? 1 : 0, save.metadata(), save.epoch())
             : createSuccessor(current, save, view);
-    return topic
-        .writeRegister(clientId, next.requestId(), next.encodePayload(), next.encodeHeaders())
+    return save.runGuard()
+        .thenCompose(
+            unused ->
+                topic.writeRegister(
+                    clientId, next.requestId(), next.encodePayload(), next.encodeHeaders()))
         .thenCompose(
             isWritten -> {
               if (!isWritten) {

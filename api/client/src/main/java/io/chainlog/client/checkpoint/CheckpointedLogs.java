@@ -89,28 +89,52 @@ final class CheckpointedLogs {
   /**
    * Returns {@code position}, or fails if it belongs to another history. A position among removed
    * entries passes, because the read that follows reports the removal.
+   *
+   * @param epoch see {@link CheckpointRecord}
    */
-  CompletableFuture<ReadPosition> checkPosition(LogName log, ReadPosition position) {
+  CompletableFuture<ReadPosition> checkPosition(LogName log, ReadPosition position, long epoch) {
+    return compareWithLog(log, position, epoch)
+        .exceptionallyCompose(
+            failure -> {
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              return code != null && code.isEntryRemoved()
+                  ? CompletableFuture.completedFuture(position)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private CompletableFuture<ReadPosition> compareWithLog(
+      LogName log, ReadPosition position, long epoch) {
     return tolerateDenial(
         log,
         position,
-        queryLog(reader -> reader.checkPosition(log, position))
-            .thenApply(unused -> position)
-            .exceptionallyCompose(
-                failure -> {
-                  ErrorCode code = ChainlogException.findErrorCode(failure);
-                  return code != null && code.isEntryRemoved()
-                      ? CompletableFuture.completedFuture(position)
-                      : CompletableFuture.failedFuture(failure);
-                }));
+        queryLog(
+                reader ->
+                    reader
+                        .checkPosition(log, position)
+                        .thenCompose(unused -> checkEpoch(reader, log, position, epoch)))
+            .thenApply(unused -> position));
+  }
+
+  /** Stands in for a missing fingerprint: an entry that replaces a lost one has a higher epoch. */
+  private static CompletableFuture<Void> checkEpoch(
+      ChainlogClient reader, LogName log, ReadPosition position, long epoch) {
+    if (epoch == 0 || position.offset() == 0 || position.hasFingerprint()) {
+      return CompletableFuture.allOf();
+    }
+    return reader
+        .findEntry(log, position.offset() - 1)
+        .thenAccept(
+            entry -> {
+              if (entry.isPresent() && entry.get().getEpoch() > epoch) {
+                throw position.createHistoryFailure(log);
+              }
+            });
   }
 
   /** Returns whether the entry before {@code position} was replaced or given up. */
-  CompletableFuture<Boolean> hasHistoryChanged(LogName log, ReadPosition position) {
-    return tolerateDenial(
-            log,
-            position,
-            queryLog(reader -> reader.checkPosition(log, position)).thenApply(unused -> position))
+  CompletableFuture<Boolean> hasHistoryChanged(LogName log, ReadPosition position, long epoch) {
+    return compareWithLog(log, position, epoch)
         .thenApply(unused -> false)
         .exceptionallyCompose(
             failure -> {

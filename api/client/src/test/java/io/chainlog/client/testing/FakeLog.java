@@ -22,6 +22,9 @@ public final class FakeLog {
   /** The offset of an entry whose loss was accepted, or -1. */
   public long lostOffset = -1;
 
+  /** The epoch of every batch. */
+  public long epoch = 1;
+
   int commitOffset;
   private final Map<String, Integer> offsetsByRequest = new HashMap<>();
 
@@ -76,6 +79,6 @@ public final class FakeLog {
     bytes.position(RecordBatch.HEADER_BYTES);
     members.forEach(bytes::put);
     return RecordBatch.sealBatch(
-        bytes.array(), members.size(), 1, firstOffset, firstOffset * 1000L);
+        bytes.array(), members.size(), epoch, firstOffset, firstOffset * 1000L);
   }
 }

@@ -368,7 +368,7 @@ public final class GroupCoordinator {
     var store =
         new GroupStore(
             slot.client,
-            cluster.loop(),
+            cluster,
             groupId,
             failure -> handleStoreFailure(groupId, slot, failure));
     ConsumerGroup.SnapshotWriter writer =

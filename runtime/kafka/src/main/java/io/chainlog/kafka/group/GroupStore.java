@@ -9,6 +9,7 @@ import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * cannot move an offset back.
  */
 final class GroupStore {
+  /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
+  static final long VERIFICATION_TIMEOUT_MS = 2000;
+
   /**
    * {@code leaderEpoch} is that of the consumer's last record, or {@link LeaderEpochs#NO_EPOCH}.
    */
@@ -58,6 +62,7 @@ final class GroupStore {
     }
   }
 
+  private final ClusterAccess cluster;
   private final Executor loop;
   private final CheckpointTopic registers;
   private final ChainlogClient client;
@@ -74,10 +79,11 @@ final class GroupStore {
 
   /** {@code failureListener} runs on the loop if the membership cannot be loaded or stored. */
   GroupStore(
-      ChainlogClient client, Executor loop, String groupId, Consumer<Throwable> failureListener) {
+      ChainlogClient client, ClusterAccess cluster, String groupId, Consumer<Throwable> failureListener) {
     this.client = client;
     this.failureListener = failureListener;
-    this.loop = loop;
+    this.cluster = cluster;
+    loop = cluster.loop();
     registers = new CheckpointTopic(client, TopicNames.CHECKPOINTS);
     checkpointName = GroupNames.toCheckpointName(groupId);
     register = GroupNames.toRegister(groupId);
@@ -112,7 +118,7 @@ final class GroupStore {
     CompletableFuture<Boolean> takeover =
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
     CompletableFuture<Void> completion =
-        runAfterCommit(offsets, () -> takeover.thenCompose(_ -> saveOffset(offsets, value)));
+        runAfterCommit(offsets, () -> takeover.thenCompose(_ -> verifyAndSave(offsets, value, isMember)));
     offsets.lastCommit = new Commit(value, completion);
     return completion;
   }
@@ -153,12 +159,55 @@ final class GroupStore {
   }
 
   /**
+   * A member commits before it joins again, so a commit that waited for an unreadable log would
+   * block every rebalance. It is stored with an epoch instead, by which a load verifies it.
+   */
+  private CompletableFuture<Void> verifyAndSave(
+      LogOffsets offsets, CommittedOffset value, boolean isMember) {
+    CompletableFuture<Void> check = checkEpoch(offsets, value);
+    CompletableFuture<Boolean> timeout = cluster.startTimer(VERIFICATION_TIMEOUT_MS);
+    var _ = check.whenComplete((_, _) -> timeout.complete(false));
+    return timeout
+        .thenCompose(
+            hasTimedOut ->
+                hasTimedOut
+                    ? findMaxEpoch(offsets, value, isMember)
+                    : CompletableFuture.completedFuture(0L))
+        .thenCompose(
+            maxEpoch ->
+                maxEpoch > 0 && !check.isDone()
+                    ? saveOffset(offsets, value, maxEpoch)
+                    : check.thenCompose(_ -> saveOffset(offsets, value, 0)));
+  }
+
+  /**
+   * Returns an upper bound for the epoch of the consumer's last entry, or a value below 1 if there
+   * is none. A tool's offset has no such entry, and may be past the end of the log.
+   */
+  private CompletableFuture<Long> findMaxEpoch(
+      LogOffsets offsets, CommittedOffset value, boolean isMember) {
+    if (value.leaderEpoch() != LeaderEpochs.NO_EPOCH || !isMember) {
+      return CompletableFuture.completedFuture(
+          LeaderEpochs.toChainEpoch(offsets.logId, value.leaderEpoch()));
+    }
+    return cluster
+        .getView()
+        .thenApply(
+            view ->
+                view.isCurrent()
+                    ? LeaderEpochs.toChainEpoch(
+                        offsets.logId, view.findLeaderEpoch(offsets.id.log()))
+                    : 0);
+  }
+
+  /**
    * Refuses an offset whose previous entry is newer than any that the consumer has read. That entry
-   * has replaced the consumer's, after a data loss or the re-creation of the topic.
+   * has replaced the consumer's, after a data loss or the re-creation of the topic. It always
+   * queries the log, so its completion also shows that the log is readable.
    */
   private CompletableFuture<Void> checkEpoch(LogOffsets offsets, CommittedOffset value) {
     if (value.leaderEpoch() == LeaderEpochs.NO_EPOCH || value.offset() == 0) {
-      return CompletableFuture.allOf();
+      return client.getOffsetRange(offsets.id.log()).thenAccept(_ -> {});
     }
     long chainEpoch = LeaderEpochs.toChainEpoch(offsets.logId, value.leaderEpoch());
     return client
@@ -174,24 +223,27 @@ final class GroupStore {
   /**
    * In Kafka the last commit wins, but only a coordinator that proves its role may undo another. A
    * consumer that has moved back after a data loss also replaces the abandoned position.
+   *
+   * @param maxEpoch 0 if the log is readable
    */
-  private CompletableFuture<Void> saveOffset(LogOffsets offsets, CommittedOffset value) {
+  private CompletableFuture<Void> saveOffset(
+      LogOffsets offsets, CommittedOffset value, long maxEpoch) {
     ReadPosition position = ReadPosition.ofOffset(value.offset());
-    return checkEpoch(offsets, value)
-        .thenCompose(_ -> offsets.checkpoints.saveRecord(offsets.id, position, value.metadata()))
-        .exceptionallyComposeAsync(
+    Supplier<CompletableFuture<?>> guard =
+        () ->
+            (maxEpoch > 0 ? CompletableFuture.allOf() : checkEpoch(offsets, value))
+                .thenComposeAsync(_ -> writeSnapshot(lastSnapshot), loop);
+    return offsets
+        .checkpoints
+        .saveRecord(offsets.id, position, value.metadata(), maxEpoch)
+        .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
               return code == ErrorCode.STALE_CHECKPOINT || code == ErrorCode.HISTORY_CHANGED
-                  ? writeSnapshot(lastSnapshot)
-                      .thenCompose(_ -> checkEpoch(offsets, value))
-                      .thenCompose(
-                          _ ->
-                              offsets.checkpoints.resetRecord(
-                                  offsets.id, position, value.metadata()))
+                  ? offsets.checkpoints.replaceRecord(
+                      offsets.id, position, value.metadata(), maxEpoch, guard)
                   : CompletableFuture.failedFuture(failure);
-            },
-            loop);
+            });
   }
 
   private <T> CompletableFuture<T> runAfterCommit(

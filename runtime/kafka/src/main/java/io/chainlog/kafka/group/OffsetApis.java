@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
+import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
@@ -40,9 +41,6 @@ public final class OffsetApis {
   private static final Logger LOGGER = LoggerFactory.getLogger(OffsetApis.class);
   private static final int MAX_METADATA_LENGTH = 4096;
   private static final short FIRST_VERSION_WITH_GROUP_ERROR = 2;
-
-  /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
-  private static final long VERIFICATION_TIMEOUT_MS = 2000;
 
   /** Time for a chain table that a consumer has seen at another node to reach this one. */
   private static final long TABLE_DELAY_MS = 1000;
@@ -228,7 +226,7 @@ public final class OffsetApis {
     if (!exchange.getSoftware().validatesCommittedOffsets()) {
       return verified;
     }
-    CompletableFuture<Boolean> timeout = cluster.startTimer(VERIFICATION_TIMEOUT_MS);
+    CompletableFuture<Boolean> timeout = cluster.startTimer(GroupStore.VERIFICATION_TIMEOUT_MS);
     var _ = verified.whenComplete((_, _) -> timeout.complete(false));
     return timeout.thenCompose(
         hasTimedOut ->
@@ -296,17 +294,9 @@ public final class OffsetApis {
   /** An unreadable log fails only its own partition, so that lag tools still show the others. */
   private CompletableFuture<OffsetFetchResponsePartition> verifyOffset(
       KafkaExchange exchange, LogName log, CheckpointRecord record) {
-    return cluster
-        .getClient()
-        .checkPosition(log, record.position())
+    return new CheckpointStore(cluster.getClient())
+        .checkRecord(log, record)
         .thenApply(_ -> describeOffset(exchange, log, record))
-        .exceptionallyCompose(
-            failure -> {
-              ErrorCode code = ChainlogException.findErrorCode(failure);
-              return code != null && code.isEntryRemoved()
-                  ? CompletableFuture.completedFuture(describeOffset(exchange, log, record))
-                  : CompletableFuture.failedFuture(failure);
-            })
         .exceptionallyCompose(OffsetApis::describeAbandonedOffset)
         .exceptionally(_ -> describeAbsentOffset(Errors.LEADER_NOT_AVAILABLE.code()))
         .thenApply(partition -> partition.setPartitionIndex(log.index()));

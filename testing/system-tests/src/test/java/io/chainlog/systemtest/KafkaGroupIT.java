@@ -1,0 +1,115 @@
+package io.chainlog.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalProcess;
+import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.Clusters;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A running consumer group during the outage of one of its logs. */
+final class KafkaGroupIT {
+  private static final TopicPartition PARTITION = new TopicPartition("default", 0);
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @AfterEach
+  void killCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsAndRebalancesWhileALogIsUnavailable(boolean hasLeaderEpoch) throws Exception {
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 2, 1)
+                .setChainLength(1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
+    Cli.createCli(cluster)
+        .runCommand("topic create checkpoints --logs 1 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
+    LocalProcess holder = findHead(PARTITION.topic());
+    assertThat(findHead("checkpoints")).isNotEqualTo(holder);
+    produceRecord();
+    var consumer = createConsumer();
+    try {
+      consumer.subscribe(List.of(PARTITION.topic()));
+      assertThat(consumer.poll(Clusters.TIMEOUT)).hasSize(1);
+      int generation = consumer.groupMetadata().generationId();
+      holder.killProcess();
+
+      if (hasLeaderEpoch) {
+        consumer.commitSync(Clusters.TIMEOUT);
+      } else {
+        consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1)), Clusters.TIMEOUT);
+      }
+      consumer.enforceRebalance();
+      Clusters.createWait("the rebalance")
+          .pollInSameThread()
+          .until(
+              () ->
+                  consumer.poll(Duration.ofMillis(100)).isEmpty()
+                      && consumer.groupMetadata().generationId() > generation);
+      holder.startProcess();
+      produceRecord();
+
+      assertThat(consumer.poll(Clusters.TIMEOUT))
+          .singleElement()
+          .satisfies(record -> assertThat(record.offset()).isEqualTo(1));
+      assertThat(consumer.committed(Set.of(PARTITION)))
+          .extractingByKey(PARTITION)
+          .returns(1L, OffsetAndMetadata::offset);
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  private LocalProcess findHead(String topic) {
+    return cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream()
+        .filter(log -> log.topic().equals(topic))
+        .map(log -> cluster.getProcess(log.members().getFirst().node()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void produceRecord() throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", cluster.getKafkaBootstrap());
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>(PARTITION.topic(), "scan")).get();
+    }
+  }
+
+  private KafkaConsumer<String, String> createConsumer() {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", cluster.getKafkaBootstrap(),
+            "group.id", "billing",
+            "auto.offset.reset", "earliest",
+            "enable.auto.commit", false);
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+  }
+}
