@@ -106,10 +106,14 @@ final class KafkaGroupIT {
   private KafkaConsumer<String, String> createConsumer() {
     Map<String, Object> settings =
         Map.of(
-            "bootstrap.servers", cluster.getKafkaBootstrap(),
-            "group.id", "billing",
-            "auto.offset.reset", "earliest",
-            "enable.auto.commit", false);
+            "bootstrap.servers",
+            cluster.getKafkaBootstrap(),
+            "group.id",
+            "billing",
+            "auto.offset.reset",
+            "earliest",
+            "enable.auto.commit",
+            false);
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }
 }

@@ -73,7 +73,8 @@ final class CheckpointLister {
       Map<CheckpointId, CheckpointRecord> records) {
     Map<CheckpointId, LogPosition> positions = new LinkedHashMap<>();
     records.forEach(
-        (id, record) -> positions.put(id, new LogPosition(id.log(), record.position(), record.epoch())));
+        (id, record) ->
+            positions.put(id, new LogPosition(id.log(), record.position(), record.epoch())));
     return queryDistinct(
             positions.values().stream(),
             saved -> logs.hasHistoryChanged(saved.log(), saved.position(), saved.epoch()))

@@ -205,7 +205,9 @@ final class CheckpointWriter {
       return completed;
     }
     return completed.thenCompose(
-        position -> logs.checkPosition(id.log(), seen.position(), seen.epoch()).thenApply(unused -> position));
+        position ->
+            logs.checkPosition(id.log(), seen.position(), seen.epoch())
+                .thenApply(unused -> position));
   }
 
   private CompletableFuture<Void> writeAfterSeenRecord(String clientId, Save save, View view) {

@@ -367,10 +367,7 @@ public final class GroupCoordinator {
     var slot = new Slot(cluster.getClient());
     var store =
         new GroupStore(
-            slot.client,
-            cluster,
-            groupId,
-            failure -> handleStoreFailure(groupId, slot, failure));
+            slot.client, cluster, groupId, failure -> handleStoreFailure(groupId, slot, failure));
     ConsumerGroup.SnapshotWriter writer =
         (snapshot, callback) -> {
           var _ =

@@ -79,7 +79,10 @@ final class GroupStore {
 
   /** {@code failureListener} runs on the loop if the membership cannot be loaded or stored. */
   GroupStore(
-      ChainlogClient client, ClusterAccess cluster, String groupId, Consumer<Throwable> failureListener) {
+      ChainlogClient client,
+      ClusterAccess cluster,
+      String groupId,
+      Consumer<Throwable> failureListener) {
     this.client = client;
     this.failureListener = failureListener;
     this.cluster = cluster;
@@ -118,7 +121,8 @@ final class GroupStore {
     CompletableFuture<Boolean> takeover =
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
     CompletableFuture<Void> completion =
-        runAfterCommit(offsets, () -> takeover.thenCompose(_ -> verifyAndSave(offsets, value, isMember)));
+        runAfterCommit(
+            offsets, () -> takeover.thenCompose(_ -> verifyAndSave(offsets, value, isMember)));
     offsets.lastCommit = new Commit(value, completion);
     return completion;
   }
