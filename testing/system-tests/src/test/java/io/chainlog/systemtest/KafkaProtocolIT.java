@@ -1,5 +1,6 @@
 package io.chainlog.systemtest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,8 @@ import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
 import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,8 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -109,6 +114,63 @@ final class KafkaProtocolIT {
     assertThat(produceValue(0, 5, "first")).isEqualTo(Errors.NONE);
 
     assertThat(readValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void storesNoNewBatchAheadOfBatchesWhoseSequencesWereLowered() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+    assertThat(sendBatch(createRequest(0, 1, OVERSIZED_VALUE, "failed")).errorCode())
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+    assertThat(produceValue(0, 3, "second")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+    // Java's client 2.4 now lowers its sequences by 2, and sends a new batch before the retry.
+    assertThat(produceValue(0, 2, "third")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    produceUntilStored(0, 1, "second");
+    produceUntilStored(0, 2, "third");
+    assertThat(readValues()).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void findsTheLostRangeInWhichASearchByTimeEnds() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+    long firstTimeMs = produceBatch(0, 0, "first").logAppendTimeMs();
+    Clusters.createWait("a later time").until(() -> System.currentTimeMillis() > firstTimeMs + 100);
+    long lostTimeMs = produceBatch(0, 1, "lost-value").logAppendTimeMs();
+    produceUntilStored(0, 2, "last");
+    LocalProcess node = cluster.getNodes().getFirst();
+    node.stopProcess();
+    corruptValue(node.getDataDirectory(), "lost-value");
+    node.startProcess();
+    Cli cli = Cli.createCli(cluster);
+    Clusters.createWait("the acceptance of the loss")
+        .untilAsserted(
+            () -> {
+              var _ = cli.runCommand("read --log 0 --timeout 1s");
+              cli.runCommand("log accept-data-loss --log 0 --lost-entries 1 --yes").assertSuccess();
+            });
+
+    socket = openSocket(0);
+    var partition = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(lostTimeMs);
+    var request =
+        new ListOffsetsRequestData()
+            .setTopics(
+                List.of(
+                    new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(topic)
+                        .setPartitions(List.of(partition))));
+    Clusters.createWait("the offset of the lost range")
+        .until(
+            () ->
+                socket
+                        .callApi(request, 1, new ListOffsetsResponseData())
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()
+                        .offset()
+                    == 1);
   }
 
   @Test
@@ -309,6 +371,20 @@ final class KafkaProtocolIT {
     Cli.createCli(cluster).runCommand(command).assertSuccess();
   }
 
+  private static void corruptValue(Path dataDirectory, String value) throws IOException {
+    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+      for (Path path : paths.filter(each -> each.toString().endsWith(".data")).toList()) {
+        int index = Files.readString(path, ISO_8859_1).indexOf(value);
+        if (index >= 0) {
+          try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(index);
+            file.write(0);
+          }
+        }
+      }
+    }
+  }
+
   private List<String> readValues() {
     return Cli.createCli(cluster).runCommand("read --log 0 --topic " + topic).getLines();
   }
@@ -417,7 +493,7 @@ final class KafkaProtocolIT {
             (short) epoch,
             sequence,
             Stream.of(values)
-                .map(value -> new SimpleRecord(value.getBytes(UTF_8)))
+                .map(value -> new SimpleRecord(/* timestamp= */ 1L, value.getBytes(UTF_8)))
                 .toArray(SimpleRecord[]::new)));
   }
 

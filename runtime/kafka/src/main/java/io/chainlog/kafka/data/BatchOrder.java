@@ -1,14 +1,17 @@
 package io.chainlog.kafka.data;
 
 import io.chainlog.kafka.server.Results;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Infers from one connection's batches for a partition whether their producer still awaits an
- * earlier batch. Clients retry from their oldest unresolved batch, so a batch whose sequence does
- * not exceed the previous one's has no unresolved predecessor.
+ * earlier batch. Clients retry from their oldest unresolved batch, so a repeated batch whose
+ * sequence does not exceed the previous one's has no unresolved predecessor. A new batch proves
+ * nothing, because Java's client before 2.5 lowers its sequences after a refusal.
  */
 final class BatchOrder {
   interface Appender {
@@ -23,6 +26,10 @@ final class BatchOrder {
     }
   }
 
+  /** Above the five batches that a producer has in flight. */
+  private static final int RECENT_BATCH_COUNT = 8;
+
+  private final ArrayDeque<Long> recentChecksums = new ArrayDeque<>(RECENT_BATCH_COUNT);
   private @Nullable Batch lastBatch;
 
   void forgetLastBatch() {
@@ -33,16 +40,18 @@ final class BatchOrder {
    * Runs {@code appender}. Its permanent failure is reported as a retryable one while an earlier
    * batch may be unresolved, because the producer would send that batch again in a new epoch.
    */
-  CompletableFuture<Long> submitBatch(
-      short epoch, int sequence, int recordCount, Appender appender) {
+  CompletableFuture<Long> submitBatch(DefaultRecordBatch header, Appender appender) {
+    short epoch = header.producerEpoch();
+    int sequence = header.baseSequence();
+    boolean isRepeated = recordChecksum(header.checksum());
     Batch previous = lastBatch != null && lastBatch.epoch() == epoch ? lastBatch : null;
-    boolean isOldest = previous != null && previous.computeDistance(sequence) <= 0;
+    boolean isOldest = isRepeated && previous != null && previous.computeDistance(sequence) <= 0;
     CompletableFuture<Boolean> isPredecessorResolved =
         previous != null && previous.computeDistance(sequence) == previous.recordCount()
             ? previous.result().handle((_, failure) -> failure == null)
             : CompletableFuture.completedFuture(isOldest || sequence == 0);
     CompletableFuture<Long> result = Results.callAsync(() -> appender.appendBatch(isOldest));
-    lastBatch = new Batch(epoch, sequence, recordCount, result);
+    lastBatch = new Batch(epoch, sequence, header.countOrNull(), result);
     return result.exceptionallyCompose(
         failure ->
             ProduceErrors.isPermanent(failure)
@@ -50,6 +59,18 @@ final class BatchOrder {
                     isResolved ->
                         CompletableFuture.failedFuture(selectRefusal(failure, epoch, isResolved)))
                 : result);
+  }
+
+  /**
+   * Returns whether a recent batch had {@code checksum}, which covers the sequence and the records.
+   */
+  private boolean recordChecksum(long checksum) {
+    boolean isKnown = recentChecksums.remove(checksum);
+    if (recentChecksums.size() == RECENT_BATCH_COUNT) {
+      recentChecksums.removeFirst();
+    }
+    recentChecksums.addLast(checksum);
+    return isKnown;
   }
 
   private static Throwable selectRefusal(

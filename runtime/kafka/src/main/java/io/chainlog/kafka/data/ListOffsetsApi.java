@@ -81,7 +81,14 @@ public final class ListOffsetsApi {
                 ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
                     ? client.getOffsetRange(log).thenApply(LogRange::startOffset)
                     : CompletableFuture.failedFuture(failure))
-        .thenCompose(offset -> client.read(log, offset, 1))
+        .thenCompose(offset -> describeFirstRecord(log, offset, timestampMs));
+  }
+
+  private CompletableFuture<ListOffsetsPartitionResponse> describeFirstRecord(
+      LogName log, long offset, long timestampMs) {
+    return cluster
+        .getClient()
+        .read(log, offset, 1)
         .thenApply(
             result ->
                 result.entries().stream()
@@ -92,7 +99,16 @@ public final class ListOffsetsApi {
                                 .setOffset(entry.getOffset())
                                 .setTimestamp(entry.getTimestampMs()))
                     .findFirst()
-                    .orElseGet(ListOffsetsPartitionResponse::new));
+                    .orElseGet(ListOffsetsPartitionResponse::new))
+        // Lost records may be as late as the time, so the consumer's fetch must report the loss.
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST
+                    ? CompletableFuture.completedFuture(
+                        new ListOffsetsPartitionResponse()
+                            .setOffset(offset)
+                            .setTimestamp(timestampMs))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** As in a {@link PartitionFetch}, only the local replica's answer has a known leader epoch. */

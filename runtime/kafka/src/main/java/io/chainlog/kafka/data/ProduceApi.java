@@ -185,10 +185,7 @@ public final class ProduceApi {
       return stream
           .getOrder()
           .submitBatch(
-              epoch,
-              sequence,
-              header.countOrNull(),
-              isOldest -> stream.appendBatch(epoch, sequence, converter.get(), isOldest));
+              header, isOldest -> stream.appendBatch(epoch, sequence, converter.get(), isOldest));
     }
     byte[] entries = converter.get();
     // A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream.
