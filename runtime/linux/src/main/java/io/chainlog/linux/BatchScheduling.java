@@ -31,7 +31,7 @@ public final class BatchScheduling {
       MemorySegment zeroPriority = arena.allocate(JAVA_INT);
       for (String threadId : threadIds) {
         int _ =
-            (int) setScheduler.invokeExact(Integer.parseInt(threadId), SCHED_BATCH, zeroPriority);
+            (int) setScheduler.invoke(Integer.parseInt(threadId), SCHED_BATCH, zeroPriority);
       }
     } catch (Throwable failure) {
       throw new LinkageError("cannot call sched_setscheduler", failure);

@@ -39,9 +39,9 @@ public final class DescriptorTable {
         NativeFunctions.linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     int highestDescriptor = (int) Math.min(getLimit(), MAX_RESERVED_COUNT) - 1;
     try {
-      int duplicate = (int) fcntl.invokeExact(STANDARD_ERROR, F_DUPFD, highestDescriptor);
+      int duplicate = (int) fcntl.invoke(STANDARD_ERROR, F_DUPFD, highestDescriptor);
       if (duplicate >= 0) {
-        int _ = (int) close.invokeExact(duplicate);
+        int _ = (int) close.invoke(duplicate);
       }
     } catch (Throwable e) {
       throw new IllegalStateException("cannot duplicate descriptor=" + STANDARD_ERROR, e);

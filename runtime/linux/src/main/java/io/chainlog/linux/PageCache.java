@@ -28,10 +28,10 @@ public final class PageCache {
   /** Drops the clean pages of a file. The call is advisory, and may fail. */
   public static void tryEvictPages(Path path) {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
+      int descriptor = (int) OPEN.invoke(arena.allocateFrom(path.toString()), O_RDONLY);
       if (descriptor >= 0) {
-        int _ = (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-        int _ = (int) CLOSE.invokeExact(descriptor);
+        int _ = (int) FADVISE.invoke(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+        int _ = (int) CLOSE.invoke(descriptor);
       }
     } catch (Throwable e) {
       throw new LinkageError("cannot call posix_fadvise for file=" + path, e);

@@ -49,7 +49,7 @@ public final class SocketCalls {
   public static int[] createSocketPair() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment descriptors = arena.allocate(JAVA_INT, 2);
-      if ((int) SOCKETPAIR.invokeExact(AF_UNIX, SOCK_STREAM, 0, descriptors) == 0) {
+      if ((int) SOCKETPAIR.invoke(AF_UNIX, SOCK_STREAM, 0, descriptors) == 0) {
         return descriptors.toArray(JAVA_INT);
       }
     } catch (Throwable failure) {
@@ -80,7 +80,7 @@ public final class SocketCalls {
       MemorySegment request = arena.allocate(POLLFD_BYTES, Integer.BYTES);
       request.set(JAVA_INT, 0, descriptor);
       request.set(JAVA_SHORT, Integer.BYTES, POLLRDHUP);
-      return (int) POLL.invokeExact(request, 1L, 0) > 0;
+      return (int) POLL.invoke(request, 1L, 0) > 0;
     } catch (Throwable failure) {
       throw new LinkageError("cannot call poll", failure);
     }
@@ -113,7 +113,7 @@ public final class SocketCalls {
     }
     long result;
     try {
-      result = (long) SYSCALL.invokeExact(SYS_CLOSE_RANGE, first, last, CLOSE_RANGE_UNSHARE);
+      result = (long) SYSCALL.invoke(SYS_CLOSE_RANGE, first, last, CLOSE_RANGE_UNSHARE);
     } catch (Throwable failure) {
       throw new LinkageError("cannot call close_range", failure);
     }

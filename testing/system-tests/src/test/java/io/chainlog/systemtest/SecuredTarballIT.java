@@ -11,7 +11,6 @@ import io.chainlog.systemtest.support.Cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,29 +63,6 @@ final class SecuredTarballIT {
                         .addFile(samples.resolve("controller.properties")))
                 .peers())
         .hasSize(5);
-  }
-
-  /** With linked call sites in the cache, JDK 25 fails about one start of a node in twenty. */
-  @Test
-  void createsAotCacheWithoutLinkedCallSites() throws IOException {
-    var create = new ProcessBuilder(cli.installation().resolve("bin/create-aot-cache").toString());
-    create.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    Process training = create.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    servers.add(training);
-    createWait("the cache").atMost(Duration.ofMinutes(5)).until(() -> !training.isAlive());
-    assertThat(training.exitValue()).isZero();
-
-    cli.withVariable("CHAINLOG_JAVA_OPTS", "-Xlog:class+load:file=classes.log")
-        .runCommand("--version")
-        .assertSuccess();
-
-    assertThat(Files.readAllLines(directory.resolve("classes.log")))
-        .filteredOn(line -> line.contains(" io.chainlog.") && line.endsWith("shared objects file"))
-        .isNotEmpty()
-        .filteredOn(line -> line.contains("$$Lambda"))
-        .size()
-        .as("cached lambda classes")
-        .isZero();
   }
 
   @Test

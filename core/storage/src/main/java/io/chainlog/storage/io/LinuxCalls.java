@@ -39,10 +39,10 @@ final class LinuxCalls {
   /** Extends a file if it can. If it cannot, the writes allocate the space or report the cause. */
   static void tryAllocate(Path path, long position, long length) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_WRONLY);
+      int descriptor = (int) OPEN.invoke(arena.allocateFrom(path.toString()), O_WRONLY);
       if (descriptor >= 0) {
-        int _ = (int) FALLOCATE.invokeExact(descriptor, 0, position, length);
-        int _ = (int) CLOSE.invokeExact(descriptor);
+        int _ = (int) FALLOCATE.invoke(descriptor, 0, position, length);
+        int _ = (int) CLOSE.invoke(descriptor);
       }
     } catch (Throwable e) {
       throw new IOException("cannot call fallocate for file=" + path, e);
@@ -52,7 +52,7 @@ final class LinuxCalls {
   /** Moves aligned memory to a huge page, on Linux 6.1 or later. */
   static void tryUseHugePage(MemorySegment memory) {
     try {
-      int _ = (int) MADVISE.invokeExact(memory, memory.byteSize(), MADV_COLLAPSE);
+      int _ = (int) MADVISE.invoke(memory, memory.byteSize(), MADV_COLLAPSE);
     } catch (Throwable e) {
       throw new LinkageError("cannot call madvise", e);
     }

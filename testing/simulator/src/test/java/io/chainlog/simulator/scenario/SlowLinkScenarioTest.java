@@ -1,5 +1,6 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +23,19 @@ class SlowLinkScenarioTest extends LoadScenario {
 
     assertThat(getChain().epoch()).as("epoch after a large append").isEqualTo(epoch);
     assertThat(hasAcknowledgement(responses)).isTrue();
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "t10-2", message = "epoch after a medium append")
+  void keepsItsMembersDuringAppendBelowTheLargeFrameSize() {
+    startChain(3);
+    warmUp();
+    cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 1_000_000));
+    long epoch = getChain().epoch();
+    sendEntry(getMembers().getFirst(), EntryFormat.encodeEntry("medium".getBytes(UTF_8), 0, new byte[448_000]));
+    runFor(3_000);
+
+    assertThat(getChain().epoch()).as("epoch after a medium append").isEqualTo(epoch);
   }
 
   @RepeatedTest(SEED_COUNT)
