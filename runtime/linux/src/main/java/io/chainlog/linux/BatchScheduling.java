@@ -30,8 +30,7 @@ public final class BatchScheduling {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment zeroPriority = arena.allocate(JAVA_INT);
       for (String threadId : threadIds) {
-        int _ =
-            (int) setScheduler.invoke(Integer.parseInt(threadId), SCHED_BATCH, zeroPriority);
+        int _ = (int) setScheduler.invoke(Integer.parseInt(threadId), SCHED_BATCH, zeroPriority);
       }
     } catch (Throwable failure) {
       throw new LinkageError("cannot call sched_setscheduler", failure);

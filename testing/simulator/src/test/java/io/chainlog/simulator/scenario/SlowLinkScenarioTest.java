@@ -1,10 +1,10 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Links that lose nothing, and need seconds for one batch. */
@@ -32,7 +32,9 @@ class SlowLinkScenarioTest extends LoadScenario {
     warmUp();
     cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 1_000_000));
     long epoch = getChain().epoch();
-    sendEntry(getMembers().getFirst(), EntryFormat.encodeEntry("medium".getBytes(UTF_8), 0, new byte[448_000]));
+    sendEntry(
+        getMembers().getFirst(),
+        EntryFormat.encodeEntry("medium".getBytes(UTF_8), 0, new byte[448_000]));
     runFor(3_000);
 
     assertThat(getChain().epoch()).as("epoch after a medium append").isEqualTo(epoch);
