@@ -150,6 +150,7 @@ final class FilteredLogAppender extends GrpcLogAppender {
   public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
       String requestId, SnapshotInfo snapshot) {
     ((RatisStateMachine) getServer().getStateMachine()).repairLatestSnapshot();
+    ((OutboundTransport) getServer().getRaftServer().getServerRpc()).recordSnapshotStart(getFollowerId());
     // Ratis sends its latest member list, which the follower forgets at the next earlier entry.
     LogEntryProto members = readMembers(snapshot);
     return Iterables.transform(

@@ -119,4 +119,8 @@ final class OutboundTransport implements RaftServerRpc {
   public void close() throws IOException {
     transport.close();
   }
+
+  void recordSnapshotStart(RaftPeerId peerId) {
+    channels.recordSnapshotStart(peerId);
+  }
 }

@@ -20,11 +20,22 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
  * as the kernel does. Appends, votes and status queries to a peer share its one channel.
  */
 final class PeerChannels {
+  /** The time that Ratis allows a snapshot. */
+  private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(24);
+
   /** Counts the replacements, so that all calls that fail on one channel cause only one. */
   private final Map<RaftPeerId, AtomicLong> generations = new ConcurrentHashMap<>();
 
   /** The time of the first of the consecutive failures on each channel. */
   private final Map<RaftPeerId, Long> firstFailureNanos = new ConcurrentHashMap<>();
+
+  /** The start of a snapshot on each channel. Only after a reply can another extend the wait. */
+  private final Map<RaftPeerId, Long> snapshotStartNanos = new ConcurrentHashMap<>();
+
+  /** Calls wait behind a snapshot, and a new channel would start it again. */
+  void recordSnapshotStart(RaftPeerId peerId) {
+    snapshotStartNanos.putIfAbsent(peerId, System.nanoTime());
+  }
 
   RequestVoteReplyProto callPeer(
       RaftServerRpc rpc, RequestVoteRequestProto request, boolean isLeader) throws IOException {
@@ -43,10 +54,14 @@ final class PeerChannels {
           code == Status.Code.DEADLINE_EXCEEDED
               || (code == Status.Code.UNAVAILABLE && !isLeader)
               || recordFailure(peerId);
-      if (isUnusable && generation.compareAndSet(usedGeneration, usedGeneration + 1)) {
+      boolean mayBeDelayed = code == Status.Code.DEADLINE_EXCEEDED && isSendingSnapshot(peerId);
+      if (isUnusable && !mayBeDelayed && generation.compareAndSet(usedGeneration, usedGeneration + 1)) {
         replaceChannel(rpc, peerId, exception);
       }
       throw new IOException(exception.getMessage(), exception);
+    }
+    if (!isSendingSnapshot(peerId)) {
+      snapshotStartNanos.remove(peerId);
     }
     PeerStatus status = RpcExtensions.decodeStatus(reply, PeerStatus.class).orElse(null);
     if (status == null || peerId.toString().startsWith(StatusClient.PROBE_ID_PREFIX)) {
@@ -72,6 +87,11 @@ final class PeerChannels {
     return reply;
   }
 
+  private boolean isSendingSnapshot(RaftPeerId peerId) {
+    Long startNanos = snapshotStartNanos.get(peerId);
+    return startNanos != null && System.nanoTime() - startNanos < SNAPSHOT_TIMEOUT_NANOS;
+  }
+
   private static boolean hasOtherGroup(RaftRpcRequestProto header, PeerStatus status) {
     long groupId = RpcExtensions.getGroupId(header);
     return groupId != 0 && status.groupId() != 0 && status.groupId() != groupId;
@@ -87,6 +107,7 @@ final class PeerChannels {
   /** Ratis gives the open streams of the old channel 3 s to end, unless it is interrupted. */
   private void replaceChannel(RaftServerRpc rpc, RaftPeerId peerId, Exception cause) {
     firstFailureNanos.remove(peerId);
+    snapshotStartNanos.remove(peerId);
     boolean wasInterrupted = Thread.currentThread().isInterrupted();
     Thread.currentThread().interrupt();
     rpc.handleException(peerId, cause, true);

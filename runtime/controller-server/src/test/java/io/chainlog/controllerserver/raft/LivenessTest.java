@@ -123,6 +123,25 @@ class LivenessTest {
   }
 
   @Test
+  void refillsFollowerFromSnapshotThatDelaysStatusQueries() throws IOException {
+    try (var group = new TestGroup(root, 3)) {
+      group.startProxies();
+      group.startAll();
+      group.assertNothingLost();
+      String follower = group.findFollowers().getFirst();
+      group.stopReplica(follower);
+      group.wipeDirectory(follower);
+      int commandCount = TestGroup.SNAPSHOT_INTERVAL_ENTRIES + 5;
+      group.commitCommands(commandCount, 300_000 / commandCount);
+      group.getProxy(follower).setBytesPerSecond(30_000);
+
+      group.startAll();
+
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
   void electsNewMemberWithVoteOfFollowerThatMissedItsAddition() throws Exception {
     try (var group = new TestGroup(root, 3)) {
       group.startAll();
