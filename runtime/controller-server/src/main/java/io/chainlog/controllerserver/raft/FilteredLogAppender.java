@@ -150,7 +150,8 @@ final class FilteredLogAppender extends GrpcLogAppender {
   public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
       String requestId, SnapshotInfo snapshot) {
     ((RatisStateMachine) getServer().getStateMachine()).repairLatestSnapshot();
-    ((OutboundTransport) getServer().getRaftServer().getServerRpc()).recordSnapshotStart(getFollowerId());
+    ((OutboundTransport) getServer().getRaftServer().getServerRpc())
+        .recordSnapshotStart(getFollowerId());
     // Ratis sends its latest member list, which the follower forgets at the next earlier entry.
     LogEntryProto members = readMembers(snapshot);
     return Iterables.transform(

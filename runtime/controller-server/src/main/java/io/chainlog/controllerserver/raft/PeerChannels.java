@@ -55,7 +55,9 @@ final class PeerChannels {
               || (code == Status.Code.UNAVAILABLE && !isLeader)
               || recordFailure(peerId);
       boolean mayBeDelayed = code == Status.Code.DEADLINE_EXCEEDED && isSendingSnapshot(peerId);
-      if (isUnusable && !mayBeDelayed && generation.compareAndSet(usedGeneration, usedGeneration + 1)) {
+      if (isUnusable
+          && !mayBeDelayed
+          && generation.compareAndSet(usedGeneration, usedGeneration + 1)) {
         replaceChannel(rpc, peerId, exception);
       }
       throw new IOException(exception.getMessage(), exception);
