@@ -101,6 +101,8 @@ histories gave one log id to different topics.
 
 ## Copied directories
 
+The rule of [K1](bugs/K1.md) has replaced this mechanism; see [t7-6](bugs/t7-6.md).
+
 A file-level copy is recognizable, so only such a start has to wait for all nodes.
 
 | Evidence | Assessment |

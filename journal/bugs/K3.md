@@ -14,3 +14,4 @@
 - **Remaining assumption:** one member's disk has all its synced writes, and is neither declared lost nor replaced by an empty
   directory. If the sole survivor is old, no disk has the later entries, and the remaining disks equal those of a run without
   them.
+  `SurvivorScenarioTest.assignsNoOffsetAgainWhenTheOnlyRemainingDiskIsOld` is an expected failure.

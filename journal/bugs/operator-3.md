@@ -10,3 +10,4 @@
 - **Cost:** One more consensus round for each change.
 - **Remaining assumption:** none can close the last window. An appended entry commits whenever a majority returns, and the client
   cannot learn that before then.
+  `AdminConditionTest.appliesNoChangeIfMajorityIsLostAtItsSubmission` is an expected failure.

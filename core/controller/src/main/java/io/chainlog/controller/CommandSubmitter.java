@@ -65,7 +65,7 @@ final class CommandSubmitter {
     this.published = published;
     this.clock = clock;
     leadershipId = environment.generateRandomLong();
-    mayFollowRollback = environment.isDirectoryCopied() || !environment.isLogCurrent();
+    mayFollowRollback = !environment.isLogCurrent();
   }
 
   void submitChanges(

@@ -36,17 +36,9 @@ public interface ControllerEnvironment {
   }
 
   /**
-   * Returns whether this controller has started on a copy of its directory, which may be an old
-   * backup, or has relied on a peer that did, and has applied no command of a running leader since.
-   */
-  default boolean isDirectoryCopied() {
-    return false;
-  }
-
-  /**
    * Returns whether most voters of the election that this controller has won had applied a running
    * leader's command since their processes started. Otherwise the consensus log may be an old
-   * snapshot.
+   * snapshot or backup.
    */
   default boolean isLogCurrent() {
     return true;

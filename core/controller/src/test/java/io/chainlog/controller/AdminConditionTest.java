@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,6 +112,20 @@ class AdminConditionTest {
     cluster.runFor(10_000);
 
     assertThat(getRetentionBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "operator-3", message = "retentionBytes after the deadline")
+  void appliesNoChangeIfMajorityIsLostAtItsSubmission() {
+    cluster.core.handleAdmin(new AdminCall(LIMIT, condition, ""), _ -> {});
+    // The no-op that confirms the majority has been submitted with the former delay.
+    cluster.commitDelayMs = 10_000;
+    cluster.runFor(6000);
+    assertThat(ClusterState.restoreState(cluster.core.copyState()).getTopics().getFirst().retentionBytes()).isZero();
+    cluster.commitDelayMs = 5;
+    cluster.runFor(10_000);
+
+    assertThat(getRetentionBytes()).as("retentionBytes after the deadline").isZero();
   }
 
   @Test

@@ -37,7 +37,6 @@ final class ModelCluster implements ControllerEnvironment {
   boolean hasMajority = true;
   long commitDelayMs = 5;
   long restoreId;
-  boolean directoryCopied;
   boolean logCurrent = true;
   boolean currentCommandApplied = true;
 
@@ -126,11 +125,6 @@ final class ModelCluster implements ControllerEnvironment {
   @Override
   public long getRestoreId() {
     return restoreId;
-  }
-
-  @Override
-  public boolean isDirectoryCopied() {
-    return directoryCopied;
   }
 
   @Override

@@ -374,6 +374,32 @@ class RecoveryTest {
   }
 
   @Test
+  void refusesOlderHistoryWithHigherOffsetThanPreview() {
+    head.killProcess();
+    cluster.waitUntilWhole(60_000);
+    List.of(middle, tail, spare).forEach(ModelNode::killProcess);
+    head.replicas.get(0).position = new LogPosition(1, 600);
+    head.replicas.get(0).commitLag = 400;
+    middle.replicas.get(0).position = new LogPosition(2, 400);
+    List.of(tail, spare).forEach(ModelNode::wipeDisk);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    assertWaiting("accept-data-loss");
+    var base = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    var preview = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true);
+    assertThat(cluster.sendAdmin(preview).toString()).contains("--resume-offset 400");
+    middle.killProcess();
+    cluster.runFor(3000);
+    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
+
+    cluster.assertRefusal(cluster.sendAdmin(confirmation), "epoch 1, offset 600, before");
+    assertThat(cluster.sendAdmin(preview).toString()).contains("its offsets 200 to 599");
+    cluster.assertRefusal(
+        cluster.sendAdmin(confirmation, new AdminCondition(0, base.revision(), 0)),
+        "is based on revision");
+    assertThat(cluster.sendAdmin(confirmation)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
   void refusesLossThatHasGrownSinceItsPreview() {
     loseAllButShortMiddle();
     var base = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());

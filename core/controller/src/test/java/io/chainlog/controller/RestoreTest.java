@@ -102,11 +102,11 @@ class RestoreTest {
     List.of(tail, spare).forEach(ModelNode::killProcess);
     middle.replicas.get(0).position = head.replicas.get(0).position;
     middle.catalog = head.catalog;
-    cluster.directoryCopied = true;
+    cluster.logCurrent = false;
     cluster.replaceLeader(oldSnapshot);
     List.of(head, middle).forEach(ModelNode::startProcess);
     cluster.runFor(5000);
-    cluster.directoryCopied = false;
+    cluster.logCurrent = true;
     cluster.replaceLeader(cluster.core.createSnapshot());
     cluster.runFor(5000);
 
@@ -128,7 +128,7 @@ class RestoreTest {
     cluster.core.handleLeadershipLoss();
     cluster.nodes.forEach(ModelNode::killProcess);
     cluster.runFor(120_000);
-    cluster.directoryCopied = true;
+    cluster.logCurrent = false;
     cluster.replaceLeader(snapshot);
     List.of(head, middle, tail).forEach(ModelNode::startProcess);
     cluster.runFor(5000);
@@ -781,6 +781,21 @@ class RestoreTest {
 
     assertThat(cluster.getStatus().halt()).isEmpty();
     assertThat(tail.rejection).contains("an adoption has given up");
+  }
+
+  @Test
+  void admitsAbandonedProcessThatResumesWhileCommitsAreSlow() {
+    tail.paused = true;
+    restoreControllers(oldSnapshot);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    cluster.commitDelayMs = 400;
+    tail.paused = false;
+    cluster.runFor(3000);
+
+    assertThat(tail.rejection).isNull();
+    assertThat(tail.tableVersion).isEqualTo(head.tableVersion);
   }
 
   @Test

@@ -56,7 +56,7 @@ class TablePropagationTest {
     byte[] backup = cluster.core.createSnapshot();
     cluster.nodes.forEach(ModelNode::killProcess);
     List.of(cluster.getMember(1), cluster.getMember(2)).forEach(ModelNode::wipeDisk);
-    cluster.directoryCopied = true;
+    cluster.logCurrent = false;
     cluster.replaceLeader(backup);
     cluster.nodes.forEach(ModelNode::startProcess);
     cluster.runFor(10_000);

@@ -232,11 +232,6 @@ final class CoreDriver implements ReplicatedState {
     }
 
     @Override
-    public boolean isDirectoryCopied() {
-      return getReplica().isDirectoryCopied();
-    }
-
-    @Override
     public boolean isLogCurrent() {
       return getReplica().isMajorityCurrent();
     }

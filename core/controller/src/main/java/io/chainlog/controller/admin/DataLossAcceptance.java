@@ -103,6 +103,12 @@ final class DataLossAcceptance {
           "log %s has run since the last preview, and may now lose more entries; repeat the preview"
               .formatted(view.log().formatName()));
     }
+    // A replica of an older epoch can have a higher offset, from entries that never committed.
+    if (!request.preview() && view.log().isBeforeLossPreview(position)) {
+      throw AdminException.rejectState(
+          "log %s would now resume at epoch %d, offset %d, before the position of the last preview; repeat the preview"
+              .formatted(view.log().formatName(), position.epoch(), position.offset()));
+    }
     NodeIdentity identity =
         survivor == null ? findEmptyNode(view, placement) : survivor.getIdentity();
     LostRanges lost =
@@ -111,6 +117,7 @@ final class DataLossAcceptance {
     checkLostEntryCount(request, view, lost);
     var effects = new ArrayList<>(DataLossEffects.listEffects(view, identity.nodeId(), position));
     if (survivor != null) {
+      effects.addAll(DataLossEffects.listSuffixEffects(view, survivor));
       effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
     }
     LogRecord log =
@@ -132,7 +139,7 @@ final class DataLossAcceptance {
           "--yes requires --resume-offset %d%s."
               .formatted(position.offset(), formatLostEntriesFlag(lost)));
       // The resume offset does not show how many entries follow it.
-      LogRecord previewed = view.log().editLog().recordLossPreview().buildLog();
+      LogRecord previewed = view.log().editLog().recordLossPreview(position).buildLog();
       return new AdminOutcome(
           previewed.equals(view.log()) ? List.of() : List.of(new Change.PutLog(previewed, null)),
           new AdminResponse.Result(false, effects));

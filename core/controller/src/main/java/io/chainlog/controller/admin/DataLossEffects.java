@@ -49,6 +49,23 @@ final class DataLossEffects {
     return effects;
   }
 
+  /** A later epoch may have committed other entries at the survivor's uncommitted offsets. */
+  static List<String> listSuffixEffects(ChainView view, ReplicaView survivor) {
+    ReplicaReport report = survivor.report();
+    if (report == null
+        || report.commitOffset() >= report.durablePosition().offset()
+        || report.durablePosition().epoch() >= view.log().epochs().getLast().epoch()) {
+      return List.of();
+    }
+    return List.of(
+        "Node %s has missed the epochs after %d, and does not know whether its offsets %d to %d have committed. If other entries were acknowledged at these offsets, those are lost too."
+            .formatted(
+                survivor.getId(),
+                report.durablePosition().epoch(),
+                report.commitOffset(),
+                report.durablePosition().offset() - 1));
+  }
+
   /** Returns the effects of giving up {@code lost} on {@code reference}. */
   static List<String> listRangeEffects(ChainView view, ReplicaView reference, LostRanges lost) {
     var effects = new ArrayList<String>();

@@ -207,7 +207,8 @@ public final class NodeRegistry {
             : canTakeOver(session, node, nowMs))) {
       dueRegistrations.put(identity.nodeId(), poll.node());
     }
-    session.setAuthorized(isRegistered);
+    // With a table, it would report the adoption's own epochs, which count as abandoned ones.
+    session.setAuthorized(isRegistered && node != null && node.abandonedEpoch() == 0);
     session.answerPoll(nowMs);
   }
 

@@ -219,7 +219,7 @@ public final class ClusterState {
   }
 
   /** Takes a revision, so that the one that the preview printed confirms no later loss. */
-  private void expireLossPreview(LogRecord log, long timeMs) {
+  private void expireLossPreview(LogRecord log, String reason, long timeMs) {
     var preview = new AdminRequest.AcceptDataLoss(log.topic(), log.index(), 0, 0, true);
     addAdminChange(
         new AdminChange(
@@ -230,7 +230,7 @@ public final class ClusterState {
             AdminJson.formatSubject(preview),
             AdminJson.encodeJson(preview),
             List.of(
-                "Log %s has recovered, so this preview is outdated.".formatted(log.formatName()))));
+                "Log %s %s, so this preview is outdated.".formatted(log.formatName(), reason))));
   }
 
   private void deleteTopic(TopicDescriptor topic) {
@@ -267,7 +267,9 @@ public final class ClusterState {
       history.recordReconfiguration(previous.value(), log, put.cause(), timeMs);
     }
     if (log.hasRunSinceLossPreview() && !previous.value().hasRunSinceLossPreview()) {
-      expireLossPreview(log, timeMs);
+      expireLossPreview(log, "has recovered", timeMs);
+    } else if (previous.value().isBeforeLossPreview(log.lossPreviewPosition())) {
+      expireLossPreview(log, "would now resume from an earlier position", timeMs);
     }
     return isVisible;
   }

@@ -35,6 +35,7 @@ public final class LogEditor {
   private boolean requiresLeaseWait;
   private long trimOffset;
   private long lossPreviewEpoch;
+  private @Nullable LogPosition lossPreviewPosition;
   private List<OffsetRange> lostRanges;
   private List<OffsetRange> acceptedLosses;
   private boolean outOfSpace;
@@ -62,6 +63,7 @@ public final class LogEditor {
     referencePosition = log.referencePosition();
     move = log.move();
     lossPreviewEpoch = log.lossPreviewEpoch();
+    lossPreviewPosition = log.lossPreviewPosition();
   }
 
   /**
@@ -108,6 +110,7 @@ public final class LogEditor {
       ChainMember reference, LogPosition position, LogPosition endPosition) {
     fenceEpoch().setReference(reference, position);
     lossPreviewEpoch = 0;
+    lossPreviewPosition = null;
     copyTargets.clear();
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
@@ -190,7 +193,8 @@ public final class LogEditor {
     return this;
   }
 
-  public LogEditor recordLossPreview() {
+  public LogEditor recordLossPreview(LogPosition position) {
+    lossPreviewPosition = position;
     lossPreviewEpoch = epoch;
     return this;
   }
@@ -277,6 +281,7 @@ public final class LogEditor {
         move,
         List.copyOf(dataLosses),
         List.copyOf(copyTargets.values()),
-        lossPreviewEpoch);
+        lossPreviewEpoch,
+        lossPreviewPosition);
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataLosses every accepted data loss, because a replica from before it can return at any
  *     time
  * @param lossPreviewEpoch the fenced epoch of the last unconfirmed preview of a lost end, or 0
+ * @param lossPreviewPosition where that preview resumed the log, or null
  */
 public record LogRecord(
     String topic,
@@ -32,7 +33,8 @@ public record LogRecord(
     @Nullable ReplicaMove move,
     List<DataLoss> dataLosses,
     @JsonProperty(defaultValue = "[]") List<CopyTarget> copyTargets,
-    @JsonProperty(defaultValue = "0") long lossPreviewEpoch) {
+    @JsonProperty(defaultValue = "0") long lossPreviewEpoch,
+    @JsonProperty(defaultValue = "null") @Nullable LogPosition lossPreviewPosition) {
 
   /** Returns an empty log. */
   public static LogRecord createLog(
@@ -59,12 +61,18 @@ public record LogRecord(
         null,
         List.of(),
         List.of(),
-        0);
+        0,
+        null);
   }
 
   /** Returns whether the log may have committed entries that the preview did not count. */
   public boolean hasRunSinceLossPreview() {
     return lossPreviewEpoch > 0 && epochs.getLast().epoch() > lossPreviewEpoch;
+  }
+
+  /** Returns whether {@code position} may lack committed entries that the preview kept. */
+  public boolean isBeforeLossPreview(@Nullable LogPosition position) {
+    return position != null && lossPreviewPosition != null && position.isBefore(lossPreviewPosition);
   }
 
   public boolean isFenced() {

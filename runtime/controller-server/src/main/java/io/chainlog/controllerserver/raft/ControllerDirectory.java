@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * lock            held while a process uses the directory
  * identity        see {@link DirectoryIdentity}
- * identity-stamp  see {@link CopyDetector}
+ * identity-stamp  left by earlier releases, and ignored
  * commit-history  see {@link CommitHistoryFile}
  * raft/           see {@link RaftFiles}
  * raft-backup/    see {@link RaftBackup}

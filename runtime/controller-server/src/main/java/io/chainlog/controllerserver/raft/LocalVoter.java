@@ -36,18 +36,16 @@ final class LocalVoter {
 
   private final RaftServer.Division division;
   private final ControllerDirectory directory;
-  private final CopyDetector copyDetector;
 
   /** Its own lock guards it. */
   private final StartupFilter filter;
 
   private final Set<String> forkedPeerIds = new ConcurrentSkipListSet<>();
 
-  LocalVoter(RaftServer.Division division, ControllerDirectory directory, CopyDetector copyDetector)
+  LocalVoter(RaftServer.Division division, ControllerDirectory directory)
       throws IOException {
     this.division = division;
     this.directory = directory;
-    this.copyDetector = copyDetector;
     filter =
         new StartupFilter(
             directory.getIdentity().groupId(), getLastEntry(), directory.isRefilling());
@@ -132,21 +130,8 @@ final class LocalVoter {
     directory.clearRefillMarker();
   }
 
-  /** See {@link io.chainlog.controller.ControllerEnvironment#isDirectoryCopied}. */
-  boolean isDirectoryCopied() {
-    return copyDetector.isCopied() && !hasAppliedCurrentCommand();
-  }
-
-  /** A copy's vote, status or entries do not prove that this log has every decision. */
-  void recordCopiedPeer() throws IOException {
-    if (!hasAppliedCurrentCommand()) {
-      copyDetector.markCopied();
-    }
-  }
-
-  /** A leader on a copied directory records that with its first command. */
   boolean hasAppliedCurrentCommand() {
-    // Without a leader, the current term may still be that of the copied log.
+    // Without a leader, the current term may still be that of the stored log.
     return division.getInfo().getLeaderId() != null
         && getStateMachine().getLastCommandTerm() == division.getInfo().getCurrentTerm();
   }

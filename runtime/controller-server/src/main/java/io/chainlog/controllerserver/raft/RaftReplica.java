@@ -61,7 +61,6 @@ public final class RaftReplica implements Closeable {
   private final RaftServer.Division division;
   private final LocalVoter voter;
   private final PeerMonitor monitor;
-  private final CopyDetector copyDetector;
   private final CommitHistoryFile historyFile;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
@@ -118,8 +117,7 @@ public final class RaftReplica implements Closeable {
     this.filter = filter;
     this.server = server;
     division = server.getDivision(RaftFiles.RATIS_GROUP);
-    copyDetector = new CopyDetector(config.dataDirectory());
-    voter = new LocalVoter(division, directory, copyDetector);
+    voter = new LocalVoter(division, directory);
     monitor =
         new PeerMonitor(
             voter,
@@ -189,17 +187,11 @@ public final class RaftReplica implements Closeable {
     filter.attachVoter(voter);
     monitor.startThread();
     historyFile.startWrites();
-    copyDetector.startRenewals(voter::hasAppliedCurrentCommand);
-  }
-
-  /** See {@link io.chainlog.controller.ControllerEnvironment#isDirectoryCopied}. */
-  public boolean isDirectoryCopied() {
-    return voter.isDirectoryCopied();
   }
 
   /**
    * Returns whether a majority voted for this leader after following another one in the same
-   * process. Otherwise every log of the election may be from a snapshot of the disks.
+   * process. Otherwise every log of the election may be from a snapshot or a backup.
    */
   public boolean isMajorityCurrent() {
     return filter.isMajorityCurrent(voter);
@@ -412,7 +404,6 @@ public final class RaftReplica implements Closeable {
   @Override
   public void close() throws IOException {
     monitor.close();
-    copyDetector.close();
     try (directory;
         historyFile) {
       server.close();

@@ -23,7 +23,6 @@ final class RpcExtensions {
   private static final int VERSION_FIELD = 1000;
 
   private static final int INCARNATION_FIELD = 1002;
-  private static final int COPIED_FIELD = 1003;
   private static final int GROUP_ID_FIELD = 1004;
   private static final int STATUS_FIELD = 1005;
   private static final int CURRENT_FIELD = 1006;
@@ -92,15 +91,6 @@ final class RpcExtensions {
   static OptionalLong findClusterTimeMs(RaftRpcRequestProto header) {
     long timeMs = getLongField(header, CLUSTER_TIME_FIELD);
     return timeMs == 0 ? OptionalLong.empty() : OptionalLong.of(timeMs);
-  }
-
-  static UnknownFieldSet encodeCopied(boolean isDirectoryCopied) {
-    return encodeLongField(COPIED_FIELD, isDirectoryCopied ? 1 : 0);
-  }
-
-  /** Returns whether a request's header, or a vote or status reply, is from a copied directory. */
-  static boolean isFromCopy(Message message) {
-    return getLongField(message, COPIED_FIELD) != 0;
   }
 
   private static UnknownFieldSet encodeLongField(int fieldNumber, long value) {

@@ -2,7 +2,6 @@ package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
-import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.controllerserver.filter.StartupFilter;
 import io.chainlog.controllerserver.filter.VoteTally;
@@ -50,9 +49,7 @@ final class RpcFilter {
   private final SenderVerifier verifier = new SenderVerifier();
   private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
   private final NonMemberVotes nonMemberVotes = new NonMemberVotes();
-
-  /** By peer id, the last term in which it voted for this controller after following a leader. */
-  private final Map<String, Long> currentVoteTerms = new ConcurrentHashMap<>();
+  private final CurrentVotes currentVotes = new CurrentVotes();
 
   /** The Raft log takes one writer, and a replaced stream may still deliver requests. */
   private final Object appendLock = new Object();
@@ -114,17 +111,7 @@ final class RpcFilter {
 
   /** See {@link RaftReplica#isMajorityCurrent}. */
   boolean isMajorityCurrent(LocalVoter voter) {
-    long term = voter.getDivision().getInfo().getCurrentTerm();
-    String ownId = voter.getDivision().getId().toString();
-    Membership members = voter.getMembership();
-    return members.hasMajority(
-        members.listIds().stream()
-            .filter(
-                id ->
-                    id.equals(ownId)
-                        ? voter.getStateMachine().hasFollowedLeader()
-                        : currentVoteTerms.getOrDefault(id, -1L) == term)
-            .toList());
+    return currentVotes.isMajorityCurrent(voter);
   }
 
   /** Completes the header of an outgoing request. */
@@ -134,7 +121,6 @@ final class RpcFilter {
       return RpcExtensions.addGroupId(header, getVoter().getGroupId()).toBuilder()
           .mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
           .mergeUnknownFields(RpcExtensions.encodeClusterTime(clock.findClusterTimeMs()))
-          .mergeUnknownFields(RpcExtensions.encodeCopied(getVoter().isDirectoryCopied()))
           .build();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -156,6 +142,14 @@ final class RpcFilter {
     if (stateStalled || !voter.testFilter(allowsVote(request))) {
       return createRefusal(request);
     }
+    return currentVotes.requestVote(voter, sent -> requestVote(voter, rpc, sent), request);
+  }
+
+  private RequestVoteReplyProto requestVote(
+      LocalVoter voter,
+      Call<RequestVoteRequestProto, RequestVoteReplyProto> rpc,
+      RequestVoteRequestProto request)
+      throws IOException {
     if (request.getPreVote()) {
       return callPeer(rpc, request);
     }
@@ -173,7 +167,6 @@ final class RpcFilter {
     // Read before the vote, so that the candidate has the command that made this voter current.
     boolean isCurrent = getVoter().getStateMachine().hasFollowedLeader();
     return answerVoteRequest(request).toBuilder()
-        .mergeUnknownFields(RpcExtensions.encodeCopied(getVoter().isDirectoryCopied()))
         .mergeUnknownFields(RpcExtensions.encodeCurrent(isCurrent))
         .build();
   }
@@ -340,9 +333,6 @@ final class RpcFilter {
           "the startup filter refuses term=%d from group=%d"
               .formatted(term, RpcExtensions.getGroupId(header)));
     }
-    if (RpcExtensions.isFromCopy(header)) {
-      voter.recordCopiedPeer();
-    }
     RpcExtensions.findClusterTimeMs(header).ifPresent(clock::recordClusterTime);
     leaderWatch.recordLeaderContact();
     voter.awaitTermWrite(term);
@@ -436,15 +426,6 @@ final class RpcFilter {
     if (status.isPresent()) {
       // A peer whose status is refused stays unverified, so its requests are refused too.
       getVoter().checkPeerHistory(status.get(), RpcExtensions.getHistory(reply));
-    }
-    if (!request.getPreVote()
-        && reply.getServerReply().getSuccess()
-        && RpcExtensions.isFromCurrentVoter(reply)) {
-      currentVoteTerms.merge(
-          header.getReplyId().toStringUtf8(), request.getCandidateTerm(), Math::max);
-    }
-    if (RpcExtensions.isFromCopy(reply)) {
-      getVoter().recordCopiedPeer();
     }
     return reply;
   }

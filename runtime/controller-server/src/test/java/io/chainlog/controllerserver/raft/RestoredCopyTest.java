@@ -17,61 +17,84 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A controller of a restored copy, which has the original's ids and a log of a higher term. */
 class RestoredCopyTest {
+  private static boolean isMajorityCurrent(TestGroup group) {
+    return group.getReplica(group.waitForLeader()).replica.isMajorityCurrent();
+  }
+
+  private static void replaceDirectoryByCopy(TestGroup group, String id) throws IOException {
+    Path directory = group.getDirectory(id);
+    TestGroup.copyDirectory(directory, directory.resolveSibling(id + "-saved"));
+    group.rollBackDirectory(id);
+  }
+
   @Test
-  void reportsCopiedDirectoryUntilLeaderHasCommitted(@TempDir Path root) throws IOException {
+  void reportsNoCurrentMajorityOnCopiesUntilLeaderHasCommitted(@TempDir Path root) throws IOException {
     try (var original = new TestGroup(root.resolve("original"), 3)) {
       original.startAll();
       original.assertNothingLost();
     }
     TestGroup.copyDirectory(root.resolve("original"), root.resolve("copy"));
-    Files.move(root.resolve("original"), root.resolve("renamed"));
 
-    for (String name : List.of("renamed", "copy", "copy")) {
-      try (var group = new TestGroup(root.resolve(name), 3)) {
-        group.startAll();
-        assertThat(group.getReplica(group.waitForLeader()).replica.isDirectoryCopied())
-            .isEqualTo(name.equals("copy"));
+    for (int start = 0; start < 2; start++) {
+      try (var copy = new TestGroup(root.resolve("copy"), 3)) {
+        copy.startAll();
+        assertThat(isMajorityCurrent(copy)).isFalse();
       }
     }
     try (var copy = new TestGroup(root.resolve("copy"), 3)) {
       copy.startAll();
       copy.commitCommands(1);
       for (ControllerPeer peer : copy.peers) {
-        TestGroup.waitUntil(() -> !copy.getReplica(peer.id()).replica.isDirectoryCopied());
+        TestGroup.waitUntil(copy.getReplica(peer.id()).replica::hasFollowedLeader);
       }
+      copy.stopReplica(copy.waitForLeader());
+      assertThat(isMajorityCurrent(copy)).isTrue();
     }
   }
 
-  /** The third controller has a valid stamp: it is empty, or has been down since the backup. */
+  /** The third controller is no copy: it is empty, or has been down since the backup. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void reportsCopiedDirectoryOnPeerOfCopies(boolean isEmpty, @TempDir Path root)
-      throws IOException {
+  void countsNoPeerOfCopiesAsCurrent(boolean isEmpty, @TempDir Path root) throws IOException {
     try (var group = new TestGroup(root, 3)) {
       group.startAll();
       group.assertNothingLost();
       group.stopAll();
       String peerId = group.peers.getFirst().id();
       for (ControllerPeer copied : group.peers.subList(1, 3)) {
-        TestGroup.copyDirectory(
-            group.getDirectory(copied.id()), root.resolve(copied.id() + "-saved"));
-        group.rollBackDirectory(copied.id());
+        replaceDirectoryByCopy(group, copied.id());
       }
       if (isEmpty) {
         group.wipeDirectory(peerId);
       }
 
-      group.startAll();
-      TestGroup.waitUntil(() -> group.getReplica(peerId).replica.getStatus().caughtUp());
-      assertThat(group.getReplica(peerId).replica.isDirectoryCopied()).isTrue();
+      for (int start = 0; start < 2; start++) {
+        group.stopAll();
+        group.startAll();
+        TestGroup.waitUntil(() -> group.getReplica(peerId).replica.getStatus().caughtUp());
+        assertThat(group.getReplica(peerId).replica.hasFollowedLeader()).isFalse();
+        assertThat(isMajorityCurrent(group)).isFalse();
+      }
 
-      group.stopAll();
-      group.startReplica(peerId);
-      assertThat(group.getReplica(peerId).replica.isDirectoryCopied()).isTrue();
+      group.assertNothingLost();
+      assertThat(group.getReplica(peerId).replica.hasFollowedLeader()).isTrue();
+    }
+  }
 
+  @Test
+  void keepsCurrentMajorityThroughRollingMoveOfDirectories(@TempDir Path root) throws IOException {
+    try (var group = new TestGroup(root, 3)) {
       group.startAll();
       group.assertNothingLost();
-      TestGroup.waitUntil(() -> !group.getReplica(peerId).replica.isDirectoryCopied());
+      for (String id : group.findFollowers()) {
+        group.stopReplica(id);
+        replaceDirectoryByCopy(group, id);
+        group.startReplica(id);
+        group.assertNothingLost();
+      }
+      group.stopReplica(group.waitForLeader());
+
+      assertThat(isMajorityCurrent(group)).isTrue();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.controllerserver.config.ControllerConfig;
@@ -17,6 +19,7 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
   final RaftReplica replica;
   volatile Throwable failure;
   volatile boolean isolated;
+  volatile Duration requestDelay = Duration.ZERO;
   volatile CompletableFuture<Void> progress = CompletableFuture.completedFuture(null);
 
   /** The number of next requests of log appenders that throw an unexpected exception. */
@@ -49,6 +52,7 @@ final class TestReplica implements ReplicatedState, ControllerInstrumentation, A
 
   @Override
   public void interceptRaftRequest() throws IOException {
+    LockSupport.parkNanos(requestDelay.toNanos());
     if (isolated) {
       throw new IOException("isolated");
     }

@@ -31,6 +31,7 @@ public final class ConsensusModel {
   private @Nullable SimulatedController leader;
   private @Nullable Snapshot snapshot;
   private boolean delaysCommands;
+  private boolean hasLostCurrentMajority;
   private long restoreCount;
   private long restoreId;
 
@@ -80,6 +81,11 @@ public final class ConsensusModel {
     restoreCount++;
     restoreId = 0;
     controllers.forEach(SimulatedController::startProcess);
+  }
+
+  /** Returns whether a leader of a non-empty log was elected without a current majority. */
+  boolean hasLostCurrentMajority() {
+    return hasLostCurrentMajority;
   }
 
   long getRestoreId() {
@@ -198,7 +204,9 @@ public final class ConsensusModel {
         controllers.stream()
             .filter(voter -> areConnected(elected, voter) && voter.hasFollowedLeader())
             .count();
-    elected.setLogCurrent(2 * currentCount > controllers.size());
+    boolean isLogCurrent = 2 * currentCount > controllers.size();
+    elected.setLogCurrent(isLogCurrent);
+    hasLostCurrentMajority |= !isLogCurrent && !committedCommands.isEmpty();
     elected.learnLeader(null);
     if (loop.drawChance(0.5)) {
       elected.applyCommittedCommands();

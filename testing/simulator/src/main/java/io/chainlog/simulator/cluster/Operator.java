@@ -42,12 +42,18 @@ public final class Operator {
   private boolean revertsMaintenance;
   private boolean adoptsNodeState;
   private boolean hasRequestedTrim;
+  private boolean hasCopyPolled;
   private boolean expectsDivergence;
   private long drainCount;
 
   public Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
     cluster.getLoop().schedule(STATUS_INTERVAL_NANOS, this::requestStatus);
+  }
+
+  /** A halted leader that hears from a copy of a node asks for an adoption. */
+  public void recordPollOfCopy() {
+    hasCopyPolled = true;
   }
 
   public void expectDivergence() {
@@ -144,12 +150,15 @@ public final class Operator {
       throw new PromiseViolationError(
           "P1", "no request justifies the trim of " + cluster.getChains());
     }
-    boolean followsRestart = received.halt().contains("have restarted together");
+    boolean followsRestart = received.halt().contains("have restarted together") && cluster.getConsensus().hasLostCurrentMajority();
     if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
       received.nodes().stream()
           .filter(node -> node.state() == NodeStatus.State.DOWN && isGone(node.id()))
           .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
       if (received.halt().contains("adopt-node-state")) {
+        if (!adoptsNodeState && !hasCopyPolled && !mayHalfLackCatalogs()) {
+          throw new AssertionError("a restart needs no adoption: " + received.halt());
+        }
         adoptNodeState(List.of());
       }
       return;
@@ -179,6 +188,11 @@ public final class Operator {
     if (revertsMaintenance) {
       revertMaintenance(received);
     }
+  }
+
+  private boolean mayHalfLackCatalogs() {
+    return 2 * cluster.getNodes().stream().filter(SimulatedNode::mayHaveLostCatalog).count()
+        >= cluster.getShape().nodeCount();
   }
 
   /** It waits for a node that status does not list only if the preview says so. */

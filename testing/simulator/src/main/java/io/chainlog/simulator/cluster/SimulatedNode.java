@@ -31,6 +31,7 @@ public final class SimulatedNode {
   private long wallClockStepMs;
   private boolean holdsStore;
   private boolean corrupted;
+  private boolean diskReplaced;
   private boolean hasDamagedEntry;
   private boolean syncFailureInjected;
   private boolean diskStalled;
@@ -170,6 +171,7 @@ public final class SimulatedNode {
   public void wipeDisk() {
     crashProcess();
     writeTrace("wipe");
+    diskReplaced = true;
     cluster.countState(RareState.DISK_WIPED);
     directory = new MemoryDirectory();
     holdsStore = false;
@@ -180,6 +182,7 @@ public final class SimulatedNode {
   public void rollBackDisk(MemoryDirectory image) {
     crashProcess();
     writeTrace("roll back");
+    diskReplaced = true;
     cluster.countState(RareState.DISK_ROLLED_BACK);
     directory = image.copySyncedState();
     holdsStore = false;
@@ -305,6 +308,10 @@ public final class SimulatedNode {
 
   boolean isCorrupted() {
     return corrupted || hasDamagedEntry;
+  }
+
+  boolean mayHaveLostCatalog() {
+    return destroyed || corrupted || diskReplaced;
   }
 
   boolean isDiskStalled() {

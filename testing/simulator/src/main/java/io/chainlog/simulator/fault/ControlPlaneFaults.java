@@ -89,6 +89,7 @@ final class ControlPlaneFaults {
       return;
     }
     var random = loop.getRandom();
+    operator.recordPollOfCopy();
     boolean isRenamed = random.nextBoolean();
     var identity =
         new NodeIdentity(

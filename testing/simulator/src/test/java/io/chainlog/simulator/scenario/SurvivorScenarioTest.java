@@ -1,5 +1,6 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -102,6 +103,22 @@ class SurvivorScenarioTest extends Scenario {
 
     assertAppendsWait();
     assertRecovery();
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "K3", message = "below the acknowledged")
+  void assignsNoOffsetAgainWhenTheOnlyRemainingDiskIsOld() {
+    startChain(3);
+    runFor(2000);
+    MemoryDirectory oldDisk = nodeA.getDirectory().copySyncedState();
+    appendEntries(1);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    nodeA.rollBackDisk(oldDisk);
+    nodeB.wipeDisk();
+    nodeC.wipeDisk();
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+    assertAppendsWait();
   }
 
   @RepeatedTest(SEED_COUNT)

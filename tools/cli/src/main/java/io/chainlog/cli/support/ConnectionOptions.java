@@ -116,6 +116,11 @@ public final class ConnectionOptions {
     AdminResponse.Result result;
     try {
       result = admin.sendChange(request, base);
+      // This preview takes a revision if it outdates an earlier one, and must print the new one.
+      if (request instanceof AdminRequest.AcceptDataLoss loss && loss.preview()) {
+        base = admin.fetchRevision();
+        result = admin.sendChange(request, base);
+      }
     } catch (AdminRequestException exception) {
       throw exception.getCode() == AdminResponse.Code.UNAVAILABLE
           ? reportUnknownOutcome(exception)
