@@ -33,4 +33,8 @@ public record ClusterShape(
         loop.drawLogUniform(50_000, 4_000_000),
         loop.drawLogUniform(200_000, 15_000_000));
   }
+
+  public ClusterShape withChainLength(int length, int minLength) {
+    return new ClusterShape(nodeCount, controllerCount, logCount, length, minLength, networkLatencyNanos, diskLatencyNanos);
+  }
 }

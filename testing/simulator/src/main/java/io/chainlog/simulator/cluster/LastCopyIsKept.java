@@ -13,7 +13,7 @@ import java.util.function.BiPredicate;
 
 /**
  * P1 on the disks themselves: no file operation of a node removes the last intact copy of a
- * committed entry that was not trimmed.
+ * committed entry that was not trimmed or deleted.
  *
  * <p>A node frees a file some time after it has executed a deletion order. A record that had a copy
  * on another disk at that moment is <i>released</i>: it may go, and counts as no copy itself.
@@ -55,7 +55,7 @@ final class LastCopyIsKept {
     for (ScannedRecord record : records) {
       Copy copy = getCopy(record);
       ReferenceLog log = cluster.getChecker().getLog(copy.logId());
-      if (log.containsBatch(copy.batch()) && copy.batch().getEndOffset() > log.getTrimOffset()) {
+      if (!log.isDeleted() && log.containsBatch(copy.batch()) && copy.batch().getEndOffset() > log.getTrimOffset()) {
         removedCopies.add(copy);
       }
     }

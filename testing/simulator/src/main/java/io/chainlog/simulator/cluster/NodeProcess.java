@@ -1,5 +1,8 @@
 package io.chainlog.simulator.cluster;
 
+import java.util.Objects;
+import java.util.List;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -97,6 +100,16 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   @Override
   public boolean isActingHead(int logId) {
     return runtime.isAlive() && core.isActingHead(logId);
+  }
+
+  @Override
+  public List<RecordBatch> listStoredBatches(int logId) {
+    return node.getDirectory().listFiles().stream()
+        .flatMap(name -> DataFileScanner.listRecords(node.getDirectory(), name).stream())
+        .filter(record -> record.frame().logId() == logId)
+        .map(record -> record.batch())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public NodeCore getCore() {

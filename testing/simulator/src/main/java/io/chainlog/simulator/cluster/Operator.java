@@ -39,6 +39,7 @@ public final class Operator {
   private final SimulatedCluster cluster;
   private @Nullable ClusterStatus status;
   private boolean repairsLogs = true;
+  private boolean createsTopic = true;
   private boolean revertsMaintenance;
   private boolean adoptsNodeState;
   private boolean hasRequestedTrim;
@@ -58,6 +59,10 @@ public final class Operator {
 
   public void expectDivergence() {
     expectsDivergence = true;
+  }
+
+  public void setCreatesTopic(boolean createsTopic) {
+    this.createsTopic = createsTopic;
   }
 
   public void setRepairsLogs(boolean repairsLogs) {
@@ -104,7 +109,7 @@ public final class Operator {
     var chains = cluster.getChains();
     return chains.size() == status.logs().size()
         && status.logs().stream()
-            .allMatch(log -> chains.get(log.log()).epoch() == log.epoch() && log.active())
+            .allMatch(log -> chains.get(log.log()).logId() == log.logId() && chains.get(log.log()).epoch() == log.epoch() && log.active())
         && chains.stream().allMatch(cluster::isFullyReplicated);
   }
 
@@ -152,9 +157,7 @@ public final class Operator {
     }
     boolean followsRestart = received.halt().contains("have restarted together") && cluster.getConsensus().hasLostCurrentMajority();
     if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
-      received.nodes().stream()
-          .filter(node -> node.state() == NodeStatus.State.DOWN && isGone(node.id()))
-          .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
+      declareDownNodesLost(received);
       if (received.halt().contains("adopt-node-state")) {
         if (!adoptsNodeState && !hasCopyPolled && !mayHalfLackCatalogs()) {
           throw new AssertionError("a restart needs no adoption: " + received.halt());
@@ -166,7 +169,7 @@ public final class Operator {
     if (!received.halt().isEmpty()) {
       throw new AssertionError("the controller halted: " + received.halt());
     }
-    if (received.logs().isEmpty()) {
+    if (received.logs().isEmpty() && createsTopic) {
       createTopic(received);
     }
     for (LogStatus log : received.logs()) {
@@ -188,6 +191,12 @@ public final class Operator {
     if (revertsMaintenance) {
       revertMaintenance(received);
     }
+  }
+
+  private void declareDownNodesLost(ClusterStatus received) {
+    received.nodes().stream()
+        .filter(node -> node.state() == NodeStatus.State.DOWN && isGone(node.id()))
+        .forEach(node -> sendRequest(new AdminRequest.DeclareNodeLost(node.id(), false)));
   }
 
   private boolean mayHalfLackCatalogs() {
@@ -310,6 +319,8 @@ public final class Operator {
 
   private void createTopic(ClusterStatus received) {
     ClusterShape shape = cluster.getShape();
+    // A destroyed node may still resolve the name of a deleted topic.
+    declareDownNodesLost(received);
     if (received.nodes().stream().filter(node -> node.state() == NodeStatus.State.UP).count()
         >= shape.nodeCount()) {
       sendRequest(

@@ -27,7 +27,6 @@ public final class SimulatedCluster {
   private static final String NODE_PREFIX = "node";
 
   private final EventLoop loop;
-  private final ClusterShape shape;
   private final Network network;
   private final RareStateCounter rareStates = new RareStateCounter();
   private final InvariantChecker checker;
@@ -36,6 +35,7 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
   private final TreeMap<Integer, ChainConfiguration> chains = new TreeMap<>();
   private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
+  private ClusterShape shape;
   private long tableVersion;
   private UnaryOperator<Poll> pollFilter = poll -> poll;
   private long minimumFailureTimeoutNanos = FailureTimeouts.DEFAULT_MINIMUM_NANOS;
@@ -107,6 +107,12 @@ public final class SimulatedCluster {
     return shape;
   }
 
+  /** Records the lengths that the operator is about to request. The minimum must not rise. */
+  public void setChainLength(int chainLength, int minChainLength) {
+    shape = shape.withChainLength(chainLength, minChainLength);
+    checker.setMinChainLength(minChainLength);
+  }
+
   public Network getNetwork() {
     return network;
   }
@@ -135,7 +141,10 @@ public final class SimulatedCluster {
     return node;
   }
 
-  /** Returns the newest configuration of each log, by ascending log id. */
+  /**
+   * Returns the newest configuration of each log, by ascending log id. Those of a deleted topic
+   * stay until it is created again.
+   */
   public List<ChainConfiguration> getChains() {
     return List.copyOf(chains.values());
   }
@@ -204,6 +213,9 @@ public final class SimulatedCluster {
       return;
     }
     tableVersion = update.version();
+    if (update.chains().stream().anyMatch(chain -> !checker.getLog(chain.logId()).isDeleted())) {
+      chains.keySet().removeIf(logId -> checker.getLog(logId).isDeleted());
+    }
     for (ChainConfiguration chain : update.chains()) {
       ChainConfiguration previous = chains.put(chain.logId(), chain);
       if (!chain.equals(previous)) {

@@ -1,5 +1,7 @@
 package io.chainlog.simulator.fault;
 
+import java.util.Set;
+import java.util.EnumSet;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.NodeProcess;
@@ -19,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * epoch within milliseconds, where a timer alone would rarely put them.
  */
 public final class FaultInjector {
+  private static final Set<FaultKind> DATA_LOSS_KINDS =
+      EnumSet.of(
+          FaultKind.CORRUPTION, FaultKind.ERASED_FILE_RANGE, FaultKind.DELETED_FILE, FaultKind.MISDIRECTED_WRITE,
+          FaultKind.ENTRY_DAMAGED_ON_ALL_BUT_ONE_DISK, FaultKind.WIPED_DISK, FaultKind.ROLLED_BACK_DISK,
+          FaultKind.DESTROYED_MACHINE, FaultKind.ALL_BUT_ONE_DISK_LOST, FaultKind.COMPLETE_MEMBERS_LOST_DURING_COPY);
+
   private final SimulatedCluster cluster;
   private final Operator operator;
 
@@ -103,6 +111,10 @@ public final class FaultInjector {
   }
 
   private void injectFault(FaultKind kind) {
+    // A chain of one may have the only copy of an entry.
+    if (cluster.getShape().minChainLength() == 1 && DATA_LOSS_KINDS.contains(kind)) {
+      return;
+    }
     if (enabledKinds.contains(FaultKind.ROLLED_BACK_DISK)) {
       damage.saveDiskImage();
     }

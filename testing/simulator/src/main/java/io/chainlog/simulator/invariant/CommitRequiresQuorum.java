@@ -21,15 +21,19 @@ final class CommitRequiresQuorum extends Invariant {
   private record AppendKey(int logId, RequestKey key) {}
 
   private final EventLoop loop;
-  private final int minChainLength;
   private final Map<SyncKey, Long> durableOffsets = new HashMap<>();
   private final Map<AppendKey, Long> firstSendNanos = new HashMap<>();
+  private int minChainLength;
   private long lastMajorityNanos;
 
   CommitRequiresQuorum(EventLoop loop, int minChainLength) {
     super("P5");
     this.loop = loop;
     this.minChainLength = minChainLength;
+  }
+
+  void setMinChainLength(int value) {
+    minChainLength = value;
   }
 
   void recordControllerMajority() {

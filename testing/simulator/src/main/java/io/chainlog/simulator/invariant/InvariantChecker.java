@@ -60,6 +60,10 @@ public final class InvariantChecker {
     return logs.computeIfAbsent(logId, ReferenceLog::new);
   }
 
+  public void setMinChainLength(int minChainLength) {
+    quorum.setMinChainLength(minChainLength);
+  }
+
   /** Returns what must run after every step of {@code node}. */
   public Runnable createStepObserver(ObservedNode node) {
     var cursors = new HashMap<Integer, ReplicaCursor>();
@@ -77,6 +81,11 @@ public final class InvariantChecker {
 
   public void recordTableUpdate(TableUpdate update) {
     fixedPoint.checkUpdate(update);
+    if (update.catalog() != null) {
+      update.catalog().deletedTopics().stream()
+          .flatMap(topic -> topic.logIds().stream())
+          .forEach(logId -> getLog(logId).recordDeletion());
+    }
     for (ChainConfiguration chain : update.chains()) {
       ReferenceLog log = getLog(chain.logId());
       catchUp.checkConfiguration(log, chain);
@@ -170,10 +179,25 @@ public final class InvariantChecker {
     }
   }
 
+  /** Such a chain sends its batches to no other node. */
+  private static boolean hasChainOfOne(ReferenceLog log, long firstEpoch) {
+    return log.getConfigurations().stream()
+        .anyMatch(
+            chain ->
+                chain.epoch() >= firstEpoch
+                    && chain.mode() == ChainConfiguration.Mode.RUNNING
+                    && chain.members().size() == 1);
+  }
+
   private void commitNextBatch(ObservedNode node, LogStore replica, ReferenceLog log) {
     long firstOffset = log.getCommitOffset();
     long epoch = replica.getEpochHistory().getEpochAt(firstOffset);
     RecordBatch batch = log.findReplicatedBatch(epoch, firstOffset);
+    if (batch == null && hasChainOfOne(log, epoch)) {
+      node.listStoredBatches(log.getLogId())
+          .forEach(stored -> recordReplicatedBatch(log.getLogId(), stored));
+      batch = log.findReplicatedBatch(epoch, firstOffset);
+    }
     if (batch == null) {
       throw new PromiseViolationError(
           "P5",

@@ -1,5 +1,7 @@
 package io.chainlog.simulator.invariant;
 
+import java.util.List;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.storage.NodeStore;
 
@@ -11,4 +13,7 @@ public interface ObservedNode {
 
   /** Returns whether the process, even if it is paused, would act as head at this instant. */
   boolean isActingHead(int logId);
+
+  /** Returns the batches of the log that the node's disk physically holds. */
+  List<RecordBatch> listStoredBatches(int logId);
 }

@@ -27,6 +27,7 @@ public final class ReferenceLog {
   private long trimOffset;
   private List<OffsetRange> destroyedRanges = List.of();
   private List<OffsetRange> lostRanges = List.of();
+  private boolean deleted;
 
   ReferenceLog(int logId) {
     this.logId = logId;
@@ -158,5 +159,14 @@ public final class ReferenceLog {
   void addEntry(CommittedEntry entry) {
     entries.add(entry);
     entriesByKey.put(entry.key(), entry);
+  }
+
+  void recordDeletion() {
+    deleted = true;
+  }
+
+  /** Returns whether a controller has published the deletion of its topic. */
+  public boolean isDeleted() {
+    return deleted;
   }
 }

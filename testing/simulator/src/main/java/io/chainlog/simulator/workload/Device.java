@@ -21,10 +21,10 @@ public final class Device {
   private final ClientCore client;
   private final String clientId;
   private final LogName logName;
-  private final ReferenceLog log;
   private final LongUnaryOperator requestIdOfAppend;
   private final List<RequestKey> retryableKeys = new ArrayList<>();
   private final List<RequestKey> refusedKeys = new ArrayList<>();
+  private ReferenceLog log;
   private long submittedCount;
   private int pendingCount;
   private int acknowledgedCount;
@@ -44,6 +44,13 @@ public final class Device {
     this.logName = new LogName(Operator.TOPIC, logIndex);
     this.log = cluster.getChecker().getLog(cluster.getChains().get(logIndex).logId());
     this.requestIdOfAppend = requestIdOfAppend;
+  }
+
+  /** Requires later appends to reach the re-created topic, although the client knows the old one. */
+  void followTopic() {
+    log = cluster.getChecker().getLog(cluster.getChains().get(logName.index()).logId());
+    retryableKeys.clear();
+    refusedKeys.clear();
   }
 
   public int getPendingCount() {

@@ -19,6 +19,7 @@ public final class SimulatedWorkload {
   private final RandomRequestSource randomRequests;
   private final long meanGapNanos;
   private boolean active;
+  private boolean devicesPaused;
 
   public SimulatedWorkload(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -65,6 +66,21 @@ public final class SimulatedWorkload {
     active = false;
   }
 
+  /** Leaves only the requests that name a log id, while a topic name changes its logs. */
+  public void pauseDevices() {
+    devicesPaused = true;
+  }
+
+  /** Resumes the devices on the re-created topic, and adds a reader of it. */
+  public void followTopic() {
+    devicesPaused = false;
+    devices.forEach(Device::followTopic);
+    int logIndex = loop.getRandom().nextInt(cluster.getShape().logCount());
+    readers.add(new TailingReader(cluster, loop.drawElement(machines), logIndex));
+    readers.getLast().expectDeletedTopic();
+    readers.getLast().startReading();
+  }
+
   /** Submits one append to each log, which a recovered cluster must acknowledge. */
   public void submitFinalAppends() {
     var machine = new ClientMachine(cluster, "final-client", ClientOptions.UNLIMITED_TIMEOUT);
@@ -108,7 +124,7 @@ public final class SimulatedWorkload {
     loop.schedule((long) (loop.getRandom().nextExponential() * meanGapNanos), this::runLoadTimer);
     Device device = loop.drawElement(devices);
     int choice = loop.getRandom().nextInt(100);
-    if (choice < 55) {
+    if (choice < 55 || devicesPaused) {
       randomRequests.sendRandomRequest();
     } else if (choice < 57) {
       device.submitBehindRefusal();

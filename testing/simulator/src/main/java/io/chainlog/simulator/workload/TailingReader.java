@@ -22,6 +22,10 @@ final class TailingReader implements SubscriptionListener {
   private final LogName logName;
   private final ReferenceLog log;
   private long nextOffset;
+  private boolean hasSeenDeletion;
+
+  /** A client that has used the deleted topic of this name gets {@code UNKNOWN_TOPIC} once. */
+  private boolean mayKnowDeletedTopic;
 
   TailingReader(SimulatedCluster cluster, ClientMachine machine, int logIndex) {
     this.cluster = cluster;
@@ -34,8 +38,12 @@ final class TailingReader implements SubscriptionListener {
     client.subscribe(logName, StartPosition.atOffset(nextOffset), this);
   }
 
+  void expectDeletedTopic() {
+    mayKnowDeletedTopic = true;
+  }
+
   boolean hasReadAll() {
-    return nextOffset == log.getCommitOffset();
+    return log.isDeleted() ? hasSeenDeletion : nextOffset == log.getCommitOffset();
   }
 
   @Override
@@ -50,6 +58,7 @@ final class TailingReader implements SubscriptionListener {
         || !log.getEntry(nextOffset).hasSameBytes(bytes)) {
       reportViolation("received " + entry);
     }
+    mayKnowDeletedTopic = false;
     nextOffset++;
   }
 
@@ -60,7 +69,12 @@ final class TailingReader implements SubscriptionListener {
       // A position cannot be compared if the entry before it was given up.
       lost = log.findLostRange(nextOffset - 1);
     }
-    if (error.getErrorCode() == ErrorCode.OFFSET_LOST && lost != null) {
+    if (error.getErrorCode() == ErrorCode.UNKNOWN_TOPIC && log.isDeleted()) {
+      hasSeenDeletion = true;
+    } else if (error.getErrorCode() == ErrorCode.UNKNOWN_TOPIC && mayKnowDeletedTopic) {
+      mayKnowDeletedTopic = false;
+      cluster.getLoop().schedule(0, this::startReading);
+    } else if (error.getErrorCode() == ErrorCode.OFFSET_LOST && lost != null) {
       nextOffset = lost.toOffset();
       cluster.getLoop().schedule(0, this::startReading);
     } else if (error.getErrorCode() == ErrorCode.OFFSET_TRIMMED
