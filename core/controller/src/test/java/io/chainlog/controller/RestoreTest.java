@@ -799,6 +799,22 @@ class RestoreTest {
   }
 
   @Test
+  void recoversAdoptedLogWhenFormerMemberRestartsWithDamagedSuffix() {
+    head.killProcess();
+    cluster.waitUntilChain(10_000, middle, tail, spare);
+    loseControllerDisks();
+    head.startProcess();
+    cluster.runFor(5000);
+    head.killProcess();
+    cluster.sendAdmin(ADOPT);
+    head.replicas.get(0).damagedSuffix = true;
+    head.startProcess();
+
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getLog().commitOffset()).isEqualTo(1000);
+  }
+
+  @Test
   void adoptsLossBelowCommitOffsetOfStaleTable() {
     cluster.endOffset = 400;
     for (ModelNode node : List.of(head, middle, tail)) {

@@ -263,7 +263,8 @@ public final class Adoption {
     LogEditor editor =
         LogRecord.createLog(topic.name(), logId - topic.logIds().getFirst(), logId, 1, List.of())
             .editLog()
-            .fenceUnknownEpochs(lastEpoch, List.copyOf(witnesses.keySet()));
+            .fenceUnknownEpochs(lastEpoch, listPossibleMembers(witnesses));
+    witnesses.keySet().forEach(witness -> editor.addHolder(witness.nodeId()));
 
     losses.add(
         new DataLoss(
@@ -282,6 +283,22 @@ public final class Adoption {
     }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));
     changes.add(new Change.ResetCommitOffset(logId, commitOffset));
+  }
+
+  /**
+   * Returns the witnesses that a recovery needs. An idle one gets no further entry, and another's
+   * later marker follows all that it has committed.
+   */
+  private static List<NodeIdentity> listPossibleMembers(Map<NodeIdentity, ReplicaReport> witnesses) {
+    long lastMarkerEpoch =
+        witnesses.values().stream().mapToLong(report -> report.durablePosition().epoch()).max().orElse(0);
+    return witnesses.entrySet().stream()
+        .filter(
+            witness ->
+                witness.getValue().status() != ReplicaReport.Status.IDLE
+                    || witness.getValue().durablePosition().epoch() == lastMarkerEpoch)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /**
