@@ -194,7 +194,8 @@ public final class InvariantChecker {
     long epoch = replica.getEpochHistory().getEpochAt(firstOffset);
     RecordBatch batch = log.findReplicatedBatch(epoch, firstOffset);
     if (batch == null && hasChainOfOne(log, epoch)) {
-      node.listStoredBatches(log.getLogId())
+      node.listStoredBatches(log.getLogId()).stream()
+          .filter(stored -> !stored.isGap())
           .forEach(stored -> recordReplicatedBatch(log.getLogId(), stored));
       batch = log.findReplicatedBatch(epoch, firstOffset);
     }
