@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -47,6 +48,19 @@ class CurrentVotesTest {
 
       assertThat(group.getReplica(group.waitForLeader()).replica.isMajorityCurrent()).isFalse();
       silent.requestDelay = Duration.ZERO;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t7-1", message = "a current majority of three")
+  void countsRestartedVoterThatHasHeardFromTheLeader() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      restartLeader(group);
+      group.stopReplica(group.waitForLeader());
+
+      assertThat(group.getReplica(group.waitForLeader()).replica.isMajorityCurrent())
+          .as("a current majority of three")
+          .isTrue();
     }
   }
 }

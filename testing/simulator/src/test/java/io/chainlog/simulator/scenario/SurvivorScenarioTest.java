@@ -106,7 +106,7 @@ class SurvivorScenarioTest extends Scenario {
   }
 
   @RepeatedTest(1)
-  @ExpectedFailure(bug = "K3", message = "below the acknowledged")
+  @ExpectedFailure(bug = "K3", message = "acts as head at")
   void assignsNoOffsetAgainWhenTheOnlyRemainingDiskIsOld() {
     startChain(3);
     runFor(2000);
@@ -117,6 +117,7 @@ class SurvivorScenarioTest extends Scenario {
     nodeB.wipeDisk();
     nodeC.wipeDisk();
     cluster.getNodes().forEach(SimulatedNode::startProcess);
+    operator.setRepairsLogs(true);
 
     assertAppendsWait();
   }
