@@ -70,6 +70,26 @@ class DataDirectoryTest {
   }
 
   @Test
+  void advisesTemporaryNodeWhenOnlyNodeChangesAddress() {
+    assertThat(moveOnlyNode().rejection).contains("temporary one with a new id", "declare-lost n0");
+  }
+
+  /** Only a running node relays {@code declare-lost}. */
+  @Test
+  @ExpectedFailure(bug = "t10-3", message = "the rejection of the only node")
+  void keepsOnlyNodeRunningAfterAddressChange() {
+    assertThat(moveOnlyNode().rejection).as("the rejection of the only node").isNull();
+  }
+
+  private static ModelNode moveOnlyNode() {
+    var cluster = startChain(1, 1);
+    ModelNode node = cluster.getMember(0);
+    restartAtOtherAddress(node);
+    cluster.runFor(5000);
+    return node;
+  }
+
+  @Test
   void resumesOnNodeWhoseDivergedReplicaWasDeleted() {
     var cluster = startChain(1, 1);
     ModelNode lost = cluster.getMember(0);

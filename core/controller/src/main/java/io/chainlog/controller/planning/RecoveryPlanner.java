@@ -106,9 +106,10 @@ public final class RecoveryPlanner {
         .orElse(highest);
   }
 
+  /** A standby may have replaced it in later epochs, which never became active. */
   private boolean isRestartedMember(NodeIdentity identity) {
-    EpochRecord epoch = view.log().epochs().getLast();
-    return epoch.containsStorage(identity) && !epoch.members().contains(identity);
+    return view.log().epochs().stream()
+        .anyMatch(epoch -> epoch.containsStorage(identity) && !epoch.members().contains(identity));
   }
 
   private int rankAvoidance(ReplicaView replica) {

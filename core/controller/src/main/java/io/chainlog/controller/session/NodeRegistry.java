@@ -112,7 +112,7 @@ public final class NodeRegistry {
             : null;
     return soleLog == null || node == null
         ? null
-        : "this data directory may be a copy: node %1$s is the only member of log %2$s, and its process at %3$s may have acknowledged later entries; start it at that address, or if that process has ended and this directory has all its writes, first run: chainlog node declare-lost %1$s"
+        : "this data directory may be a copy: node %1$s is the only member of log %2$s, and its process at %3$s may have acknowledged later entries; start it at that address, or if that process has ended and this directory has all its writes, first run this through another node (if there is none, start a temporary one with a new id): chainlog node declare-lost %1$s"
             .formatted(nodeId, soleLog.formatName(), node.descriptor().clientAddress());
   }
 

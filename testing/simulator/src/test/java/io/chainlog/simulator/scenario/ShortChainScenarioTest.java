@@ -8,26 +8,47 @@ import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
 /** Two faults at once in a chain of two. */
-class ShortChainScenarioTest extends Scenario {
+class ShortChainScenarioTest extends LoadScenario {
   @RepeatedTest(SEED_COUNT)
   void resumesFromRestartedMemberIfTheOtherReachesNoNode(RepetitionInfo repetition) {
     startChain(2);
     runFor(5_000);
     SimulatedNode isolated = repetition.getCurrentRepetition() % 2 == 0 ? nodeA : nodeB;
     SimulatedNode restarted = isolated.equals(nodeA) ? nodeB : nodeA;
-    Network.Rule isolation = Network.matchMachine(isolated.getName());
-    network.dropMessages(
-        (from, to, message) ->
-            isolation.matchesMessage(from, to, message) && message instanceof PeerMessage);
+    isolateFromPeers(isolated);
     restartNode(restarted);
     SimulatedNode spare = cluster.addNode();
 
     waitForMembers(restarted, spare);
+    appendEntries(1);
+
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesAfterStandbyHasJoinedIsolatedMember(RepetitionInfo repetition) {
+    startChain(2);
+    SimulatedNode standby = cluster.addNode();
+    warmUp();
+    runLoad(3_000);
+    runFor(2_000);
+    assertThat(getChain().learners()).containsExactly(standby.getProcess().getIdentity());
+    SimulatedNode isolated = repetition.getCurrentRepetition() % 2 == 0 ? nodeA : nodeB;
+    SimulatedNode restarted = isolated.equals(nodeA) ? nodeB : nodeA;
+    restarted.crashProcess();
+    isolateFromPeers(isolated);
+    waitForMembers(isolated, standby);
+    restarted.startProcess();
+
+    waitUntil(
+        "the restarted member and the standby are the members",
+        () -> Set.copyOf(getMembers()).equals(Set.of(restarted, standby)));
     appendEntries(1);
 
     assertRecovery();
@@ -85,5 +106,12 @@ class ShortChainScenarioTest extends Scenario {
     waitUntil("it announces an id", () -> nodeA.getProcess().getCore().getClusterId() != 0);
 
     assertThat(nodeA.getProcess().getStore().getClusterId()).isZero();
+  }
+
+  private void isolateFromPeers(SimulatedNode node) {
+    Network.Rule isolation = Network.matchMachine(node.getName());
+    network.dropMessages(
+        (from, to, message) ->
+            isolation.matchesMessage(from, to, message) && message instanceof PeerMessage);
   }
 }
