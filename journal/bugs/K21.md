@@ -8,5 +8,6 @@
 - **Test:** `ShortChainScenarioTest.resumesFromRestartedMemberIfTheOtherReachesNoNode` failed without the fix.
 - **Rerun:** Its script passed for the head and for the tail, in one run each.
 - **Cost:** None known.
+- **Follow-up:** It failed with a standby; see t10-4.
 - **Limit:** If the isolated member has more entries, they may be committed ones that the restarted disk has lost, so the log waits for that link.
   So it does if the isolated one is ahead by a marker and the log has had an accepted loss, whose gaps depend on markers.
