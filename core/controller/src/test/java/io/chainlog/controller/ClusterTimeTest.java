@@ -1,4 +1,5 @@
 package io.chainlog.controller;
+import io.chainlog.cluster.NodeDescriptor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -147,6 +148,43 @@ class ClusterTimeTest {
     cluster.runFor(2000);
     assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
         .isBetween(0L, 200L);
+  }
+
+  @Test
+  void ignoresEarlierReadingOfClockThatIsSteadyAgain() {
+    var cluster = new ModelCluster(2);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    var clock = new ClockEstimator(() -> trueTimeMs, () -> trueTimeMs - DAY_MS, Stream::empty);
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSkewMs = DAY_MS;
+    clock.recordPoll(node.createPoll(), 0);
+    node.clockSkewMs = 0;
+    node.clockSteady = true;
+
+    cluster.nodes.forEach(polling -> clock.recordPoll(polling.createPoll(), 0));
+
+    assertThat(clock.getTimeMs(0)).isEqualTo(trueTimeMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesOneVoteToOnlyRunningHostOfSeveral(boolean isLeaderWrong) {
+    var cluster = new ModelCluster(3);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    NodeDescriptor absentNode = cluster.nodes.getLast().createPoll().node();
+    var clock =
+        new ClockEstimator(
+            () -> trueTimeMs + (isLeaderWrong ? DAY_MS : 0), () -> 0, () -> Stream.of(absentNode));
+
+    for (ModelNode node : cluster.nodes.subList(0, 2)) {
+      node.hostLabel = "shared";
+      node.clockSkewMs = isLeaderWrong ? 0 : DAY_MS;
+      node.clockSteady = isLeaderWrong;
+      clock.recordPoll(node.createPoll(), 0);
+    }
+
+    assertThat(clock.getEstimate().getTime(0))
+        .isEqualTo(isLeaderWrong ? new ClusterTime(trueTimeMs, 1) : ClusterTime.PENDING);
   }
 
   @Test

@@ -63,6 +63,7 @@ final class ModelNode implements PollConnection {
 
   NodeIdentity identity;
   String host;
+  String hostLabel = "";
   String rack = "";
   boolean running;
   boolean paused;
@@ -374,7 +375,7 @@ final class ModelNode implements PollConnection {
                     replica.position,
                     false,
                     comparedHolders)));
-    var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", "", rack);
+    var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", hostLabel, rack);
     return new Poll(
         clusterId,
         descriptor,

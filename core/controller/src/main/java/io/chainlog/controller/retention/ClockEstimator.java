@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Derives the {@link ClusterTime} from the wall clocks in polls. Each host has one vote, because
- * its processes share a clock. On a single host, each node and the leader vote.
+ * its processes share a clock. In a cluster of one host, each node and the leader vote.
  */
 public final class ClockEstimator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockEstimator.class);
@@ -103,7 +103,8 @@ public final class ClockEstimator {
     sample.windowOffsetMs = Math.max(sample.windowOffsetMs, poll.wallClockMs() - nowMs);
     sample.offsetMs = Math.max(sample.offsetMs, sample.windowOffsetMs);
     sample.host = getHost(poll.node());
-    sample.steady = poll.clockSteady();
+    // The highest reading may be from before a correction of the clock.
+    sample.steady = poll.clockSteady() && sample.offsetMs - (poll.wallClockMs() - nowMs) <= ClusterTime.MAX_SKEW_MS;
     sample.pollTimeMs = nowMs;
     if (isNew && estimate.hostCount() < ClusterTime.QUORUM) {
       updateEstimate(nowMs);
@@ -191,10 +192,13 @@ public final class ClockEstimator {
                     .computeIfAbsent(sample.host, _ -> new ArrayList<>())
                     .add(sample.offsetMs));
     var votes = new ArrayList<Long>();
-    if (offsetsByHost.size() > 1) {
+    boolean isHostMissing = expectedNodes.get().anyMatch(node -> !offsetsByHost.containsKey(getHost(node)));
+    if (offsetsByHost.size() > 1 || isHostMissing) {
       offsetsByHost.values().forEach(offsets -> votes.add(findMedian(offsets)));
     } else {
       offsetsByHost.values().forEach(votes::addAll);
+    }
+    if (offsetsByHost.size() <= 1) {
       votes.add(wallClock.getAsLong() - nowMs);
     }
     long medianMs = findMedian(votes);
@@ -202,14 +206,17 @@ public final class ClockEstimator {
     int hostCount = Math.min(offsetsByHost.size(), ClusterTime.QUORUM);
     Long selectedMs = null;
     if (disagreementMs > ClusterTime.MAX_SKEW_MS && hostCount < ClusterTime.QUORUM) {
-      selectedMs = hostCount == 2 ? findContinuedVote(votes, offsetsByHost, nowMs) : null;
-      if (selectedMs == null
-          && expectedNodes.get().anyMatch(node -> !offsetsByHost.containsKey(getHost(node)))) {
+      if (hostCount == 2) {
+        selectedMs = findContinuedVote(votes, nowMs);
+      } else if (isHostMissing) {
+        selectedMs = findSteadyVote();
+      }
+      if (selectedMs == null && isHostMissing) {
         estimate = Estimate.PENDING;
         return;
       }
     }
-    if (disagreementMs <= (hostCount == 2 ? ClusterTime.MAX_SKEW_MS : MAX_DISAGREEMENT_MS)) {
+    if (selectedMs == null && disagreementMs <= (hostCount == 2 ? ClusterTime.MAX_SKEW_MS : MAX_DISAGREEMENT_MS)) {
       estimate = new Estimate(medianMs, hostCount);
       // The reference must not follow a drifting clock up to the limit of the disagreement.
       if (hostCount > 1
@@ -233,7 +240,7 @@ public final class ClockEstimator {
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
   private @Nullable Long findContinuedVote(
-      List<Long> votes, Map<String, List<Long>> offsetsByHost, long nowMs) {
+      List<Long> votes, long nowMs) {
     if (referenceOffsetMs != null) {
       List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
       if (!steadyVotes.isEmpty()) {
@@ -242,18 +249,18 @@ public final class ClockEstimator {
             steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
       }
     }
-    // The nodes remember the time of earlier leaders.
-    List<String> steadyHosts =
-        samples.values().stream()
-            .filter(sample -> sample.steady)
-            .map(sample -> sample.host)
-            .distinct()
-            .toList();
-    if (steadyHosts.size() == 1) {
-      return findMedian(Objects.requireNonNull(offsetsByHost.get(steadyHosts.getFirst())));
-    }
+    Long steadyVote = findSteadyVote();
     List<Long> plausibleVotes = filterPlausibleVotes(votes, nowMs);
-    return plausibleVotes.size() == 1 ? plausibleVotes.getFirst() : null;
+    return steadyVote == null && plausibleVotes.size() == 1 ? plausibleVotes.getFirst() : steadyVote;
+  }
+
+  /** Returns the vote of the only host that has kept pace with the time of earlier leaders. */
+  private @Nullable Long findSteadyVote() {
+    List<Sample> steadySamples = samples.values().stream().filter(sample -> sample.steady).toList();
+    if (steadySamples.stream().map(sample -> sample.host).distinct().count() != 1) {
+      return null;
+    }
+    return steadySamples.getFirst().offsetMs;
   }
 
   /** A vote before the recorded time is slow, however close it is. */
