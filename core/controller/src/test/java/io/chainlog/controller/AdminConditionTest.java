@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.TopicNames;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -121,7 +121,12 @@ class AdminConditionTest {
     // The no-op that confirms the majority has been submitted with the former delay.
     cluster.commitDelayMs = 10_000;
     cluster.runFor(6000);
-    assertThat(ClusterState.restoreState(cluster.core.copyState()).getTopics().getFirst().retentionBytes()).isZero();
+    assertThat(
+            ClusterState.restoreState(cluster.core.copyState())
+                .getTopics()
+                .getFirst()
+                .retentionBytes())
+        .isZero();
     cluster.commitDelayMs = 5;
     cluster.runFor(10_000);
 

@@ -1,9 +1,9 @@
 package io.chainlog.controller;
-import io.chainlog.cluster.NodeDescriptor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
+import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.retention.ClockEstimator;

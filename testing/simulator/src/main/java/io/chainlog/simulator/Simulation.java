@@ -101,7 +101,8 @@ public final class Simulation {
       restoreControllers(cluster, operator, cluster.getConsensus()::rollBackLog);
       finishRun(recovery, workload);
     } else if (loop.drawChance(0.15)) {
-      var changes = new TopicChanges(cluster, operator, workload, () -> runFaultPhase(loop, faults));
+      var changes =
+          new TopicChanges(cluster, operator, workload, () -> runFaultPhase(loop, faults));
       for (int count = loop.getRandom().nextInt(1, 3); count > 0; count--) {
         changes.changeTopic();
         finishRun(new RecoveryCheck(cluster, operator), workload);

@@ -23,7 +23,11 @@ final class TopicChanges {
   private final Runnable faultPhase;
   private final EventLoop loop;
 
-  TopicChanges(SimulatedCluster cluster, Operator operator, SimulatedWorkload workload, Runnable faultPhase) {
+  TopicChanges(
+      SimulatedCluster cluster,
+      Operator operator,
+      SimulatedWorkload workload,
+      Runnable faultPhase) {
     this.cluster = cluster;
     this.operator = operator;
     this.workload = workload;
@@ -35,14 +39,16 @@ final class TopicChanges {
   void changeTopic() {
     ClusterShape shape = cluster.getShape();
     int usableNodeCount = shape.nodeCount() - operator.listDivergedNodes().size();
-    int chainLength = loop.getRandom().nextInt(Math.clamp(usableNodeCount, 1, MAX_CHAIN_LENGTH)) + 1;
+    int chainLength =
+        loop.getRandom().nextInt(Math.clamp(usableNodeCount, 1, MAX_CHAIN_LENGTH)) + 1;
     int minChainLength = loop.drawChance(0.1) ? 1 : Math.min(chainLength, shape.minChainLength());
     cluster.setChainLength(chainLength, minChainLength);
     workload.startLoad();
     if (loop.drawChance(0.4)) {
       recreateTopic();
     } else {
-      setChainLength(new AdminRequest.SetChainLength(Operator.TOPIC, chainLength, minChainLength, false));
+      setChainLength(
+          new AdminRequest.SetChainLength(Operator.TOPIC, chainLength, minChainLength, false));
     }
     if (chainLength == 1) {
       cluster.countState(RareState.CHAIN_OF_ONE);
@@ -56,7 +62,8 @@ final class TopicChanges {
         () ->
             operator.sendRequest(
                 request,
-                response -> isApplied.compareAndSet(false, response instanceof AdminResponse.Result)),
+                response ->
+                    isApplied.compareAndSet(false, response instanceof AdminResponse.Result)),
         isApplied::get);
     cluster.countState(RareState.CHAIN_LENGTH_SET);
   }

@@ -289,9 +289,13 @@ public final class Adoption {
    * Returns the witnesses that a recovery needs. An idle one gets no further entry, and another's
    * later marker follows all that it has committed.
    */
-  private static List<NodeIdentity> listPossibleMembers(Map<NodeIdentity, ReplicaReport> witnesses) {
+  private static List<NodeIdentity> listPossibleMembers(
+      Map<NodeIdentity, ReplicaReport> witnesses) {
     long lastMarkerEpoch =
-        witnesses.values().stream().mapToLong(report -> report.durablePosition().epoch()).max().orElse(0);
+        witnesses.values().stream()
+            .mapToLong(report -> report.durablePosition().epoch())
+            .max()
+            .orElse(0);
     return witnesses.entrySet().stream()
         .filter(
             witness ->

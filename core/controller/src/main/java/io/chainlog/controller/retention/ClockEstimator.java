@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -104,7 +103,9 @@ public final class ClockEstimator {
     sample.offsetMs = Math.max(sample.offsetMs, sample.windowOffsetMs);
     sample.host = getHost(poll.node());
     // The highest reading may be from before a correction of the clock.
-    sample.steady = poll.clockSteady() && sample.offsetMs - (poll.wallClockMs() - nowMs) <= ClusterTime.MAX_SKEW_MS;
+    sample.steady =
+        poll.clockSteady()
+            && sample.offsetMs - (poll.wallClockMs() - nowMs) <= ClusterTime.MAX_SKEW_MS;
     sample.pollTimeMs = nowMs;
     if (isNew && estimate.hostCount() < ClusterTime.QUORUM) {
       updateEstimate(nowMs);
@@ -192,7 +193,8 @@ public final class ClockEstimator {
                     .computeIfAbsent(sample.host, _ -> new ArrayList<>())
                     .add(sample.offsetMs));
     var votes = new ArrayList<Long>();
-    boolean isHostMissing = expectedNodes.get().anyMatch(node -> !offsetsByHost.containsKey(getHost(node)));
+    boolean isHostMissing =
+        expectedNodes.get().anyMatch(node -> !offsetsByHost.containsKey(getHost(node)));
     if (offsetsByHost.size() > 1 || isHostMissing) {
       offsetsByHost.values().forEach(offsets -> votes.add(findMedian(offsets)));
     } else {
@@ -216,7 +218,8 @@ public final class ClockEstimator {
         return;
       }
     }
-    if (selectedMs == null && disagreementMs <= (hostCount == 2 ? ClusterTime.MAX_SKEW_MS : MAX_DISAGREEMENT_MS)) {
+    if (selectedMs == null
+        && disagreementMs <= (hostCount == 2 ? ClusterTime.MAX_SKEW_MS : MAX_DISAGREEMENT_MS)) {
       estimate = new Estimate(medianMs, hostCount);
       // The reference must not follow a drifting clock up to the limit of the disagreement.
       if (hostCount > 1
@@ -239,8 +242,7 @@ public final class ClockEstimator {
   }
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
-  private @Nullable Long findContinuedVote(
-      List<Long> votes, long nowMs) {
+  private @Nullable Long findContinuedVote(List<Long> votes, long nowMs) {
     if (referenceOffsetMs != null) {
       List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
       if (!steadyVotes.isEmpty()) {
@@ -251,7 +253,9 @@ public final class ClockEstimator {
     }
     Long steadyVote = findSteadyVote();
     List<Long> plausibleVotes = filterPlausibleVotes(votes, nowMs);
-    return steadyVote == null && plausibleVotes.size() == 1 ? plausibleVotes.getFirst() : steadyVote;
+    return steadyVote == null && plausibleVotes.size() == 1
+        ? plausibleVotes.getFirst()
+        : steadyVote;
   }
 
   /** Returns the vote of the only host that has kept pace with the time of earlier leaders. */

@@ -72,7 +72,9 @@ public record LogRecord(
 
   /** Returns whether {@code position} may lack committed entries that the preview kept. */
   public boolean isBeforeLossPreview(@Nullable LogPosition position) {
-    return position != null && lossPreviewPosition != null && position.isBefore(lossPreviewPosition);
+    return position != null
+        && lossPreviewPosition != null
+        && position.isBefore(lossPreviewPosition);
   }
 
   public boolean isFenced() {

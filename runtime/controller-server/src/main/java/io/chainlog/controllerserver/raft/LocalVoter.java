@@ -42,8 +42,7 @@ final class LocalVoter {
 
   private final Set<String> forkedPeerIds = new ConcurrentSkipListSet<>();
 
-  LocalVoter(RaftServer.Division division, ControllerDirectory directory)
-      throws IOException {
+  LocalVoter(RaftServer.Division division, ControllerDirectory directory) throws IOException {
     this.division = division;
     this.directory = directory;
     filter =

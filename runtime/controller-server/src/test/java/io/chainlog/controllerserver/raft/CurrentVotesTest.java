@@ -1,8 +1,8 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,10 @@ class CurrentVotesTest {
     try (var group = new TestGroup(root, 5)) {
       String restartedId = restartLeader(group);
       String slowId =
-          group.findFollowers().stream().filter(id -> !id.equals(restartedId)).findFirst().orElseThrow();
+          group.findFollowers().stream()
+              .filter(id -> !id.equals(restartedId))
+              .findFirst()
+              .orElseThrow();
       String leaderId = group.waitForLeader();
       group.getReplica(slowId).requestDelay = Duration.ofMillis(150);
       group.stopReplica(leaderId);

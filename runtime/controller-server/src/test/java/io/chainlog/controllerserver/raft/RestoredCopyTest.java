@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +27,8 @@ class RestoredCopyTest {
   }
 
   @Test
-  void reportsNoCurrentMajorityOnCopiesUntilLeaderHasCommitted(@TempDir Path root) throws IOException {
+  void reportsNoCurrentMajorityOnCopiesUntilLeaderHasCommitted(@TempDir Path root)
+      throws IOException {
     try (var original = new TestGroup(root.resolve("original"), 3)) {
       original.startAll();
       original.assertNothingLost();

@@ -1,17 +1,17 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** A real {@link RaftReplica} whose state is the list of its commands. */
 final class TestReplica implements ReplicatedState, ControllerInstrumentation, AutoCloseable {

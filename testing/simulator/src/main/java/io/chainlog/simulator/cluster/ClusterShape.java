@@ -35,6 +35,13 @@ public record ClusterShape(
   }
 
   public ClusterShape withChainLength(int length, int minLength) {
-    return new ClusterShape(nodeCount, controllerCount, logCount, length, minLength, networkLatencyNanos, diskLatencyNanos);
+    return new ClusterShape(
+        nodeCount,
+        controllerCount,
+        logCount,
+        length,
+        minLength,
+        networkLatencyNanos,
+        diskLatencyNanos);
   }
 }

@@ -55,7 +55,9 @@ final class LastCopyIsKept {
     for (ScannedRecord record : records) {
       Copy copy = getCopy(record);
       ReferenceLog log = cluster.getChecker().getLog(copy.logId());
-      if (!log.isDeleted() && log.containsBatch(copy.batch()) && copy.batch().getEndOffset() > log.getTrimOffset()) {
+      if (!log.isDeleted()
+          && log.containsBatch(copy.batch())
+          && copy.batch().getEndOffset() > log.getTrimOffset()) {
         removedCopies.add(copy);
       }
     }

@@ -1,12 +1,10 @@
 package io.chainlog.simulator.cluster;
 
-import java.util.Objects;
-import java.util.List;
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
@@ -23,7 +21,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -109,7 +109,11 @@ public final class Operator {
     var chains = cluster.getChains();
     return chains.size() == status.logs().size()
         && status.logs().stream()
-            .allMatch(log -> chains.get(log.log()).logId() == log.logId() && chains.get(log.log()).epoch() == log.epoch() && log.active())
+            .allMatch(
+                log ->
+                    chains.get(log.log()).logId() == log.logId()
+                        && chains.get(log.log()).epoch() == log.epoch()
+                        && log.active())
         && chains.stream().allMatch(cluster::isFullyReplicated);
   }
 
@@ -155,7 +159,9 @@ public final class Operator {
       throw new PromiseViolationError(
           "P1", "no request justifies the trim of " + cluster.getChains());
     }
-    boolean followsRestart = received.halt().contains("have restarted together") && cluster.getConsensus().hasLostCurrentMajority();
+    boolean followsRestart =
+        received.halt().contains("have restarted together")
+            && cluster.getConsensus().hasLostCurrentMajority();
     if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
       declareDownNodesLost(received);
       if (received.halt().contains("adopt-node-state")) {

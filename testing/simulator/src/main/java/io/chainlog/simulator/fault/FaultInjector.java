@@ -1,7 +1,5 @@
 package io.chainlog.simulator.fault;
 
-import java.util.Set;
-import java.util.EnumSet;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.NodeProcess;
@@ -12,7 +10,9 @@ import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class FaultInjector {
   private static final Set<FaultKind> DATA_LOSS_KINDS =
       EnumSet.of(
-          FaultKind.CORRUPTION, FaultKind.ERASED_FILE_RANGE, FaultKind.DELETED_FILE, FaultKind.MISDIRECTED_WRITE,
-          FaultKind.ENTRY_DAMAGED_ON_ALL_BUT_ONE_DISK, FaultKind.WIPED_DISK, FaultKind.ROLLED_BACK_DISK,
-          FaultKind.DESTROYED_MACHINE, FaultKind.ALL_BUT_ONE_DISK_LOST, FaultKind.COMPLETE_MEMBERS_LOST_DURING_COPY);
+          FaultKind.CORRUPTION,
+          FaultKind.ERASED_FILE_RANGE,
+          FaultKind.DELETED_FILE,
+          FaultKind.MISDIRECTED_WRITE,
+          FaultKind.ENTRY_DAMAGED_ON_ALL_BUT_ONE_DISK,
+          FaultKind.WIPED_DISK,
+          FaultKind.ROLLED_BACK_DISK,
+          FaultKind.DESTROYED_MACHINE,
+          FaultKind.ALL_BUT_ONE_DISK_LOST,
+          FaultKind.COMPLETE_MEMBERS_LOST_DURING_COPY);
 
   private final SimulatedCluster cluster;
   private final Operator operator;

@@ -1,9 +1,9 @@
 package io.chainlog.simulator.invariant;
 
-import java.util.List;
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.NodeStore;
+import java.util.List;
 
 /** One run of a node process, as the invariants inspect it. */
 public interface ObservedNode {

@@ -46,7 +46,9 @@ public final class Device {
     this.requestIdOfAppend = requestIdOfAppend;
   }
 
-  /** Requires later appends to reach the re-created topic, although the client knows the old one. */
+  /**
+   * Requires later appends to reach the re-created topic, although the client knows the old one.
+   */
   void followTopic() {
     log = cluster.getChecker().getLog(cluster.getChains().get(logName.index()).logId());
     retryableKeys.clear();

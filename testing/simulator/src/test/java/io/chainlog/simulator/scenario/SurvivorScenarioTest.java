@@ -1,6 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -9,6 +8,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 
