@@ -1,5 +1,6 @@
 package io.chainlog.storage;
 
+import io.chainlog.cluster.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.RecordBatch;
@@ -63,6 +64,24 @@ final class SizeAccountingTest {
     assertThat(
             fixture.<Long>awaitResult(done -> getLog().findSizeBoundary(limitBytes, done::accept)))
         .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsGapBatchThatContainsImportedStartOffset(boolean discardsPrefix) {
+    var gap = RecordBatch.createGap(10, 1, 0, 0);
+    getLog().discardRange(new OffsetRange(0, 10));
+    getLog().fillBatches(List.of(gap), () -> {});
+    fixture.runFor(10_000);
+
+    if (discardsPrefix) {
+      getLog().discardRange(new OffsetRange(0, 5));
+    }
+    getLog().importStartOffset(5);
+    fixture.runFor(60_000);
+
+    assertThat(getLog().getStoredBytes()).isEqualTo(gap.getByteCount() + countBytesFrom(10));
+    assertThat(fixture.readFrom(getLog(), 5).getFirst()).isEqualTo(gap);
   }
 
   private long countBytesFrom(int offset) {

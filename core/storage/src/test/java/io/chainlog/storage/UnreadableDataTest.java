@@ -1,5 +1,6 @@
 package io.chainlog.storage;
 
+import io.chainlog.cluster.TrimBoundary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,6 +97,29 @@ final class UnreadableDataTest {
     assertThat(fixture.store.listSuspectFiles()).isEmpty();
     assertThat(fixture.readFrom(getLog(1), 0)).containsExactly(gap);
     assertThat(getLog(1).hasDamagedSuffix()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversFingerprintOfEntryThatWasTrimmedWhileUnreadable(boolean restarts) {
+    appendAndRestart(10);
+    TrimBoundary expected = TrimBoundary.createAfter(fixture.readFrom(getLog(1), 9).getFirst());
+    String name = fixture.listFiles(".data").getFirst();
+    failReads(name);
+    for (int count = 0; count < 60; count++) {
+      getLog(1).trimTo(10);
+ fixture.runFor(1000);
+ }
+    if (restarts) {
+      fixture.losePowerAndRestart();
+    }
+    assertThat(getLog(1).getStartOffset()).isEqualTo(10);
+
+ endReadErrors();
+    fixture.runUntil(() -> !fixture.disk.listFiles().contains(name));
+    fixture.losePowerAndRestart();
+
+    assertThat(getLog(1).getTrimBoundary().fingerprint()).isEqualTo(expected.fingerprint());
   }
 
   @Test

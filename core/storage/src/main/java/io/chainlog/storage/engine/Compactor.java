@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.RecordScanner;
@@ -83,6 +84,10 @@ final class Compactor {
 
   /** Queues the files to evacuate, and requests the deletion of dead ones. */
   void searchFiles() {
+    if (space.isSpaceLow()) {
+      // A fingerprint must not keep a trim from freeing a full disk.
+      storeState.logs.values().forEach(log -> log.suspectRanges.removeRange(0, log.startOffset));
+    }
     Set<DataFile> suspectFiles = storeState.resolveSuspectFiles();
     int deadFileCount = 0;
     for (DataFile dataFile : storeState.dataFiles) {
@@ -204,6 +209,11 @@ final class Compactor {
       Map.Entry<Integer, List<RecordBatch>> entry = logs.next();
       SharedFileLog log = logsById.apply(entry.getKey());
       if (log != null) {
+        for (RecordBatch batch : entry.getValue()) {
+          if (log.state.isLastTrimmedBatch(batch, source)) {
+            log.importTrimBoundary(TrimBoundary.createAfter(batch));
+          }
+        }
         copyWriter.storeBatches(
             log, entry.getValue(), source, () -> storeBatches(source, logs, callback));
         return;

@@ -104,7 +104,7 @@ final class LogReader {
         index ->
             new ByteRange(
                 index.countBytesBefore(segment.fromOffset()),
-                index.countBytesBefore(segment.toOffset())),
+                index.countBytesThrough(segment.toOffset() - 1)),
         range -> {
           state.segments.recordSize(segment, range.fromBytes(), range.toBytes());
           measureSegments(callback);

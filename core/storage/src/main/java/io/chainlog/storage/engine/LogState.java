@@ -85,6 +85,13 @@ final class LogState {
         && !segments.overlapsRange(batch.getFirstOffset(), batch.getEndOffset());
   }
 
+  /** Returns whether {@code batch} is the one before the start offset for which the file is kept. */
+  boolean isLastTrimmedBatch(RecordBatch batch, DataFile source) {
+    return batch.getEndOffset() == startOffset
+        && isOwnBatch(batch)
+        && suspectRanges.overlapsRange(source, startOffset - 1, startOffset);
+  }
+
   /** Points the log at a copy of a batch, and returns whether the deduplication state lacked it. */
   boolean addCopiedBatch(RecordBatch batch, DataFile dataFile, int position) {
     segments.removeBatch(batch);
@@ -101,7 +108,7 @@ final class LogState {
 
   /**
    * Keeps only the suspect offsets that the log lacks or has given up, or that a lost suffix may
-   * have committed.
+   * have committed. The last trimmed entry is needed until its fingerprint is known.
    */
   void resolveSuspectRanges() {
     if (!suspectRanges.getFiles().isEmpty()) {
@@ -110,6 +117,9 @@ final class LogState {
           new ArrayList<>(segments.listGaps(startOffset, needsSuffix ? commitOffset : endOffset));
       if (needsSuffix) {
         neededRanges.add(new OffsetRange(commitOffset, Long.MAX_VALUE));
+      }
+      if (startOffset > 0 && !trimBoundary.hasFingerprint()) {
+        neededRanges.addFirst(new OffsetRange(startOffset - 1, startOffset));
       }
       suspectRanges.retainRanges(OffsetRanges.mergeRanges(neededRanges, gapOffsets.listRanges()));
     }

@@ -83,15 +83,20 @@ public final class SegmentIndex {
 
   /** Returns the highest boundary with {@code byteCount} bytes after it, or the segment's start. */
   public long findSizeBoundary(long byteCount) throws IOException {
-    long maxPrecedingBytes = getPrecedingBytes(findRow(segment.toOffset() - 1) + 1) - byteCount;
+    long maxPrecedingBytes = countBytesThrough(segment.toOffset() - 1) - byteCount;
     long location = (maxPrecedingBytes + 1) << Integer.SIZE;
     long row = rows.findFirstRow(BatchRun.LOCATION_COLUMN, location, rowCount, 0, 0);
     return clampToSegment(getFirstOffset(row));
   }
 
-  /** Returns the bytes of the run before a batch boundary. */
+  /** Returns the bytes of the run before the batch that contains {@code offset}. */
   public int countBytesBefore(long offset) throws IOException {
-    return offset == segment.run().firstOffset ? 0 : getPrecedingBytes(findRow(offset - 1) + 1);
+    return offset == segment.run().firstOffset ? 0 : getPrecedingBytes(findRow(offset));
+  }
+
+  /** Returns the bytes of the run up to the end of the batch that contains {@code offset}. */
+  public int countBytesThrough(long offset) throws IOException {
+    return getPrecedingBytes(findRow(offset) + 1);
   }
 
   private long clampToSegment(long offset) {
