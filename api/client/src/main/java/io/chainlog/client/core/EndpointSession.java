@@ -74,6 +74,14 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private boolean hasBeenReady;
   private String nodeId = "";
   private long clusterId;
+
+  /** The highest topic generation that this address has shown. */
+  private long topicGeneration;
+
+  /** Whether a handshake has shown a lower one since the last probe started. */
+  private boolean hasGenerationFallen;
+
+  private @Nullable RollbackProbe rollbackProbe;
   private int lastCorrelationId;
   private int longPollCount;
 
@@ -114,6 +122,18 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   /** Returns the cluster id of the last handshake, or 0. */
   long getClusterId() {
     return clusterId;
+  }
+
+  /**
+   * Returns whether the node is known to have a chain table of an earlier topic generation than it
+   * once had. If that is possible, it asks the node about {@code topic} for a later call.
+   */
+  boolean detectRollback(String topic) {
+    if (hasGenerationFallen && (rollbackProbe == null || rollbackProbe.isInconclusive())) {
+      hasGenerationFallen = false;
+      rollbackProbe = new RollbackProbe(context, address, createHello(), topic, topicGeneration);
+    }
+    return rollbackProbe != null && rollbackProbe.isRolledBack();
   }
 
   boolean isReady() {
@@ -452,12 +472,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
         new Handshake(
             context,
             address,
-            new Request.Hello(
-                CONNECTION_CORRELATION_ID,
-                FrameFormat.PROTOCOL_VERSION,
-                credential,
-                ProtocolOptions.ALL),
-            this);
+            createHello(), this);
+  }
+
+  private Request.Hello createHello() {
+    return new Request.Hello(CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, credential, ProtocolOptions.ALL);
   }
 
   private void cancelHandshake() {
@@ -513,6 +532,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
     long generation =
         context.topicGeneration.accumulateAndGet(welcome.topicGeneration(), Math::max);
+    hasGenerationFallen = welcome.topicGeneration() < topicGeneration;
+    if (!hasGenerationFallen) {
+      topicGeneration = welcome.topicGeneration();
+      rollbackProbe = null;
+    }
     return welcome.topicGeneration() < generation
         ? createFailure(
             ErrorCode.UNAVAILABLE,

@@ -373,6 +373,11 @@ public final class LogSubscription extends PendingOperation implements Subscript
                 ErrorCode.HISTORY_CHANGED,
                 "HISTORY_CHANGED: the addresses %s of %s now belong to another cluster, expected clusterId=%d"
                     .formatted(log.getAddresses(), log, context.clusterId.get())));
+      } else if (session.detectRollback(logName.topic())) {
+        failSubscription(
+            session.createFailure(
+                ErrorCode.HISTORY_CHANGED,
+                "HISTORY_CHANGED: its topicGeneration has fallen, because the cluster was restored from a backup"));
       } else {
         scheduleRetry();
       }

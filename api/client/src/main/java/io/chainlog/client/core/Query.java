@@ -95,7 +95,7 @@ final class Query<T extends Response> extends PendingOperation {
       failQuery(ClientCore.createClosedFailure());
     } else if (log != null && log.getFatalFailure() != null) {
       failQuery(log.getFatalFailure());
-    } else if (waitedNanos >= timeoutNanos) {
+    } else if (waitedNanos >= timeoutNanos && !isReceivingEntries(timeoutNanos, nowNanos)) {
       String awaited = (log == null ? "" : log + " at ") + target.addresses().get();
       failQuery(CoreContext.createTimeout(timeoutNanos, awaited, lastFailure));
     } else {
@@ -115,7 +115,7 @@ final class Query<T extends Response> extends PendingOperation {
     if (answer.isDone()) {
       return IDLE;
     }
-    long delayNanos = Math.min(nextAttemptNanos - nowNanos, timeoutNanos - waitedNanos);
+    long delayNanos = Math.min(nextAttemptNanos - nowNanos, waitedNanos < timeoutNanos ? timeoutNanos - waitedNanos : RETRY_MAX_NANOS);
     if (log != null) {
       delayNanos =
           Math.min(
@@ -123,6 +123,15 @@ final class Query<T extends Response> extends PendingOperation {
               pool.getWatch(log).checkProgress(waitedNanos, failureCount > 0, nowNanos));
     }
     return Math.max(0, delayNanos);
+  }
+
+  /** A batch is sent whole, so a retry of a read could not finish sooner on a slow link. */
+  private boolean isReceivingEntries(long maxAgeNanos, long nowNanos) {
+    return answerType == Response.Entries.class && isReceiving(maxAgeNanos, nowNanos);
+  }
+
+  private boolean isReceiving(long maxAgeNanos, long nowNanos) {
+    return attempts.stream().anyMatch(sent -> sent.session.isReceiving(maxAgeNanos, nowNanos));
   }
 
   private boolean isRepeatable() {
@@ -138,7 +147,7 @@ final class Query<T extends Response> extends PendingOperation {
     nextAttemptNanos = nowNanos + hedgeNanos;
     // A second copy of a large answer would only halve the rate of the first.
     boolean isReceiving =
-        attempts.stream().anyMatch(sent -> sent.session.isReceiving(hedgeNanos / 2, nowNanos));
+        isReceiving(hedgeNanos / 2, nowNanos);
     EndpointSession session =
         attempts.isEmpty() || (isRepeatable() && !isReceiving) ? selectSession() : null;
     if (session != null) {

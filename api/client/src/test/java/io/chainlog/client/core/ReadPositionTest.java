@@ -1,5 +1,6 @@
 package io.chainlog.client.core;
 
+import java.util.concurrent.TimeUnit;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
@@ -153,6 +154,23 @@ class ReadPositionTest {
       network.scheduler.advanceMillis(5000);
     }
     assertThat(error).isCompletedWithValue(ErrorCode.HISTORY_CHANGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timesOutPositionCheckOnlyIfItsResponseStopsArriving(boolean stops) {
+    network.entriesDownloadNanos = TimeUnit.SECONDS.toNanos(40);
+
+    CompletableFuture<Void> check = PositionQueries.checkPosition(client, LOG, position);
+    network.scheduler.advanceMillis(15_000);
+    assertThat(check).isNotDone();
+    if (stops) {
+      network.silentAddresses.addAll(network.cluster.getMembers());
+    }
+    network.scheduler.advanceMillis(stops ? 12_000 : 26_000);
+
+    assertThat(check).isDone();
+    assertThat(check.isCompletedExceptionally()).isEqualTo(stops);
   }
 
   private ReadPosition appendAndFindPosition() {

@@ -111,6 +111,32 @@ class TopicGenerationTest implements SubscriptionListener {
   }
 
   @Test
+  void endsSubscriptionOnlyOnceItsNodeHasATableOfAnEarlierGeneration() {
+    cluster.createTopic("other", 1);
+    adoptTopic("other");
+    network.scheduler.advanceMillis(5000);
+
+    for (boolean hasTable : List.of(false, true)) {
+      assertThat(error).isNotDone();
+      cluster.script =
+          request -> {
+            if (request instanceof Request.Hello) {
+              return new Response.Welcome(0, 7, "restored", FakeCluster.MAX_PAYLOAD_BYTES, 0);
+            }
+            return hasTable
+                ? null
+                : new Response.Refused(request.correlationId(), ErrorCode.UNAVAILABLE, "", null);
+          };
+      cluster.getMembers().forEach(network::resetConnections);
+      network.scheduler.advanceMillis(30_000);
+    }
+
+    assertThat(error)
+        .isCompletedWithValueMatching(
+            failure -> failure.getErrorCode() == ErrorCode.HISTORY_CHANGED);
+  }
+
+  @Test
   void appendsToAdoptedLogUnderItsNewName() {
     ClientCore writer = network.createClient(createOptions());
     network.awaitResult(appendText(writer, 1, "before"));

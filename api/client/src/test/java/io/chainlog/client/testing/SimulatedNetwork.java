@@ -35,6 +35,9 @@ public final class SimulatedNetwork implements Connector {
   /** The transmission time of an entry's byte on the uplink, which all connections share. */
   public long uplinkNanosPerByte;
 
+  /** The transmission time of each response that has entries. Its bytes arrive steadily. */
+  public long entriesDownloadNanos;
+
   /** The longest time that a request has waited for the uplink. */
   public long maxUplinkQueueNanos;
 
@@ -149,7 +152,18 @@ public final class SimulatedNetwork implements Connector {
     Link(String address, ConnectionListener listener) {
       this.listener = listener;
       peer =
-          new FakeCluster.Peer(address, reply -> deliver(0, () -> listener.handleResponse(reply)));
+          new FakeCluster.Peer(address, this::sendResponse);
+    }
+
+    private void sendResponse(Response response) {
+      long durationNanos =
+          response instanceof Response.Entries entries && !entries.batches().isEmpty()
+              ? entriesDownloadNanos
+              : 0;
+      for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += 20_000_000) {
+        deliver(elapsedNanos, listener::handlePartialResponse);
+      }
+      deliver(durationNanos, () -> listener.handleResponse(response));
     }
 
     @Override
