@@ -24,9 +24,11 @@ public sealed interface PeerMessage {
    * Asks the predecessor, or a learner's source, to stream what follows {@code term} in its log.
    *
    * @param term the sender's last term, except those that the source is known to lack
+   * @param keepsPosition whether the sender has seen no loss, so that a running stream need not
+   *     repeat records that may still be arriving
    */
   @Tag(1)
-  record Follow(int logId, long epoch, EpochHistory.Term term) implements PeerMessage {}
+  record Follow(int logId, long epoch, EpochHistory.Term term, boolean keepsPosition) implements PeerMessage {}
 
   /**
    * Answers a {@link Follow}, and starts the stream if the source has the requested term.
@@ -124,13 +126,14 @@ public sealed interface PeerMessage {
       implements NodeMessage {}
 
   /**
-   * The sender has been receiving one large frame for {@code elapsedNanos}, behind which probes and
-   * later batches wait.
+   * The sender is receiving frames from {@code sourceId}, behind which probes and later batches
+   * wait. Tag 17 was an earlier form.
    *
-   * @param toSource whether the frame comes from the receiver of this notice
+   * @param graceNanos for how long that excuses late probes, or 0
+   * @param saturatedBytesPerSecond the link's rate if it is saturated, or 0
    */
-  @Tag(17)
-  record TransferNotice(boolean toSource, long elapsedNanos) implements NodeMessage {}
+  @Tag(18)
+  record TransferNotice(String sourceId, long graceNanos, long saturatedBytesPerSecond) implements NodeMessage {}
 
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)

@@ -65,12 +65,11 @@ final class NodeDriver implements NodeEnvironment {
     new PeerAcceptor(
             runtime,
             this::handlePeerMessage,
-            core::handlePeerDisconnect,
-            sender ->
-                (byteCount, elapsedNanos) ->
+            core::handlePeerDisconnect, core::handlePartialCopyFrame, sender ->
+                (byteCount, pendingFrameBytes) ->
                     runtime
                         .coreLoop()
-                        .runGuarded(() -> core.handlePartialFrame(sender, byteCount, elapsedNanos)))
+                        .runGuarded(() -> core.handlePartialFrame(sender, byteCount, pendingFrameBytes)))
         .startListening();
     clientListener.startListening();
   }

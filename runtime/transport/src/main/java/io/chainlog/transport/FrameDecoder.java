@@ -20,17 +20,21 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     void handleFrame(ByteBuf input, int frameBytes);
   }
 
-  /** Learns after each read that {@code byteCount} bytes of an incomplete frame have arrived. */
+  /** Learns of each read that continues a frame or leaves one incomplete. */
   public interface ProgressListener {
-    void handleProgress(int byteCount, long elapsedNanos);
+    /**
+     * {@code pendingFrameBytes} is the size of the frame that is now incomplete: 0 if there is none,
+     * and 1 if its size is unknown.
+     */
+    void handleProgress(int byteCount, int pendingFrameBytes);
   }
 
   private int maxFrameBytes;
   private FrameHandler handler;
   private @Nullable ProgressListener progressListener;
-  private int minObservedBytes;
-  private boolean hasObservedFrame;
-  private long frameStartNanos;
+  private int pendingFrameBytes;
+  private int bufferedBytes;
+  private boolean hasDecoded;
 
   public FrameDecoder(int maxFrameBytes, FrameHandler handler) {
     this.maxFrameBytes = maxFrameBytes;
@@ -43,21 +47,22 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     this.handler = handler;
   }
 
-  /** Reports the progress of each frame that is longer than {@code minFrameBytes}. */
-  public void observeLargeFrames(int minFrameBytes, ProgressListener listener) {
-    this.minObservedBytes = minFrameBytes;
+  public void observePartialFrames(ProgressListener listener) {
     this.progressListener = listener;
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
-      int frameBytes;
-      while ((frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes)) >= 0) {
-        hasObservedFrame = false;
+      int byteCount = input.readableBytes() - bufferedBytes;
+int frameBytes;
+while ((frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes)) >= 0) {
+        
         handler.handleFrame(input, frameBytes);
       }
-      reportProgress(input);
+      hasDecoded = true;
+bufferedBytes = input.readableBytes();
+reportProgress(byteCount, bufferedBytes < FrameFormat.LENGTH_BYTES ? Math.min(bufferedBytes, 1) : FrameFormat.LENGTH_BYTES + input.getInt(input.readerIndex()));
     } catch (RuntimeException exception) {
       // The remaining bytes would be decoded again when the channel closes.
       input.skipBytes(input.readableBytes());
@@ -65,17 +70,21 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     }
   }
 
-  private void reportProgress(ByteBuf input) {
-    if (progressListener != null
-        && input.readableBytes() >= FrameFormat.LENGTH_BYTES
-        && input.getInt(input.readerIndex()) > minObservedBytes) {
-      long nowNanos = System.nanoTime();
-      if (!hasObservedFrame) {
-        hasObservedFrame = true;
-        frameStartNanos = nowNanos;
-      }
-      progressListener.handleProgress(input.readableBytes(), nowNanos - frameStartNanos);
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (!hasDecoded) {
+      // TLS holds the bytes back until their record is complete.
+      reportProgress(0, Math.max(pendingFrameBytes, 1));
     }
+    hasDecoded = false;
+    super.channelReadComplete(context);
+  }
+
+  private void reportProgress(int byteCount, int nextPendingFrameBytes) {
+    if (progressListener != null && (pendingFrameBytes > 0 || nextPendingFrameBytes > 0)) {
+      progressListener.handleProgress(byteCount, nextPendingFrameBytes);
+    }
+    pendingFrameBytes = nextPendingFrameBytes;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.chainlog.transport;
 
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -8,28 +10,35 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 final class FrameProgressTest {
-  private record Progress(int byteCount, boolean isFirstRead) {}
+  private record Progress(int byteCount, int pendingFrameBytes) {}
+
+  private final List<Progress> reports = new ArrayList<>();
+  private final FrameDecoder decoder = new FrameDecoder(1000, (input, frameBytes) -> input.skipBytes(frameBytes));
+  private final EmbeddedChannel channel = new EmbeddedChannel(decoder);
+
+  @BeforeEach
+  void observeFrames() {
+    decoder.observePartialFrames((byteCount, pendingBytes) -> reports.add(new Progress(byteCount, pendingBytes)));
+  }
 
   @Test
-  void reportsEachReadOfAnIncompleteLargeFrame() {
-    var reports = new ArrayList<Progress>();
-    var decoder = new FrameDecoder(1000, (input, frameBytes) -> input.skipBytes(frameBytes));
-    decoder.observeLargeFrames(
-        100, (byteCount, elapsedNanos) -> reports.add(new Progress(byteCount, elapsedNanos == 0)));
-    var channel = new EmbeddedChannel(decoder);
+  void reportsOnlyTheReadsOfAFrameThatArrivesInParts() {
+    channel.writeInbound(Unpooled.buffer().writeInt(100).writeZero(100));
+    channel.writeInbound(Unpooled.buffer().writeInt(200));
+    channel.writeInbound(Unpooled.buffer().writeZero(50));
+    channel.writeInbound(Unpooled.buffer().writeZero(150));
+    channel.writeInbound(Unpooled.buffer().writeInt(100).writeZero(100));
 
-    for (int bodyBytes : new int[] {200, 100, 200}) {
-      channel.writeInbound(Unpooled.buffer().writeInt(bodyBytes));
-      channel.writeInbound(Unpooled.buffer().writeZero(50));
-      channel.writeInbound(Unpooled.buffer().writeZero(bodyBytes - 50));
-    }
+    assertThat(reports).containsExactly(new Progress(4, 204), new Progress(50, 204), new Progress(150, 0));
+    assertThat(channel.finishAndReleaseAll()).isFalse();
+  }
 
-    assertThat(reports)
-        .containsExactly(
-            new Progress(4, true),
-            new Progress(54, false),
-            new Progress(4, true),
-            new Progress(54, false));
+  @Test
+  void reportsReadThatTlsHoldsBack() {
+    channel.pipeline().fireChannelReadComplete();
+    channel.writeInbound(Unpooled.buffer().writeInt(100).writeZero(100));
+
+    assertThat(reports).containsExactly(new Progress(0, 1), new Progress(104, 0));
     assertThat(channel.finishAndReleaseAll()).isFalse();
   }
 }

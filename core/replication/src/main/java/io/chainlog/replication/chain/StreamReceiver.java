@@ -35,6 +35,10 @@ final class StreamReceiver {
 
   private boolean aligned;
   private boolean diverged;
+
+/** Whether the source's last message was past this log's end, and no request has said so. */
+private boolean hasGap;
+
   private long sourceDurableOffset = PeerMessage.NO_OFFSET;
 
   /** The source's last marker and commit offset, now and at the last tick. */
@@ -84,18 +88,15 @@ final class StreamReceiver {
     lastRequestNanos = services.scheduler().getMonotonicNanos();
     services
         .messenger()
-        .sendMessage(source, new PeerMessage.Follow(log.getLogId(), epoch, findRequestedTerm()));
+        .sendMessage(source, new PeerMessage.Follow(log.getLogId(), epoch, findRequestedTerm(), !hasGap));
+hasGap = false;
   }
 
   /** {@code isActive} tells whether the replica knows the epoch's marker to be where it must be. */
   void handleTick(boolean isActive) {
     boolean expectsProgress = !isActive || log.getCommitOffset() < log.getEndOffset();
     silentTickCount++;
-    // A request would make the source send a batch again that is still arriving.
-    if (!aligned
-        || (silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0
-            && services.health().measureTimeSinceSlowFrameNanos(source)
-                > RETRY_TICKS * Ticks.TICK_NANOS)) {
+    if (!aligned || hasGap || silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0) {
       repeatRequest();
     }
     caughtUp &= targetAtLastTick == null || hasSynced(targetAtLastTick);
@@ -200,9 +201,7 @@ final class StreamReceiver {
    * Returns whether a record after {@code position} is the next one, and reports a gap before it.
    */
   private boolean canContinueAt(LogPosition position) {
-    if (log.getEndPosition().isBefore(position)) {
-      repeatRequest();
-    }
+    detectGap(position);
     return log.getEndPosition().equals(position) && !isBacklogged();
   }
 
@@ -212,10 +211,15 @@ final class StreamReceiver {
     var position = new LogPosition(progress.sentPosition().epoch(), progress.commitOffset());
     target = target == null || target.isBefore(position) ? position : target;
     services.appender().raiseCommitOffset(Math.min(progress.commitOffset(), log.getEndOffset()));
-    if (log.getEndPosition().isBefore(progress.sentPosition())) {
-      repeatRequest();
-    }
-  }
+    detectGap(progress.sentPosition());
+}
+
+private void detectGap(LogPosition sentPosition) {
+hasGap = log.getEndPosition().isBefore(sentPosition);
+if (hasGap) {
+repeatRequest();
+}
+}
 
   private void repeatRequest() {
     if (services.scheduler().getMonotonicNanos() - lastRequestNanos >= Ticks.TICK_NANOS / 2

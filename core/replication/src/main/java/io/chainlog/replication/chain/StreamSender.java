@@ -59,7 +59,7 @@ final class StreamSender {
    */
   void flushStream(long durableOffset) {
     if (unansweredRequest != null) {
-      answerRequest(unansweredRequest.term());
+      answerRequest(unansweredRequest);
       unansweredRequest = null;
     }
     if (sentPosition == null) {
@@ -88,12 +88,15 @@ final class StreamSender {
     return sentPosition != null && sentPosition.isBefore(log.getEndPosition());
   }
 
-  private void answerRequest(EpochHistory.Term followerTerm) {
+  private void answerRequest(PeerMessage.Follow request) {
+EpochHistory.Term followerTerm = request.term();
     EpochHistory.Term term = log.getEpochHistory().findTerm(followerTerm.start(), OPEN_END);
     messenger.sendMessage(
         follower, new PeerMessage.FollowReply(log.getLogId(), epoch, followerTerm.start(), term));
     if (term.start().equals(followerTerm.start())) {
-      sentPosition = term.findCommonEnd(followerTerm);
+      LogPosition commonEnd = term.findCommonEnd(followerTerm);
+if (sentPosition == null || !request.keepsPosition() || sentPosition.isBefore(commonEnd)) { sentPosition = commonEnd;
+}
       progressDue = true;
     }
   }

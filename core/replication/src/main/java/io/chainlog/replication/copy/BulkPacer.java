@@ -1,5 +1,7 @@
 package io.chainlog.replication.copy;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
@@ -35,7 +37,11 @@ public final class BulkPacer {
   private final TransferRateLimiter limiter;
   private final ArrayDeque<Transfer> fetches = new ArrayDeque<>();
   private final ArrayDeque<Transfer> reads = new ArrayDeque<>();
-  private FetchWindow window = new FetchWindow();
+  
+/** When a part of a copy's frame last arrived, by the node id of its source. */
+private final Map<String, Long> progressNanosBySourceId = new HashMap<>();
+
+private FetchWindow window = new FetchWindow();
   private int streamCount;
   private boolean timerPending;
   private boolean lastWasFetch;
@@ -103,6 +109,15 @@ public final class BulkPacer {
   /** Returns for how long a source may hold a fetch back for its chain links. */
   int computeMaxFetchDelayMs() {
     return window.computeMaxDelayMs(requiredBytesPerSecond);
+  }
+
+  public void recordPartialFrame(String sourceId) {
+    progressNanosBySourceId.put(sourceId, scheduler.getMonotonicNanos());
+  }
+
+  boolean isReceivingFrom(String sourceId, long maxAgeNanos) {
+    Long progressNanos = progressNanosBySourceId.get(sourceId);
+    return progressNanos != null && scheduler.getMonotonicNanos() - progressNanos < maxAgeNanos;
   }
 
   void recordFetch(long startNanos) {

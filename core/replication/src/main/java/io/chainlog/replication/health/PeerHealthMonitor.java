@@ -4,7 +4,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
-import io.chainlog.protocol.RecordBatch;
+
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Scheduler;
 import java.util.Arrays;
@@ -38,9 +38,6 @@ public final class PeerHealthMonitor {
     long getSyncDelayNanos();
   }
 
-  /** A larger frame holds a large entry or group, which cannot be split into batches. */
-  public static final int LARGE_FRAME_BYTES = 2 * RecordBatch.TARGET_BYTES;
-
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -53,7 +50,8 @@ public final class PeerHealthMonitor {
   private final LocalDelays local;
   private final DelayMeter delays;
   private final ReconnectDetector reconnects;
-  private final ReplaceableTimer timer;
+  private final TransferMonitor transfers;
+private final ReplaceableTimer timer;
 
   /** By node id. */
   private final Map<String, MonitoredPeer> peers = new LinkedHashMap<>();
@@ -61,14 +59,15 @@ public final class PeerHealthMonitor {
   private int busyPeerCount;
   private long slowThresholdNanos;
 
-  public PeerHealthMonitor(Scheduler scheduler, Environment environment, long minimumTimeoutNanos) {
+  public PeerHealthMonitor(String nodeId, Scheduler scheduler, Environment environment, long minimumTimeoutNanos) {
     this.scheduler = scheduler;
     this.environment = environment;
     this.timeouts = new FailureTimeouts(minimumTimeoutNanos, scheduler.getMonotonicNanos());
     this.local = new LocalDelays(scheduler, environment::getSyncDelayNanos);
     this.delays = new DelayMeter(scheduler.getMonotonicNanos());
     this.reconnects = new ReconnectDetector(scheduler);
-    this.timer = new ReplaceableTimer(scheduler, this::handleTick);
+    this.transfers = new TransferMonitor(nodeId, environment, peers);
+this.timer = new ReplaceableTimer(scheduler, this::handleTick);
   }
 
   public void startMonitor() {
@@ -146,31 +145,20 @@ public final class PeerHealthMonitor {
     updateSuspicion(peer);
   }
 
-  /** The first {@code byteCount} bytes of a large frame have arrived in {@code elapsedNanos}. */
-  public void recordPartialFrame(NodeIdentity sender, int byteCount, long elapsedNanos) {
+  /**
+   * A read of {@code byteCount} bytes has continued a frame, or has left one incomplete. {@code
+   * pendingFrameBytes} is the size of the frame that is now incomplete, or 0.
+   */
+  public void recordPartialFrame(NodeIdentity sender, int byteCount, int pendingFrameBytes) {
     MonitoredPeer source = findPeer(sender);
-    if (source == null || !LargeFrames.hasMinimumRate(byteCount, elapsedNanos)) {
-      return;
-    }
-    LargeFrames frames = source.getSession().getLargeFrames();
-    frames.recordProgress(/* blocksProbes= */ true, elapsedNanos, local.getRunningNanos());
-    if (frames.claimNotice(local.getRunningNanos())) {
-      for (MonitoredPeer peer : peers.values()) {
-        if (peer.equals(source) || LargeFrames.isSlow(elapsedNanos)) {
-          environment.sendMessage(
-              peer.getSession().getPeer(),
-              new PeerMessage.TransferNotice(peer.equals(source), elapsedNanos));
-        }
-      }
+    if (source != null) {
+      transfers.recordRead(source.getSession(), byteCount, pendingFrameBytes, local.getRunningNanos());
     }
   }
 
   public void handleTransferNotice(NodeIdentity sender, PeerMessage.TransferNotice notice) {
-    MonitoredPeer peer = findPeer(sender);
-    if (peer != null) {
-      peer.getSession()
-          .getLargeFrames()
-          .recordProgress(notice.toSource(), notice.elapsedNanos(), local.getRunningNanos());
+    if (findPeer(sender) != null) {
+      transfers.applyNotice(sender.nodeId(), notice, local.getRunningNanos());
     }
   }
 
@@ -179,9 +167,7 @@ public final class PeerHealthMonitor {
     MonitoredPeer peer = findPeer(identity);
     return peer == null
         ? Long.MAX_VALUE
-        : peer.getSession()
-            .getLargeFrames()
-            .measureTimeSinceSlowFrameNanos(local.getRunningNanos());
+        : peer.getSession().getTransferGrace().measureTimeSinceProgressNanos(local.getRunningNanos());
   }
 
   /** Any message withdraws the report of a disconnect. */
@@ -288,7 +274,8 @@ public final class PeerHealthMonitor {
             .toList();
     busyPeerCount = statistics.size();
     long peerTailNanos = computeLowerMedian(statistics, DelayStatistics::getTailNanos);
-    timeouts.updateTimeout(Math.max(local.getTailNanos(), peerTailNanos), nowNanos);
+    long localTailNanos = Math.max(local.getTailNanos(), transfers.getUnreportedDelayNanos(runningNanos));
+timeouts.updateTimeout(Math.max(localTailNanos, peerTailNanos), nowNanos);
     long peerMeanNanos = computeLowerMedian(statistics, DelayStatistics::getMeanNanos);
     slowThresholdNanos =
         timeouts.computeSlowThresholdNanos(Math.max(local.getMeanNanos(), peerMeanNanos));

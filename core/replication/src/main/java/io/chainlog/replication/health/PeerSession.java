@@ -23,7 +23,8 @@ final class PeerSession {
   private final NodeIdentity peer;
   private final SendTimes sendTimes = new SendTimes(256);
   private final DelayStatistics statistics = new DelayStatistics();
-  private final LargeFrames largeFrames = new LargeFrames();
+  private final IncomingTransfer incomingTransfer = new IncomingTransfer();
+private final TransferGrace grace = new TransferGrace();
   private long answeredSequence;
 
   /** The last probe that may have waited for the connection's handshake. */
@@ -49,7 +50,7 @@ final class PeerSession {
 
   boolean isProbeDue(long intervalNanos, long nowNanos) {
     // Thousands of probes would queue behind a large frame, and then delay each other.
-    if (nowNanos < largeFrames.getBlockedEndNanos() && hasUnansweredProbe()) {
+    if (nowNanos < grace.getBlockedEndNanos() && hasUnansweredProbe()) {
       return false;
     }
     long sequence = sendTimes.getLastSequence();
@@ -73,10 +74,11 @@ final class PeerSession {
     }
     answeredSequence = reply.sequence();
     oldestUnansweredNanos = sendTimes.getSendNanos(answeredSequence + 1);
-    if (sendTimes.getSendNanos(answeredSequence) >= largeFrames.getBlockedEndNanos()) {
+    if (sendTimes.getSendNanos(answeredSequence) >= grace.getBlockedEndNanos()) {
       roundTripNanos = nowNanos - sendTimes.getSendNanos(answeredSequence);
       updateBaseline(nowNanos);
-    } else {
+roundTripNanos -= Math.clamp(roundTripNanos - baselineNanos, 0, grace.getDiscountNanos(nowNanos));
+} else {
       roundTripNanos = Math.min(roundTripNanos, baselineNanos);
     }
     pendingSyncNanos = reply.pendingSyncNanos();
@@ -84,9 +86,9 @@ final class PeerSession {
     return true;
   }
 
-  LargeFrames getLargeFrames() {
-    return largeFrames;
-  }
+  IncomingTransfer getIncomingTransfer() { return incomingTransfer; }
+
+TransferGrace getTransferGrace() { return grace; }
 
   boolean hasUnansweredProbe() {
     return answeredSequence < sendTimes.getLastSequence();
@@ -96,7 +98,7 @@ final class PeerSession {
   long computeNetworkDelayNanos(long nowNanos) {
     long pendingNanos =
         hasUnansweredProbe()
-            ? nowNanos - Math.max(oldestUnansweredNanos, largeFrames.getBlockedEndNanos())
+            ? nowNanos - Math.max(oldestUnansweredNanos + grace.getDiscountNanos(nowNanos), grace.getBlockedEndNanos())
             : 0;
     return Math.max(roundTripNanos, pendingNanos) - (disconnected ? 0 : baselineNanos);
   }

@@ -164,11 +164,16 @@ public final class NodeCore {
   }
 
   /** See {@link PeerHealthMonitor#recordPartialFrame}. Frames of copies do not count. */
-  public void handlePartialFrame(NodeIdentity sender, int byteCount, long elapsedNanos) {
-    components.getHealth().recordPartialFrame(sender, byteCount, elapsedNanos);
+  public void handlePartialFrame(NodeIdentity sender, int byteCount, int pendingFrameBytes) {
+    components.getHealth().recordPartialFrame(sender, byteCount, pendingFrameBytes);
   }
 
-  /** A connection to {@code peer} was closed or refused. */
+  /** A part of a frame has arrived on the connection for copies. */
+public void handlePartialCopyFrame(NodeIdentity sender) {
+components.getBulkPacer().recordPartialFrame(sender.nodeId());
+}
+
+/** A connection to {@code peer} was closed or refused. */
   public void handlePeerDisconnect(NodeIdentity peer) {
     components.getHealth().recordDisconnect(peer);
   }

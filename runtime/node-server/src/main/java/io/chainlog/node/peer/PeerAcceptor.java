@@ -1,5 +1,6 @@
 package io.chainlog.node.peer;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
@@ -9,7 +10,7 @@ import io.chainlog.node.runtime.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.MalformedDataException;
-import io.chainlog.replication.health.PeerHealthMonitor;
+
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
@@ -34,7 +35,8 @@ import java.util.function.Function;
  */
 public final class PeerAcceptor {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
-  private static final int MIN_READ_BYTES = 32 << 10;
+  private static final long COPY_PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+private static final int MIN_READ_BYTES = 32 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
 
   /** Initialized on first use, so that no holder starts with {@code liveness-connections=false}. */
@@ -48,6 +50,7 @@ public final class PeerAcceptor {
   private final NodeLoop coreLoop;
   private final BiConsumer<NodeIdentity, PeerMessage> messageHandler;
   private final Consumer<NodeIdentity> disconnectHandler;
+private final Consumer<NodeIdentity> copyProgressHandler;
   private final Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners;
 
   /** The latest replication connection of each sender. Confined to the core loop. */
@@ -57,7 +60,7 @@ public final class PeerAcceptor {
   public PeerAcceptor(
       NodeRuntime runtime,
       BiConsumer<NodeIdentity, PeerMessage> messageHandler,
-      Consumer<NodeIdentity> disconnectHandler,
+      Consumer<NodeIdentity> disconnectHandler, Consumer<NodeIdentity> copyProgressHandler,
       Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners) {
     this.progressListeners = progressListeners;
     this.runtime = runtime;
@@ -65,6 +68,7 @@ public final class PeerAcceptor {
     this.coreLoop = runtime.coreLoop();
     this.messageHandler = messageHandler;
     this.disconnectHandler = disconnectHandler;
+this.copyProgressHandler = copyProgressHandler;
   }
 
   public void startListening() throws IOException {
@@ -123,7 +127,7 @@ public final class PeerAcceptor {
       Sockets.moveChannel(
           channel,
           runtime.copyLoop(),
-          () -> acceptConnection(channel, handshake.sender(), coreLoop));
+          () -> { observeCopyProgress(channel, handshake.sender()); acceptConnection(channel, handshake.sender(), coreLoop); });
     } else {
       Sockets.moveChannel(
           channel,
@@ -133,15 +137,25 @@ public final class PeerAcceptor {
             channel
                 .pipeline()
                 .get(FrameDecoder.class)
-                .observeLargeFrames(
-                    PeerHealthMonitor.LARGE_FRAME_BYTES,
+                .observePartialFrames(
                     progressListeners.apply(handshake.sender()));
             acceptConnection(channel, handshake.sender(), coreLoop::runGuarded);
           });
     }
   }
 
-  private void holdConnection(Channel channel, int holderIndex) {
+  private void observeCopyProgress(Channel channel, NodeIdentity sender) {
+var lastReportNanos = new AtomicLong(System.nanoTime());
+channel.pipeline().get(FrameDecoder.class).observePartialFrames((_, _) -> {
+long nowNanos = System.nanoTime();
+if (nowNanos - lastReportNanos.get() >= COPY_PROGRESS_INTERVAL_NANOS) {
+lastReportNanos.set(nowNanos);
+coreLoop.execute(() -> copyProgressHandler.accept(sender));
+}
+});
+}
+
+private void holdConnection(Channel channel, int holderIndex) {
     if (holders.isEmpty()) {
       refuseConnection(channel, "liveness connections are disabled or unsupported");
       return;

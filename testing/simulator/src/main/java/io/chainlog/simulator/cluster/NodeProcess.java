@@ -5,7 +5,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.replication.health.PeerHealthMonitor;
+
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.simulator.invariant.ObservedNode;
@@ -224,14 +224,18 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
               network.openChannel(node.getName(), nodeId),
               network.openChannel(node.getName(), nodeId));
       channels.replication.setProgressListener(
-          (messageBytes, byteCount, elapsedNanos) -> {
+          (byteCount, pendingBytes) -> {
             NodeProcess peer = cluster.getNode(nodeId).findProcess();
-            if (peer != null && messageBytes > PeerHealthMonitor.LARGE_FRAME_BYTES) {
+            if (peer != null ) {
               peer.submitTask(
-                  () -> peer.core.handlePartialFrame(identity, byteCount, elapsedNanos));
+                  () -> peer.core.handlePartialFrame(identity, byteCount, pendingBytes));
             }
           });
-      peerChannels.put(nodeId, channels);
+      channels.copy.setProgressListener((_, _) -> {
+NodeProcess peer = cluster.getNode(nodeId).findProcess();
+if (peer != null) { peer.submitTask(() -> peer.core.handlePartialCopyFrame(identity)); }
+});
+peerChannels.put(nodeId, channels);
     }
     return channels;
   }

@@ -15,10 +15,13 @@ public final class Network {
     boolean matchesMessage(String from, String to, Object message);
   }
 
-  /** Learns that a part of a message has crossed a link of limited bandwidth. */
+  /**
+   * Learns that a part of a message has crossed a link of limited bandwidth, and the size of the
+   * message that is now incomplete, or 0.
+   */
   @FunctionalInterface
   public interface ProgressListener {
-    void handleProgress(long messageBytes, int byteCount, long elapsedNanos);
+    void handleProgress(int byteCount, int pendingMessageBytes);
   }
 
   private record Packet(Object message, Runnable delivery) {}

@@ -47,8 +47,8 @@ final class Uplink {
     private long queuedBytes;
     private long sentBytes;
     private long backlogStartNanos;
-    private long messageStartNanos;
-    private Network.ProgressListener progressListener = (_, _, _) -> {};
+    private boolean hasPartialMessage;
+    private Network.ProgressListener progressListener = (_, _) -> {};
 
     void setProgressListener(Network.ProgressListener listener) {
       progressListener = listener;
@@ -88,15 +88,12 @@ final class Uplink {
       while (!messages.isEmpty() && messages.element().endByte() <= sentBytes) {
         messages.remove().departure().run();
       }
-      Message partial = messages.peek();
-      if (partial != null) {
-        long departedBytes = partial.byteCount() - (partial.endByte() - sentBytes);
-        if (departedBytes <= byteCount) {
-          messageStartNanos = loop.getNowNanos();
-        }
-        progressListener.handleProgress(
-            partial.byteCount(), (int) departedBytes, loop.getNowNanos() - messageStartNanos);
+      Message next = messages.peek();
+      int pendingBytes = next != null && next.endByte() - next.byteCount() < sentBytes ? (int) next.byteCount() : 0;
+      if (hasPartialMessage || pendingBytes > 0) {
+        progressListener.handleProgress((int) byteCount, pendingBytes);
       }
+      hasPartialMessage = pendingBytes > 0;
     }
   }
 }

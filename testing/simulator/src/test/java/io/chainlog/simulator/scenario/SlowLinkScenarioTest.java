@@ -1,10 +1,24 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.protocol.Response;
+import io.chainlog.protocol.Request;
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
-import io.chainlog.testkit.ExpectedFailure;
+
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Links that lose nothing, and need seconds for one batch. */
@@ -25,8 +39,7 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(hasAcknowledgement(responses)).isTrue();
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "t10-2", message = "epoch after a medium append")
+  @RepeatedTest(SEED_COUNT)
   void keepsItsMembersDuringAppendBelowTheLargeFrameSize() {
     startChain(3);
     warmUp();
@@ -63,5 +76,112 @@ class SlowLinkScenarioTest extends LoadScenario {
     runFor(600);
 
     assertThat(getMembers()).containsExactly(nodeA, nodeC);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void removesMemberWhoseSlowLinkBlocksAnotherLog() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 4, 3, 2, 200_000, 1_000_000));
+    startCluster();
+    warmUp();
+    network.setBandwidth(nodeB.getName(), 400_000);
+    for (int count = 0; count < 6; count++) {
+      sendLargeEntry(1 << 20);
+    }
+    runFor(500);
+
+    for (int logId = 1; logId < 4; logId++) {
+      assertThat(appendWithin(logId, 10, 4_500)).as("logId=%d", logId).isTrue();
+    }
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void removesMemberWhoseLinkCannotCarryMediumAppends() {
+    startChain(3);
+    warmUp();
+    network.setBandwidth(nodeB.getName(), 1_000_000);
+
+    long commitOffset = log.getCommitOffset();
+
+    for (int count = 0; count < 100; count++) {
+      sendLargeEntry(100_000);
+      runFor(50);
+    }
+
+    // The slow link carries 50 of them in that time.
+    assertThat(log.getCommitOffset() - commitOffset).isGreaterThan(70);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void replacesHeadWhoseLinkIsBelowTheMinimumRate() {
+    startChain(3);
+    warmUp();
+    network.setBandwidth(nodeA.getName(), 50_000);
+
+    assertThat(appendWithin(LOG_ID, 1 << 20, 10_000)).isTrue();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void commitsLargeAppendIfAllLinksAreBelowTheMinimumRate() {
+    startChain(3);
+    cluster.addNode();
+    cluster.addNode();
+    warmUp();
+    cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 100_000));
+
+    assertThat(appendWithin(LOG_ID, 1 << 20, 120_000)).isTrue();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void sendsBatchOnceAlthoughItsFollowerRepeatsTheRequest() {
+    startChainWithLongestLease(3);
+    Network.Rule link = Network.matchLink(nodeA.getName(), nodeB.getName());
+    network.delayMessages(link, EventLoop.convertMillis(240));
+    Set<Object> batches = Collections.newSetFromMap(new IdentityHashMap<>());
+    network.dropMessages(
+        (from, to, message) -> { if (link.matchesMessage(from, to, message) && message instanceof PeerMessage.Replicate) { batches.add(message); } return false; });
+
+    appendEntries(10);
+
+    assertThat(batches).hasSize(10);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void copiesBatchesThatTakeLongerThanTheLongestFetchTimeout() {
+    startChain(3);
+    assertThat(appendWithin(LOG_ID, 4 << 20, 1_000)).isTrue();
+    appendPastCache();
+    nodeC.crashProcess();
+    nodeC.wipeDisk();
+    cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 200_000));
+    nodeC.startProcess();
+
+    loop.runUntil(() -> isListedAs(nodeC, ChainMember.State.SERVING), EventLoop.convertMillis(120_000));
+
+    assertThat(isListedAs(nodeC, ChainMember.State.SERVING)).isTrue();
+  }
+
+  private byte[] createEntry(int payloadBytes) {
+    return EntryFormat.encodeEntry("large".getBytes(UTF_8), createRequestId(), new byte[payloadBytes]);
+  }
+
+  private void sendLargeEntry(int payloadBytes) {
+    sendEntry(getMembers().getFirst(), createEntry(payloadBytes));
+  }
+
+  /** Sends one entry to the current head every 500 ms, and returns whether it was acknowledged. */
+  private boolean appendWithin(int logId, int payloadBytes, int timeoutMs) {
+    byte[] entry = createEntry(payloadBytes);
+    var attempts = new ArrayList<List<Response>>();
+    for (int elapsedMs = 0; elapsedMs < timeoutMs; elapsedMs += 500) {
+      List<SimulatedNode> members = cluster.getMembers(cluster.getChains().get(logId));
+      if (!members.isEmpty()) {
+        attempts.add(client.sendRequest(members.getFirst(), id -> new Request.Append(id, logId, Request.NO_REQUEST_ID, entry)));
+      }
+      runFor(500);
+      if (attempts.stream().anyMatch(Scenario::hasAcknowledgement)) {
+        return true;
+      }
+    }
+    return false;
   }
 }
