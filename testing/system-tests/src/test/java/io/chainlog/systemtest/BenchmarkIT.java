@@ -58,6 +58,29 @@ final class BenchmarkIT {
   }
 
   @Test
+  void firesFaultWhoseTargetReturnsLateFromAnEarlierFault() throws IOException {
+    Files.writeString(
+        directory.resolve("restart.json"),
+        """
+        {
+          "name": "late-restart",
+          "cluster": {"nodes": 2, "controllers": 1, "logs": 1, "chain_length": 2},
+          "clients": {"count": 2, "logs_per_client": 1},
+          "phases": [{"name": "faults", "duration_s": 4, "appends_per_s": 20, "measured": true}],
+          "faults": [
+            {"at_s": 1, "action": "kill", "target": "node:all", "duration_s": 13},
+            {"at_s": 3, "action": "pause", "target": "head:0", "duration_s": 0.1}
+          ],
+          "drain_timeout_s": 120
+        }
+        """);
+
+    Cli.createCli(directory).runCommand("bench --workload restart.json --report report.json").assertSuccess();
+
+    assertThat(JsonMapper.shared().readTree(directory.resolve("report.json")).get("faults")).hasSize(2);
+  }
+
+  @Test
   void runsDemo() {
     JsonNode report = Cli.createCli(directory).runCommand("demo --json").parseJson();
 
