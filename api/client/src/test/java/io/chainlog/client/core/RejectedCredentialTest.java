@@ -1,5 +1,7 @@
 package io.chainlog.client.core;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -47,7 +49,21 @@ class RejectedCredentialTest {
                     && report.isRejected());
   }
 
-  @Test
+  @ParameterizedTest
+@ValueSource(ints = {2, 3})
+void reportsNoHeadIfOnlyAMinorityAcceptsTheCredential(int chainLength) {
+cluster.startEpoch(List.of(HEAD, MIDDLE, TAIL).subList(0, chainLength), true);
+rejectCredentialAt(Set.of(HEAD, TAIL));
+ClientCore client = createClient(MIDDLE + "," + TAIL);
+
+var result = appendText(client, 1, "scanned");
+network.scheduler.advanceMillis(10_000);
+
+assertThat(result).isNotDone();
+assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
+}
+
+@Test
   void doesNotCountAClosedConnectionAsARejection() {
     ClientCore client = createClient(TAIL);
     long requestId = 1;
