@@ -28,7 +28,8 @@ public sealed interface PeerMessage {
    *     repeat records that may still be arriving
    */
   @Tag(1)
-  record Follow(int logId, long epoch, EpochHistory.Term term, boolean keepsPosition) implements PeerMessage {}
+  record Follow(int logId, long epoch, EpochHistory.Term term, boolean keepsPosition)
+      implements PeerMessage {}
 
   /**
    * Answers a {@link Follow}, and starts the stream if the source has the requested term.
@@ -133,7 +134,8 @@ public sealed interface PeerMessage {
    * @param saturatedBytesPerSecond the link's rate if it is saturated, or 0
    */
   @Tag(18)
-  record TransferNotice(String sourceId, long graceNanos, long saturatedBytesPerSecond) implements NodeMessage {}
+  record TransferNotice(String sourceId, long graceNanos, long saturatedBytesPerSecond)
+      implements NodeMessage {}
 
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)

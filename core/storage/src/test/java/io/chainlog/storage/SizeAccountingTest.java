@@ -1,8 +1,8 @@
 package io.chainlog.storage;
 
-import io.chainlog.cluster.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.chainlog.storage;
 
-import io.chainlog.cluster.TrimBoundary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.Frame;
 import io.chainlog.storage.format.RecordType;
@@ -108,14 +108,14 @@ final class UnreadableDataTest {
     failReads(name);
     for (int count = 0; count < 60; count++) {
       getLog(1).trimTo(10);
- fixture.runFor(1000);
- }
+      fixture.runFor(1000);
+    }
     if (restarts) {
       fixture.losePowerAndRestart();
     }
     assertThat(getLog(1).getStartOffset()).isEqualTo(10);
 
- endReadErrors();
+    endReadErrors();
     fixture.runUntil(() -> !fixture.disk.listFiles().contains(name));
     fixture.losePowerAndRestart();
 

@@ -65,11 +65,14 @@ final class NodeDriver implements NodeEnvironment {
     new PeerAcceptor(
             runtime,
             this::handlePeerMessage,
-            core::handlePeerDisconnect, core::handlePartialCopyFrame, sender ->
+            core::handlePeerDisconnect,
+            core::handlePartialCopyFrame,
+            sender ->
                 (byteCount, pendingFrameBytes) ->
                     runtime
                         .coreLoop()
-                        .runGuarded(() -> core.handlePartialFrame(sender, byteCount, pendingFrameBytes)))
+                        .runGuarded(
+                            () -> core.handlePartialFrame(sender, byteCount, pendingFrameBytes)))
         .startListening();
     clientListener.startListening();
   }

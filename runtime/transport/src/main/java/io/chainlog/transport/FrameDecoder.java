@@ -23,8 +23,8 @@ public final class FrameDecoder extends ByteToMessageDecoder {
   /** Learns of each read that continues a frame or leaves one incomplete. */
   public interface ProgressListener {
     /**
-     * {@code pendingFrameBytes} is the size of the frame that is now incomplete: 0 if there is none,
-     * and 1 if its size is unknown.
+     * {@code pendingFrameBytes} is the size of the frame that is now incomplete: 0 if there is
+     * none, and 1 if its size is unknown.
      */
     void handleProgress(int byteCount, int pendingFrameBytes);
   }
@@ -55,14 +55,18 @@ public final class FrameDecoder extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
       int byteCount = input.readableBytes() - bufferedBytes;
-int frameBytes;
-while ((frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes)) >= 0) {
-        
+      int frameBytes;
+      while ((frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes)) >= 0) {
+
         handler.handleFrame(input, frameBytes);
       }
       hasDecoded = true;
-bufferedBytes = input.readableBytes();
-reportProgress(byteCount, bufferedBytes < FrameFormat.LENGTH_BYTES ? Math.min(bufferedBytes, 1) : FrameFormat.LENGTH_BYTES + input.getInt(input.readerIndex()));
+      bufferedBytes = input.readableBytes();
+      reportProgress(
+          byteCount,
+          bufferedBytes < FrameFormat.LENGTH_BYTES
+              ? Math.min(bufferedBytes, 1)
+              : FrameFormat.LENGTH_BYTES + input.getInt(input.readerIndex()));
     } catch (RuntimeException exception) {
       // The remaining bytes would be decoded again when the channel closes.
       input.skipBytes(input.readableBytes());

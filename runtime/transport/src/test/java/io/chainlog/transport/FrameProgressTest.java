@@ -1,24 +1,26 @@
 package io.chainlog.transport;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class FrameProgressTest {
   private record Progress(int byteCount, int pendingFrameBytes) {}
 
   private final List<Progress> reports = new ArrayList<>();
-  private final FrameDecoder decoder = new FrameDecoder(1000, (input, frameBytes) -> input.skipBytes(frameBytes));
+  private final FrameDecoder decoder =
+      new FrameDecoder(1000, (input, frameBytes) -> input.skipBytes(frameBytes));
   private final EmbeddedChannel channel = new EmbeddedChannel(decoder);
 
   @BeforeEach
   void observeFrames() {
-    decoder.observePartialFrames((byteCount, pendingBytes) -> reports.add(new Progress(byteCount, pendingBytes)));
+    decoder.observePartialFrames(
+        (byteCount, pendingBytes) -> reports.add(new Progress(byteCount, pendingBytes)));
   }
 
   @Test
@@ -29,7 +31,8 @@ final class FrameProgressTest {
     channel.writeInbound(Unpooled.buffer().writeZero(150));
     channel.writeInbound(Unpooled.buffer().writeInt(100).writeZero(100));
 
-    assertThat(reports).containsExactly(new Progress(4, 204), new Progress(50, 204), new Progress(150, 0));
+    assertThat(reports)
+        .containsExactly(new Progress(4, 204), new Progress(50, 204), new Progress(150, 0));
     assertThat(channel.finishAndReleaseAll()).isFalse();
   }
 

@@ -75,9 +75,12 @@ final class BenchmarkIT {
         }
         """);
 
-    Cli.createCli(directory).runCommand("bench --workload restart.json --report report.json").assertSuccess();
+    Cli.createCli(directory)
+        .runCommand("bench --workload restart.json --report report.json")
+        .assertSuccess();
 
-    assertThat(JsonMapper.shared().readTree(directory.resolve("report.json")).get("faults")).hasSize(2);
+    assertThat(JsonMapper.shared().readTree(directory.resolve("report.json")).get("faults"))
+        .hasSize(2);
   }
 
   @Test

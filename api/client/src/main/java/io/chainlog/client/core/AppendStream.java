@@ -285,9 +285,9 @@ final class AppendStream extends PendingOperation {
       return dueNanos - waitedNanos;
     }
     if (head.isRejected() && isRejectedByMajority()) {
-return lateNanos;
-}
-EndpointSession follower = routeWatch.findWatchingFollower();
+      return lateNanos;
+    }
+    EndpointSession follower = routeWatch.findWatchingFollower();
     if (follower != null) {
       reportedNanos = waitedNanos;
       int waitedMs =
@@ -305,27 +305,27 @@ EndpointSession follower = routeWatch.findWatchingFollower();
   }
 
   /**
-* Returns whether more nodes reject the credential than accept it. The accepting ones then have the
-* outdated keys, and must not become head. A node outside the chain breaks a tie.
-*/
-private boolean isRejectedByMajority() {
-var addresses = new ArrayList<>(log.getAddresses());
-if (addresses.size() % 2 == 0) {
-log.listOutsideAddresses().stream().findFirst().ifPresent(addresses::add);
-}
-int rejectionMargin = 0;
-for (String address : addresses) {
-EndpointSession node = producer.getPool().getSession(address);
-if (node.ensureReady(null, context.getNowNanos())) {
-rejectionMargin--;
-} else if (node.isRejected()) {
-rejectionMargin++;
-}
-}
-return rejectionMargin > 0;
-}
+   * Returns whether more nodes reject the credential than accept it. The accepting ones then have
+   * the outdated keys, and must not become head. A node outside the chain breaks a tie.
+   */
+  private boolean isRejectedByMajority() {
+    var addresses = new ArrayList<>(log.getAddresses());
+    if (addresses.size() % 2 == 0) {
+      log.listOutsideAddresses().stream().findFirst().ifPresent(addresses::add);
+    }
+    int rejectionMargin = 0;
+    for (String address : addresses) {
+      EndpointSession node = producer.getPool().getSession(address);
+      if (node.ensureReady(null, context.getNowNanos())) {
+        rejectionMargin--;
+      } else if (node.isRejected()) {
+        rejectionMargin++;
+      }
+    }
+    return rejectionMargin > 0;
+  }
 
-private void followRoute(long nowNanos) {
+  private void followRoute(long nowNanos) {
     if (log.getEpoch() != routeEpoch) {
       routeEpoch = log.getEpoch();
       retryNanos = nowNanos;

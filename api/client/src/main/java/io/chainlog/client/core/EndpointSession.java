@@ -468,15 +468,12 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private void startHandshake() {
     credential = pool.getCredential();
     handshakeStartNanos = context.getNowNanos();
-    handshake =
-        new Handshake(
-            context,
-            address,
-            createHello(), this);
+    handshake = new Handshake(context, address, createHello(), this);
   }
 
   private Request.Hello createHello() {
-    return new Request.Hello(CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, credential, ProtocolOptions.ALL);
+    return new Request.Hello(
+        CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, credential, ProtocolOptions.ALL);
   }
 
   private void cancelHandshake() {

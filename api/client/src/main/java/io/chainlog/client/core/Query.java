@@ -115,7 +115,10 @@ final class Query<T extends Response> extends PendingOperation {
     if (answer.isDone()) {
       return IDLE;
     }
-    long delayNanos = Math.min(nextAttemptNanos - nowNanos, waitedNanos < timeoutNanos ? timeoutNanos - waitedNanos : RETRY_MAX_NANOS);
+    long delayNanos =
+        Math.min(
+            nextAttemptNanos - nowNanos,
+            waitedNanos < timeoutNanos ? timeoutNanos - waitedNanos : RETRY_MAX_NANOS);
     if (log != null) {
       delayNanos =
           Math.min(
@@ -146,8 +149,7 @@ final class Query<T extends Response> extends PendingOperation {
             + 2 * context.roundTrips.getMinNanos();
     nextAttemptNanos = nowNanos + hedgeNanos;
     // A second copy of a large answer would only halve the rate of the first.
-    boolean isReceiving =
-        isReceiving(hedgeNanos / 2, nowNanos);
+    boolean isReceiving = isReceiving(hedgeNanos / 2, nowNanos);
     EndpointSession session =
         attempts.isEmpty() || (isRepeatable() && !isReceiving) ? selectSession() : null;
     if (session != null) {

@@ -1,7 +1,7 @@
 package io.chainlog.client.core;
 
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 
@@ -12,7 +12,9 @@ import io.chainlog.protocol.Response;
 final class RollbackProbe implements ConnectionListener {
   private static final int FIRST_QUERY_ID = 1;
 
-  /** The table can arrive during the first query. If its generation differs, this one is refused. */
+  /**
+   * The table can arrive during the first query. If its generation differs, this one is refused.
+   */
   private static final int SECOND_QUERY_ID = 2;
 
   private final CoreContext context;

@@ -1,6 +1,5 @@
 package io.chainlog.client.core;
 
-import java.util.concurrent.TimeUnit;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
@@ -21,6 +20,7 @@ import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,5 @@
 package io.chainlog.client.core;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -27,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A credential that only some members reject is a fault of theirs, such as outdated keys. */
 class RejectedCredentialTest {
@@ -50,20 +50,20 @@ class RejectedCredentialTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {2, 3})
-void reportsNoHeadIfOnlyAMinorityAcceptsTheCredential(int chainLength) {
-cluster.startEpoch(List.of(HEAD, MIDDLE, TAIL).subList(0, chainLength), true);
-rejectCredentialAt(Set.of(HEAD, TAIL));
-ClientCore client = createClient(MIDDLE + "," + TAIL);
+  @ValueSource(ints = {2, 3})
+  void reportsNoHeadIfOnlyAMinorityAcceptsTheCredential(int chainLength) {
+    cluster.startEpoch(List.of(HEAD, MIDDLE, TAIL).subList(0, chainLength), true);
+    rejectCredentialAt(Set.of(HEAD, TAIL));
+    ClientCore client = createClient(MIDDLE + "," + TAIL);
 
-var result = appendText(client, 1, "scanned");
-network.scheduler.advanceMillis(10_000);
+    var result = appendText(client, 1, "scanned");
+    network.scheduler.advanceMillis(10_000);
 
-assertThat(result).isNotDone();
-assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
-}
+    assertThat(result).isNotDone();
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
+  }
 
-@Test
+  @Test
   void doesNotCountAClosedConnectionAsARejection() {
     ClientCore client = createClient(TAIL);
     long requestId = 1;

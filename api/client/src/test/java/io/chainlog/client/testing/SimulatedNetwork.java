@@ -151,8 +151,7 @@ public final class SimulatedNetwork implements Connector {
 
     Link(String address, ConnectionListener listener) {
       this.listener = listener;
-      peer =
-          new FakeCluster.Peer(address, this::sendResponse);
+      peer = new FakeCluster.Peer(address, this::sendResponse);
     }
 
     private void sendResponse(Response response) {

@@ -36,8 +36,8 @@ final class StreamReceiver {
   private boolean aligned;
   private boolean diverged;
 
-/** Whether the source's last message was past this log's end, and no request has said so. */
-private boolean hasGap;
+  /** Whether the source's last message was past this log's end, and no request has said so. */
+  private boolean hasGap;
 
   private long sourceDurableOffset = PeerMessage.NO_OFFSET;
 
@@ -88,15 +88,18 @@ private boolean hasGap;
     lastRequestNanos = services.scheduler().getMonotonicNanos();
     services
         .messenger()
-        .sendMessage(source, new PeerMessage.Follow(log.getLogId(), epoch, findRequestedTerm(), !hasGap));
-hasGap = false;
+        .sendMessage(
+            source, new PeerMessage.Follow(log.getLogId(), epoch, findRequestedTerm(), !hasGap));
+    hasGap = false;
   }
 
   /** {@code isActive} tells whether the replica knows the epoch's marker to be where it must be. */
   void handleTick(boolean isActive) {
     boolean expectsProgress = !isActive || log.getCommitOffset() < log.getEndOffset();
     silentTickCount++;
-    if (!aligned || hasGap || silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0) {
+    if (!aligned
+        || hasGap
+        || silentTickCount % (expectsProgress ? RETRY_TICKS : KEEPALIVE_TICKS) == 0) {
       repeatRequest();
     }
     caughtUp &= targetAtLastTick == null || hasSynced(targetAtLastTick);
@@ -212,14 +215,14 @@ hasGap = false;
     target = target == null || target.isBefore(position) ? position : target;
     services.appender().raiseCommitOffset(Math.min(progress.commitOffset(), log.getEndOffset()));
     detectGap(progress.sentPosition());
-}
+  }
 
-private void detectGap(LogPosition sentPosition) {
-hasGap = log.getEndPosition().isBefore(sentPosition);
-if (hasGap) {
-repeatRequest();
-}
-}
+  private void detectGap(LogPosition sentPosition) {
+    hasGap = log.getEndPosition().isBefore(sentPosition);
+    if (hasGap) {
+      repeatRequest();
+    }
+  }
 
   private void repeatRequest() {
     if (services.scheduler().getMonotonicNanos() - lastRequestNanos >= Ticks.TICK_NANOS / 2

@@ -89,14 +89,15 @@ final class StreamSender {
   }
 
   private void answerRequest(PeerMessage.Follow request) {
-EpochHistory.Term followerTerm = request.term();
+    EpochHistory.Term followerTerm = request.term();
     EpochHistory.Term term = log.getEpochHistory().findTerm(followerTerm.start(), OPEN_END);
     messenger.sendMessage(
         follower, new PeerMessage.FollowReply(log.getLogId(), epoch, followerTerm.start(), term));
     if (term.start().equals(followerTerm.start())) {
       LogPosition commonEnd = term.findCommonEnd(followerTerm);
-if (sentPosition == null || !request.keepsPosition() || sentPosition.isBefore(commonEnd)) { sentPosition = commonEnd;
-}
+      if (sentPosition == null || !request.keepsPosition() || sentPosition.isBefore(commonEnd)) {
+        sentPosition = commonEnd;
+      }
       progressDue = true;
     }
   }

@@ -1,13 +1,13 @@
 package io.chainlog.replication.copy;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.Ticks;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Starts a node's copies and cold reads at a rate at which appends keep their latency. The rate
@@ -37,11 +37,11 @@ public final class BulkPacer {
   private final TransferRateLimiter limiter;
   private final ArrayDeque<Transfer> fetches = new ArrayDeque<>();
   private final ArrayDeque<Transfer> reads = new ArrayDeque<>();
-  
-/** When a part of a copy's frame last arrived, by the node id of its source. */
-private final Map<String, Long> progressNanosBySourceId = new HashMap<>();
 
-private FetchWindow window = new FetchWindow();
+  /** When a part of a copy's frame last arrived, by the node id of its source. */
+  private final Map<String, Long> progressNanosBySourceId = new HashMap<>();
+
+  private FetchWindow window = new FetchWindow();
   private int streamCount;
   private boolean timerPending;
   private boolean lastWasFetch;

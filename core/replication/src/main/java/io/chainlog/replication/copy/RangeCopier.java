@@ -221,8 +221,13 @@ public final class RangeCopier {
       return;
     }
     // The base timeout finds a faster source. Without one, a repeat would queue behind this reply.
-boolean isArriving = fetchTimeoutNanos > FETCH_TIMEOUT_NANOS && pacer.isReceivingFrom(source.nodeId(), fetchTimeoutNanos);
-boolean timedOut = !isArriving && services.scheduler().getMonotonicNanos() - stream.fetchStartNanos > fetchTimeoutNanos;
+    boolean isArriving =
+        fetchTimeoutNanos > FETCH_TIMEOUT_NANOS
+            && pacer.isReceivingFrom(source.nodeId(), fetchTimeoutNanos);
+    boolean timedOut =
+        !isArriving
+            && services.scheduler().getMonotonicNanos() - stream.fetchStartNanos
+                > fetchTimeoutNanos;
     if (timedOut || services.health().isDisconnected(source)) {
       stream.fetchId = CopyStream.NO_FETCH;
       sources.removeSource(source);

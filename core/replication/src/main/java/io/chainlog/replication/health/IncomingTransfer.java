@@ -28,16 +28,18 @@ final class IncomingTransfer {
   private static final long MAX_BUSY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** A removed member must not get the same tolerance each time that it returns. */
-private final Probation overloadProbation = new Probation(PeerHistory.LOAD_POLICY);
+  private final Probation overloadProbation = new Probation(PeerHistory.LOAD_POLICY);
 
-private int pendingFrameBytes;
+  private int pendingFrameBytes;
 
   /** The larger of the frames that the last read continued and left incomplete. */
   private int frameBytes;
 
   private long lastReadNanos;
 
-  /** The time with an incomplete frame, less the time without one. It stays near 0 on fast links. */
+  /**
+   * The time with an incomplete frame, less the time without one. It stays near 0 on fast links.
+   */
   private long busyNanos;
 
   private long sampleBytes;
@@ -67,9 +69,9 @@ private int pendingFrameBytes;
     frameBytes = Math.max(pendingFrameBytes, nextPendingFrameBytes);
     pendingFrameBytes = nextPendingFrameBytes;
     lastReadNanos = nowNanos;
-if (busyNanos >= TOLERATED_NANOS && delaysProbes()) {
-overloadProbation.recordFault(nowNanos);
-}
+    if (busyNanos >= TOLERATED_NANOS && delaysProbes()) {
+      overloadProbation.recordFault(nowNanos);
+    }
   }
 
   /** Returns whether the transfer is slow or large enough to make probes late. */

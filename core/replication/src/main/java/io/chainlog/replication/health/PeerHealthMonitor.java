@@ -4,7 +4,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
-
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Scheduler;
 import java.util.Arrays;
@@ -51,7 +50,7 @@ public final class PeerHealthMonitor {
   private final DelayMeter delays;
   private final ReconnectDetector reconnects;
   private final TransferMonitor transfers;
-private final ReplaceableTimer timer;
+  private final ReplaceableTimer timer;
 
   /** By node id. */
   private final Map<String, MonitoredPeer> peers = new LinkedHashMap<>();
@@ -59,7 +58,8 @@ private final ReplaceableTimer timer;
   private int busyPeerCount;
   private long slowThresholdNanos;
 
-  public PeerHealthMonitor(String nodeId, Scheduler scheduler, Environment environment, long minimumTimeoutNanos) {
+  public PeerHealthMonitor(
+      String nodeId, Scheduler scheduler, Environment environment, long minimumTimeoutNanos) {
     this.scheduler = scheduler;
     this.environment = environment;
     this.timeouts = new FailureTimeouts(minimumTimeoutNanos, scheduler.getMonotonicNanos());
@@ -67,7 +67,7 @@ private final ReplaceableTimer timer;
     this.delays = new DelayMeter(scheduler.getMonotonicNanos());
     this.reconnects = new ReconnectDetector(scheduler);
     this.transfers = new TransferMonitor(nodeId, environment, peers);
-this.timer = new ReplaceableTimer(scheduler, this::handleTick);
+    this.timer = new ReplaceableTimer(scheduler, this::handleTick);
   }
 
   public void startMonitor() {
@@ -152,7 +152,8 @@ this.timer = new ReplaceableTimer(scheduler, this::handleTick);
   public void recordPartialFrame(NodeIdentity sender, int byteCount, int pendingFrameBytes) {
     MonitoredPeer source = findPeer(sender);
     if (source != null) {
-      transfers.recordRead(source.getSession(), byteCount, pendingFrameBytes, local.getRunningNanos());
+      transfers.recordRead(
+          source.getSession(), byteCount, pendingFrameBytes, local.getRunningNanos());
     }
   }
 
@@ -167,7 +168,9 @@ this.timer = new ReplaceableTimer(scheduler, this::handleTick);
     MonitoredPeer peer = findPeer(identity);
     return peer == null
         ? Long.MAX_VALUE
-        : peer.getSession().getTransferGrace().measureTimeSinceProgressNanos(local.getRunningNanos());
+        : peer.getSession()
+            .getTransferGrace()
+            .measureTimeSinceProgressNanos(local.getRunningNanos());
   }
 
   /** Any message withdraws the report of a disconnect. */
@@ -274,8 +277,9 @@ this.timer = new ReplaceableTimer(scheduler, this::handleTick);
             .toList();
     busyPeerCount = statistics.size();
     long peerTailNanos = computeLowerMedian(statistics, DelayStatistics::getTailNanos);
-    long localTailNanos = Math.max(local.getTailNanos(), transfers.getUnreportedDelayNanos(runningNanos));
-timeouts.updateTimeout(Math.max(localTailNanos, peerTailNanos), nowNanos);
+    long localTailNanos =
+        Math.max(local.getTailNanos(), transfers.getUnreportedDelayNanos(runningNanos));
+    timeouts.updateTimeout(Math.max(localTailNanos, peerTailNanos), nowNanos);
     long peerMeanNanos = computeLowerMedian(statistics, DelayStatistics::getMeanNanos);
     slowThresholdNanos =
         timeouts.computeSlowThresholdNanos(Math.max(local.getMeanNanos(), peerMeanNanos));

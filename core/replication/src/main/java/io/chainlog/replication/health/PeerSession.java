@@ -24,7 +24,7 @@ final class PeerSession {
   private final SendTimes sendTimes = new SendTimes(256);
   private final DelayStatistics statistics = new DelayStatistics();
   private final IncomingTransfer incomingTransfer = new IncomingTransfer();
-private final TransferGrace grace = new TransferGrace();
+  private final TransferGrace grace = new TransferGrace();
   private long answeredSequence;
 
   /** The last probe that may have waited for the connection's handshake. */
@@ -77,8 +77,9 @@ private final TransferGrace grace = new TransferGrace();
     if (sendTimes.getSendNanos(answeredSequence) >= grace.getBlockedEndNanos()) {
       roundTripNanos = nowNanos - sendTimes.getSendNanos(answeredSequence);
       updateBaseline(nowNanos);
-roundTripNanos -= Math.clamp(roundTripNanos - baselineNanos, 0, grace.getDiscountNanos(nowNanos));
-} else {
+      roundTripNanos -=
+          Math.clamp(roundTripNanos - baselineNanos, 0, grace.getDiscountNanos(nowNanos));
+    } else {
       roundTripNanos = Math.min(roundTripNanos, baselineNanos);
     }
     pendingSyncNanos = reply.pendingSyncNanos();
@@ -86,9 +87,13 @@ roundTripNanos -= Math.clamp(roundTripNanos - baselineNanos, 0, grace.getDiscoun
     return true;
   }
 
-  IncomingTransfer getIncomingTransfer() { return incomingTransfer; }
+  IncomingTransfer getIncomingTransfer() {
+    return incomingTransfer;
+  }
 
-TransferGrace getTransferGrace() { return grace; }
+  TransferGrace getTransferGrace() {
+    return grace;
+  }
 
   boolean hasUnansweredProbe() {
     return answeredSequence < sendTimes.getLastSequence();
@@ -98,7 +103,10 @@ TransferGrace getTransferGrace() { return grace; }
   long computeNetworkDelayNanos(long nowNanos) {
     long pendingNanos =
         hasUnansweredProbe()
-            ? nowNanos - Math.max(oldestUnansweredNanos + grace.getDiscountNanos(nowNanos), grace.getBlockedEndNanos())
+            ? nowNanos
+                - Math.max(
+                    oldestUnansweredNanos + grace.getDiscountNanos(nowNanos),
+                    grace.getBlockedEndNanos())
             : 0;
     return Math.max(roundTripNanos, pendingNanos) - (disconnected ? 0 : baselineNanos);
   }

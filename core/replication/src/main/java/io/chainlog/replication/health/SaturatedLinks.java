@@ -15,7 +15,9 @@ final class SaturatedLinks {
 
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A link that no chain uses cannot show that it has recovered, so it is retried with a backoff. */
+  /**
+   * A link that no chain uses cannot show that it has recovered, so it is retried with a backoff.
+   */
   private static final Probation.Policy RETRY_POLICY =
       new Probation.Policy(Duration.ofMinutes(1), Duration.ofHours(1), Duration.ofMinutes(10));
 

@@ -5,8 +5,8 @@ import java.util.Map;
 
 /**
  * Keeps a transfer that makes progress from timing out. On a slow link it delays probes and commits
- * for seconds, and a new epoch would only start it again. Its receiver decides, and tells its peers.
- * Times are on the running clock of {@link LocalDelays}.
+ * for seconds, and a new epoch would only start it again. Its receiver decides, and tells its
+ * peers. Times are on the running clock of {@link LocalDelays}.
  */
 final class TransferMonitor {
   private final String nodeId;

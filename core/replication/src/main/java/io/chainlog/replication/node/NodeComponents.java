@@ -66,8 +66,11 @@ final class NodeComponents implements PeerMessenger {
     this.appendBudget = new AppendBudget(memoryLimits);
     this.readAheadBudget = new ByteBudget(memoryLimits.getReadAheadBytes());
     this.health =
-        new PeerHealthMonitor(identity.nodeId(),
-            scheduler, new MonitorEnvironment(), environment.getMinimumFailureTimeoutNanos());
+        new PeerHealthMonitor(
+            identity.nodeId(),
+            scheduler,
+            new MonitorEnvironment(),
+            environment.getMinimumFailureTimeoutNanos());
     this.destroyer = new DataDestroyer(identity, store, table::findChain);
     this.bulkPacer = new BulkPacer(scheduler);
   }

@@ -169,11 +169,11 @@ public final class NodeCore {
   }
 
   /** A part of a frame has arrived on the connection for copies. */
-public void handlePartialCopyFrame(NodeIdentity sender) {
-components.getBulkPacer().recordPartialFrame(sender.nodeId());
-}
+  public void handlePartialCopyFrame(NodeIdentity sender) {
+    components.getBulkPacer().recordPartialFrame(sender.nodeId());
+  }
 
-/** A connection to {@code peer} was closed or refused. */
+  /** A connection to {@code peer} was closed or refused. */
   public void handlePeerDisconnect(NodeIdentity peer) {
     components.getHealth().recordDisconnect(peer);
   }

@@ -85,7 +85,9 @@ final class LogState {
         && !segments.overlapsRange(batch.getFirstOffset(), batch.getEndOffset());
   }
 
-  /** Returns whether {@code batch} is the one before the start offset for which the file is kept. */
+  /**
+   * Returns whether {@code batch} is the one before the start offset for which the file is kept.
+   */
   boolean isLastTrimmedBatch(RecordBatch batch, DataFile source) {
     return batch.getEndOffset() == startOffset
         && isOwnBatch(batch)

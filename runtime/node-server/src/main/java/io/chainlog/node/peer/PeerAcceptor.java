@@ -1,6 +1,5 @@
 package io.chainlog.node.peer;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
@@ -10,7 +9,6 @@ import io.chainlog.node.runtime.NodeInstrumentation.RemoteKind;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.MalformedDataException;
-
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,7 +35,7 @@ import java.util.function.Function;
 public final class PeerAcceptor {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final long COPY_PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-private static final int MIN_READ_BYTES = 32 << 10;
+  private static final int MIN_READ_BYTES = 32 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
 
   /** Initialized on first use, so that no holder starts with {@code liveness-connections=false}. */
@@ -50,7 +49,7 @@ private static final int MIN_READ_BYTES = 32 << 10;
   private final NodeLoop coreLoop;
   private final BiConsumer<NodeIdentity, PeerMessage> messageHandler;
   private final Consumer<NodeIdentity> disconnectHandler;
-private final Consumer<NodeIdentity> copyProgressHandler;
+  private final Consumer<NodeIdentity> copyProgressHandler;
   private final Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners;
 
   /** The latest replication connection of each sender. Confined to the core loop. */
@@ -60,7 +59,8 @@ private final Consumer<NodeIdentity> copyProgressHandler;
   public PeerAcceptor(
       NodeRuntime runtime,
       BiConsumer<NodeIdentity, PeerMessage> messageHandler,
-      Consumer<NodeIdentity> disconnectHandler, Consumer<NodeIdentity> copyProgressHandler,
+      Consumer<NodeIdentity> disconnectHandler,
+      Consumer<NodeIdentity> copyProgressHandler,
       Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners) {
     this.progressListeners = progressListeners;
     this.runtime = runtime;
@@ -68,7 +68,7 @@ private final Consumer<NodeIdentity> copyProgressHandler;
     this.coreLoop = runtime.coreLoop();
     this.messageHandler = messageHandler;
     this.disconnectHandler = disconnectHandler;
-this.copyProgressHandler = copyProgressHandler;
+    this.copyProgressHandler = copyProgressHandler;
   }
 
   public void startListening() throws IOException {
@@ -127,7 +127,10 @@ this.copyProgressHandler = copyProgressHandler;
       Sockets.moveChannel(
           channel,
           runtime.copyLoop(),
-          () -> { observeCopyProgress(channel, handshake.sender()); acceptConnection(channel, handshake.sender(), coreLoop); });
+          () -> {
+            observeCopyProgress(channel, handshake.sender());
+            acceptConnection(channel, handshake.sender(), coreLoop);
+          });
     } else {
       Sockets.moveChannel(
           channel,
@@ -137,25 +140,28 @@ this.copyProgressHandler = copyProgressHandler;
             channel
                 .pipeline()
                 .get(FrameDecoder.class)
-                .observePartialFrames(
-                    progressListeners.apply(handshake.sender()));
+                .observePartialFrames(progressListeners.apply(handshake.sender()));
             acceptConnection(channel, handshake.sender(), coreLoop::runGuarded);
           });
     }
   }
 
   private void observeCopyProgress(Channel channel, NodeIdentity sender) {
-var lastReportNanos = new AtomicLong(System.nanoTime());
-channel.pipeline().get(FrameDecoder.class).observePartialFrames((_, _) -> {
-long nowNanos = System.nanoTime();
-if (nowNanos - lastReportNanos.get() >= COPY_PROGRESS_INTERVAL_NANOS) {
-lastReportNanos.set(nowNanos);
-coreLoop.execute(() -> copyProgressHandler.accept(sender));
-}
-});
-}
+    var lastReportNanos = new AtomicLong(System.nanoTime());
+    channel
+        .pipeline()
+        .get(FrameDecoder.class)
+        .observePartialFrames(
+            (_, _) -> {
+              long nowNanos = System.nanoTime();
+              if (nowNanos - lastReportNanos.get() >= COPY_PROGRESS_INTERVAL_NANOS) {
+                lastReportNanos.set(nowNanos);
+                coreLoop.execute(() -> copyProgressHandler.accept(sender));
+              }
+            });
+  }
 
-private void holdConnection(Channel channel, int holderIndex) {
+  private void holdConnection(Channel channel, int holderIndex) {
     if (holders.isEmpty()) {
       refuseConnection(channel, "liveness connections are disabled or unsupported");
       return;

@@ -31,8 +31,8 @@ import java.util.random.RandomGenerator;
 public final class ProcessFaultInjector implements AutoCloseable {
   private static final Duration RESOLVE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(60);
-private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(100);
-private static final long POLL_INTERVAL_MS = 10;
+  private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final long POLL_INTERVAL_MS = 10;
 
   private final Workload workload;
   private final List<TargetProcess> processes;
@@ -173,14 +173,19 @@ private static final long POLL_INTERVAL_MS = 10;
   }
 
   /** Returns whether a fault has ended a process that it restarts, and that is not ready yet. */
-private boolean hasRestartingProcess() {
-List<String> ids = firedFaults.values().stream()
- .filter(fault -> fault.exited() && workload.faults().get(fault.faultIndex()).durationS() != null)
- .flatMap(fault -> fault.processIds().stream()).toList();
-return processes.stream().anyMatch(process -> ids.contains(process.getId()) && !process.isReady());
-}
+  private boolean hasRestartingProcess() {
+    List<String> ids =
+        firedFaults.values().stream()
+            .filter(
+                fault ->
+                    fault.exited() && workload.faults().get(fault.faultIndex()).durationS() != null)
+            .flatMap(fault -> fault.processIds().stream())
+            .toList();
+    return processes.stream()
+        .anyMatch(process -> ids.contains(process.getId()) && !process.isReady());
+  }
 
-private void runFault(int faultIndex) throws InterruptedException, ExecutionException {
+  private void runFault(int faultIndex) throws InterruptedException, ExecutionException {
     Fault fault = workload.faults().get(faultIndex);
     var random = new SplittableRandom(EntryIds.mixBits(workload.seed()) + faultIndex);
     List<TargetProcess> targets = resolveTargets(fault, random);
@@ -219,7 +224,7 @@ private void runFault(int faultIndex) throws InterruptedException, ExecutionExce
   private List<TargetProcess> resolveTargets(Fault fault, RandomGenerator random)
       throws InterruptedException {
     long deadlineNanos = clock.getTimeNanos() + RESOLVE_TIMEOUT.toNanos();
-long restartDeadlineNanos = clock.getTimeNanos() + RESTART_TIMEOUT.toNanos();
+    long restartDeadlineNanos = clock.getTimeNanos() + RESTART_TIMEOUT.toNanos();
     while (true) {
       List<TargetProcess> targets =
           TargetResolver.resolveTargets(fault.targets(), processes, monitor.getState(), random);
@@ -230,10 +235,10 @@ long restartDeadlineNanos = clock.getTimeNanos() + RESTART_TIMEOUT.toNanos();
         return targets;
       }
       if (clock.getTimeNanos() < restartDeadlineNanos && hasRestartingProcess()) {
-// No chain can resume before its processes run, and their start depends on the machine.
-clock.sleepUntil(clock.getTimeNanos() + READY_POLL_INTERVAL.toNanos());
-deadlineNanos = clock.getTimeNanos() + RESOLVE_TIMEOUT.toNanos();
-} else if (clock.getTimeNanos() > deadlineNanos) {
+        // No chain can resume before its processes run, and their start depends on the machine.
+        clock.sleepUntil(clock.getTimeNanos() + READY_POLL_INTERVAL.toNanos());
+        deadlineNanos = clock.getTimeNanos() + RESOLVE_TIMEOUT.toNanos();
+      } else if (clock.getTimeNanos() > deadlineNanos) {
         throw new IllegalStateException(
             "target %s of the fault with at_s %s did not resolve within %d s"
                 .formatted(fault.formatTargets(), fault.atS(), RESOLVE_TIMEOUT.toSeconds()));

@@ -5,7 +5,6 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.RecordBatch;
-
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.simulator.invariant.ObservedNode;
@@ -226,16 +225,19 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
       channels.replication.setProgressListener(
           (byteCount, pendingBytes) -> {
             NodeProcess peer = cluster.getNode(nodeId).findProcess();
-            if (peer != null ) {
+            if (peer != null) {
               peer.submitTask(
                   () -> peer.core.handlePartialFrame(identity, byteCount, pendingBytes));
             }
           });
-      channels.copy.setProgressListener((_, _) -> {
-NodeProcess peer = cluster.getNode(nodeId).findProcess();
-if (peer != null) { peer.submitTask(() -> peer.core.handlePartialCopyFrame(identity)); }
-});
-peerChannels.put(nodeId, channels);
+      channels.copy.setProgressListener(
+          (_, _) -> {
+            NodeProcess peer = cluster.getNode(nodeId).findProcess();
+            if (peer != null) {
+              peer.submitTask(() -> peer.core.handlePartialCopyFrame(identity));
+            }
+          });
+      peerChannels.put(nodeId, channels);
     }
     return channels;
   }

@@ -89,7 +89,10 @@ final class Uplink {
         messages.remove().departure().run();
       }
       Message next = messages.peek();
-      int pendingBytes = next != null && next.endByte() - next.byteCount() < sentBytes ? (int) next.byteCount() : 0;
+      int pendingBytes =
+          next != null && next.endByte() - next.byteCount() < sentBytes
+              ? (int) next.byteCount()
+              : 0;
       if (hasPartialMessage || pendingBytes > 0) {
         progressListener.handleProgress((int) byteCount, pendingBytes);
       }

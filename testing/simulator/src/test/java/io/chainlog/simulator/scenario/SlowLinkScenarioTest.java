@@ -1,24 +1,23 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.simulator.runtime.EventLoop;
-import io.chainlog.simulator.runtime.Network;
-import io.chainlog.simulator.cluster.ClusterShape;
-import io.chainlog.simulator.cluster.SimulatedCluster;
-import io.chainlog.simulator.cluster.SimulatedNode;
-import io.chainlog.cluster.PeerMessage;
-import io.chainlog.cluster.ChainMember;
-import io.chainlog.protocol.Response;
-import io.chainlog.protocol.Request;
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.EntryFormat;
-
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Links that lose nothing, and need seconds for one batch. */
@@ -138,7 +137,12 @@ class SlowLinkScenarioTest extends LoadScenario {
     network.delayMessages(link, EventLoop.convertMillis(240));
     Set<Object> batches = Collections.newSetFromMap(new IdentityHashMap<>());
     network.dropMessages(
-        (from, to, message) -> { if (link.matchesMessage(from, to, message) && message instanceof PeerMessage.Replicate) { batches.add(message); } return false; });
+        (from, to, message) -> {
+          if (link.matchesMessage(from, to, message) && message instanceof PeerMessage.Replicate) {
+            batches.add(message);
+          }
+          return false;
+        });
 
     appendEntries(10);
 
@@ -155,13 +159,15 @@ class SlowLinkScenarioTest extends LoadScenario {
     cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 200_000));
     nodeC.startProcess();
 
-    loop.runUntil(() -> isListedAs(nodeC, ChainMember.State.SERVING), EventLoop.convertMillis(120_000));
+    loop.runUntil(
+        () -> isListedAs(nodeC, ChainMember.State.SERVING), EventLoop.convertMillis(120_000));
 
     assertThat(isListedAs(nodeC, ChainMember.State.SERVING)).isTrue();
   }
 
   private byte[] createEntry(int payloadBytes) {
-    return EntryFormat.encodeEntry("large".getBytes(UTF_8), createRequestId(), new byte[payloadBytes]);
+    return EntryFormat.encodeEntry(
+        "large".getBytes(UTF_8), createRequestId(), new byte[payloadBytes]);
   }
 
   private void sendLargeEntry(int payloadBytes) {
@@ -175,7 +181,10 @@ class SlowLinkScenarioTest extends LoadScenario {
     for (int elapsedMs = 0; elapsedMs < timeoutMs; elapsedMs += 500) {
       List<SimulatedNode> members = cluster.getMembers(cluster.getChains().get(logId));
       if (!members.isEmpty()) {
-        attempts.add(client.sendRequest(members.getFirst(), id -> new Request.Append(id, logId, Request.NO_REQUEST_ID, entry)));
+        attempts.add(
+            client.sendRequest(
+                members.getFirst(),
+                id -> new Request.Append(id, logId, Request.NO_REQUEST_ID, entry)));
       }
       runFor(500);
       if (attempts.stream().anyMatch(Scenario::hasAcknowledgement)) {
