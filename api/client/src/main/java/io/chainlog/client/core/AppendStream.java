@@ -318,7 +318,8 @@ final class AppendStream extends PendingOperation {
       EndpointSession node = producer.getPool().getSession(address);
       if (node.ensureReady(null, context.getNowNanos())) {
         rejectionMargin--;
-      } else if (node.isRejected()) {
+      } else if (node.isRejected() || node.getLastFailure() == null) {
+// A first handshake may still end as a rejection.
         rejectionMargin++;
       }
     }
