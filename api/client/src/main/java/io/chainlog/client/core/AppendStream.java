@@ -319,7 +319,7 @@ final class AppendStream extends PendingOperation {
       if (node.ensureReady(null, context.getNowNanos())) {
         rejectionMargin--;
       } else if (node.isRejected() || node.getLastFailure() == null) {
-// A first handshake may still end as a rejection.
+        // A first handshake may still end as a rejection.
         rejectionMargin++;
       }
     }
