@@ -141,7 +141,7 @@ final class KafkaProtocolIT {
     produceUntilStored(0, 2, "last");
     LocalProcess node = cluster.getNodes().getFirst();
     node.stopProcess();
-    corruptValue(node.getDataDirectory(), "lost-value");
+    Clusters.corruptValue(node.getDataDirectory(), "lost-value");
     node.startProcess();
     Cli cli = Cli.createCli(cluster);
     Clusters.createWait("the acceptance of the loss")
@@ -369,20 +369,6 @@ final class KafkaProtocolIT {
 
   private void runCommand(String command) {
     Cli.createCli(cluster).runCommand(command).assertSuccess();
-  }
-
-  private static void corruptValue(Path dataDirectory, String value) throws IOException {
-    try (Stream<Path> paths = Files.walk(dataDirectory)) {
-      for (Path path : paths.filter(each -> each.toString().endsWith(".data")).toList()) {
-        int index = Files.readString(path, ISO_8859_1).indexOf(value);
-        if (index >= 0) {
-          try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.seek(index);
-            file.write(0);
-          }
-        }
-      }
-    }
   }
 
   private List<String> readValues() {

@@ -1,5 +1,8 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogClient;
@@ -19,18 +22,15 @@ import java.util.concurrent.CompletionException;
  * logs. Its methods block.
  */
 public final class CheckpointLagScanner {
-  private static final int ENTRIES_PER_READ = 1000;
-
   /** The checkpoints of one name in one topic. */
   public record Reader(String name, String topic) {}
-
-  private record SavedOffset(long requestId, long offset) {}
 
   private record LogEnd(int logId, long latestOffset) {}
 
   private final ChainlogClient client;
   private final long maxCheckpointCount;
-  private final Map<String, SavedOffset> offsetsByClientId = new HashMap<>();
+  private final Map<String, Long> offsetsByClientId = new HashMap<>();
+  private final Set<String> admittedClientIds = new HashSet<>();
   private long readEntryCount;
   private boolean isComplete = true;
 
@@ -39,17 +39,23 @@ public final class CheckpointLagScanner {
     this.maxCheckpointCount = maxCheckpointCount;
   }
 
-  public void scanLog(LogName checkpointLog) {
-    LogRange range = client.getOffsetRange(checkpointLog).join();
-    for (long offset = range.startOffset(); offset < range.latestOffset(); ) {
-      var page = CheckpointTable.readPage(client, checkpointLog, offset, ENTRIES_PER_READ).join();
-      if (page.nextOffset() == offset) {
-        isComplete = false;
-        return;
-      }
-      page.entries().forEach(entry -> addEntry(checkpointLog, entry));
-      offset = page.nextOffset();
-      readEntryCount += page.entries().size();
+  public void scanLogs(String checkpointTopic, List<Integer> logIndexes) {
+    var scan =
+        new RegisterScan<Long>(
+            this::admitCheckpoint,
+            (clientId, entry) ->
+                CheckpointRecord.decodeIfValid(entry)
+                    .map(record -> record.position().offset())
+                    // An invalid value confirms no entry.
+                    .orElse(0L),
+            offset -> 0);
+    try {
+      new CheckpointTopic(client, checkpointTopic)
+        .readRegisters(logIndexes, scan)
+        .join()
+        .forEach((clientId, stored) -> stored.ifPresentOrElse(offset -> offsetsByClientId.put(clientId, offset), () -> isComplete = false));
+    } finally {
+      readEntryCount += scan.readEntryCount.get();
     }
   }
 
@@ -58,7 +64,7 @@ public final class CheckpointLagScanner {
     var logEnds = new HashMap<LogName, Optional<LogEnd>>();
     var lags = new HashMap<Reader, Long>();
     offsetsByClientId.forEach(
-        (clientId, saved) -> {
+        (clientId, offset) -> {
           CheckpointId id = CheckpointId.parseClientId(clientId).orElseThrow();
           requireNonNull(logEnds.computeIfAbsent(id.log(), this::findLogEnd))
               .filter(end -> id.formatClientId(end.logId()).equals(clientId))
@@ -66,13 +72,13 @@ public final class CheckpointLagScanner {
                   end ->
                       lags.merge(
                           new Reader(id.name(), id.log().topic()),
-                          Math.max(0, end.latestOffset() - saved.offset()),
+                          Math.max(0, end.latestOffset() - offset),
                           Long::sum));
         });
     return lags;
   }
 
-  /** Returns false if a checkpoint was omitted, as are those past {@code maxCheckpointCount}. */
+  /** Returns false if a checkpoint was omitted, as are lost ones and those past {@code maxCheckpointCount}. */
   public boolean isComplete() {
     return isComplete;
   }
@@ -81,22 +87,16 @@ public final class CheckpointLagScanner {
     return readEntryCount;
   }
 
-  private void addEntry(LogName checkpointLog, LogEntry entry) {
-    String clientId = entry.getClientId();
-    SavedOffset previous = offsetsByClientId.get(clientId);
-    if (previous == null && CheckpointId.parseClientId(clientId).isEmpty()) {
-      return;
+  /** Runs on the threads that complete the reads. */
+  private synchronized boolean admitCheckpoint(String clientId) {
+    if (!admittedClientIds.contains(clientId) && CheckpointId.parseClientId(clientId).isPresent()) {
+      if (admittedClientIds.size() < maxCheckpointCount) {
+        admittedClientIds.add(clientId);
+      } else {
+        isComplete = false;
+      }
     }
-    if (previous == null && offsetsByClientId.size() >= maxCheckpointCount) {
-      isComplete = false;
-    } else if (previous == null || entry.getRequestId() > previous.requestId()) {
-      long offset =
-          CheckpointRecord.decodeIfValid(CheckpointTable.copyEntry(checkpointLog, entry))
-              .map(record -> record.position().offset())
-              // An invalid value confirms no entry.
-              .orElse(0L);
-      offsetsByClientId.put(clientId, new SavedOffset(entry.getRequestId(), offset));
-    }
+    return admittedClientIds.contains(clientId);
   }
 
   private Optional<LogEnd> findLogEnd(LogName log) {

@@ -1,5 +1,9 @@
 package io.chainlog.client.checkpoint;
 
+import io.chainlog.client.ChainlogException;
+import io.chainlog.protocol.ErrorCode;
+import java.util.Optional;
+import io.chainlog.client.LogRange;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.LogName;
@@ -41,55 +45,75 @@ final class CheckpointLister {
   CompletableFuture<List<CheckpointId>> listIds() {
     return topic
         .listClientIds()
-        .thenCompose(clientIds -> findCurrentIds(clientIds, id -> true))
+        .thenCompose(this::findCurrentIds)
         .thenApply(ids -> List.copyOf(ids.keySet()));
   }
 
-  CompletableFuture<Map<CheckpointId, CheckpointRecord>> listRecords(
-      Predicate<CheckpointId> filter) {
+  /** A record is empty if it is lost. */
+  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listRecords(
+      Predicate<CheckpointId> filter, boolean includesMetadata) {
+    var scan =
+        new RegisterScan<Optional<CheckpointRecord>>(
+            clientId -> CheckpointId.parseClientId(clientId).filter(filter).isPresent(),
+            (clientId, entry) ->
+                CheckpointRecord.decodeIfValid(entry).map(record -> includesMetadata ? record : record.removeMetadata()),
+            decoded -> decoded.map(record -> record.metadata().length()).orElse(0));
     return topic
-        .readRegisters(clientId -> CheckpointId.parseClientId(clientId).isPresent())
+        .readRegisters(scan)
         .thenCompose(
             values ->
-                findCurrentIds(values.keySet(), filter)
+                findCurrentIds(values.keySet())
                     .thenApply(
                         ids -> {
-                          Map<CheckpointId, CheckpointRecord> records = new LinkedHashMap<>();
+                          Map<CheckpointId, Optional<CheckpointRecord>> records = new LinkedHashMap<>();
                           ids.forEach(
-                              (id, clientId) ->
-                                  CheckpointRecord.decodeIfValid(
-                                          requireNonNull(values.get(clientId)))
-                                      .ifPresentOrElse(
-                                          record -> records.put(id, record),
-                                          () ->
-                                              LOGGER.error(
-                                                  "Omitting checkpoint {}, whose value is invalid",
-                                                  clientId)));
+                              (id, clientId) -> {
+                                var stored = requireNonNull(values.get(clientId));
+                                if (stored.isPresent() && stored.get().isEmpty()) {
+                                  LOGGER.error("Omitting checkpoint {}, whose value is invalid", clientId);
+                                } else {
+                                  records.put(id, stored.orElse(Optional.empty()));
+                                }
+                              });
                           return records;
                         }));
   }
 
+  static Map<CheckpointId, CheckpointRecord> requireRecords(Map<CheckpointId, Optional<CheckpointRecord>> optionalRecords) {
+    Map<CheckpointId, CheckpointRecord> records = new LinkedHashMap<>();
+    optionalRecords.forEach(
+        (id, record) -> {
+          if (record.isEmpty()) {
+            throw new ChainlogException(ErrorCode.REQUEST_EXPIRED, "checkpoint %s of log %s is lost and needs a reset".formatted(id.name(), id.log()));
+          }
+          records.put(id, record.get());
+        });
+    return records;
+  }
+
   CompletableFuture<Map<CheckpointId, CheckpointStatus>> findStatuses(
-      Map<CheckpointId, CheckpointRecord> records) {
-    Map<CheckpointId, LogPosition> positions = new LinkedHashMap<>();
+      Map<CheckpointId, Optional<CheckpointRecord>> records) {
+    Map<CheckpointId, LogPosition> positions = new HashMap<>();
     records.forEach(
-        (id, record) ->
-            positions.put(id, new LogPosition(id.log(), record.position(), record.epoch())));
+        (id, stored) ->
+            stored.ifPresent(record -> positions.put(id, new LogPosition(id.log(), record.position(), record.epoch()))));
     return queryDistinct(
             positions.values().stream(),
             saved -> logs.hasHistoryChanged(saved.log(), saved.position(), saved.epoch()))
         .thenCombine(
-            queryDistinct(positions.values().stream().map(LogPosition::log), logs::getOffsetRange),
+            queryDistinct(records.keySet().stream().map(CheckpointId::log), logs::getOffsetRange),
             (changes, ranges) -> {
               Map<CheckpointId, CheckpointStatus> statuses = new LinkedHashMap<>();
-              positions.forEach(
-                  (id, saved) ->
-                      statuses.put(
-                          id,
-                          new CheckpointStatus(
-                              OptionalLong.of(saved.position().offset()),
-                              requireNonNull(ranges.get(saved.log())),
-                              requireNonNull(changes.get(saved)))));
+              for (CheckpointId id : records.keySet()) {
+                LogPosition saved = positions.get(id);
+                LogRange range = requireNonNull(ranges.get(id.log()));
+                statuses.put(
+                    id,
+                    saved == null
+                        ? new CheckpointStatus(OptionalLong.empty(), range, false, /* isLost= */ true)
+                        : new CheckpointStatus(
+                            OptionalLong.of(saved.position().offset()), range, requireNonNull(changes.get(saved))));
+              }
               return statuses;
             });
   }
@@ -99,11 +123,10 @@ final class CheckpointLister {
    * ids.
    */
   private CompletableFuture<Map<CheckpointId, String>> findCurrentIds(
-      Set<String> clientIds, Predicate<CheckpointId> filter) {
+      Set<String> clientIds) {
     var parsedIds = new HashMap<String, CheckpointId>();
     for (String clientId : clientIds) {
       CheckpointId.parseClientId(clientId)
-          .filter(filter)
           .ifPresent(id -> parsedIds.put(clientId, id));
     }
     return queryDistinct(

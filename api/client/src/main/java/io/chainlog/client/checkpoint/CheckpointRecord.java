@@ -66,6 +66,10 @@ public record CheckpointRecord(
     }
   }
 
+  CheckpointRecord removeMetadata() {
+    return new CheckpointRecord(requestId, position, generation, "", epoch);
+  }
+
   byte[] encodePayload() {
     return Long.toString(position.offset()).getBytes(UTF_8);
   }

@@ -162,7 +162,7 @@ public final class CheckpointStore {
                     ? logs.getOffsetRange(log)
                         .thenApply(range -> new CheckpointStatus(OptionalLong.empty(), range))
                     : lister
-                        .findStatuses(Map.of(id, record.get()))
+                        .findStatuses(Map.of(id, record))
                         .thenApply(statuses -> requireNonNull(statuses.get(id))));
   }
 
@@ -173,15 +173,21 @@ public final class CheckpointStore {
 
   /**
    * Returns the unverified values of the listed checkpoints that match {@code filter}, in order.
+   * A value is empty if it {@linkplain CheckpointStatus#isLost is lost}. The listing fails with {@code OVERLOADED} if it exceeds an eighth of the heap.
    */
-  public CompletableFuture<Map<CheckpointId, CheckpointRecord>> listRecords(
-      Predicate<CheckpointId> filter) {
-    return lister.listRecords(filter);
+  public CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOptionalRecords(
+      Predicate<CheckpointId> filter, boolean includesMetadata) {
+    return lister.listRecords(filter, includesMetadata);
+  }
+
+  /** Like {@link #listOptionalRecords}, but a lost value fails it with {@code REQUEST_EXPIRED}. */
+  public CompletableFuture<Map<CheckpointId, CheckpointRecord>> listRecords(Predicate<CheckpointId> filter) {
+    return listOptionalRecords(filter, /* includesMetadata= */ true).thenApply(CheckpointLister::requireRecords);
   }
 
   /** Returns the status of every listed checkpoint, in order. */
   public CompletableFuture<Map<CheckpointId, CheckpointStatus>> listStatuses() {
-    return lister.listRecords(id -> true).thenCompose(lister::findStatuses);
+    return lister.listRecords(id -> true, /* includesMetadata= */ false).thenCompose(lister::findStatuses);
   }
 
   private CheckpointWriter getWriter(CheckpointId id) {

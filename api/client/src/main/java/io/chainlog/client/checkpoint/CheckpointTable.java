@@ -15,31 +15,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
-/** The newest value of each register in a range of one log of a {@link CheckpointTopic}. */
-final class CheckpointTable {
+/** The newest readable value of each selected register in one log of a {@link CheckpointTopic}. */
+final class CheckpointTable<V> {
   private static final int ENTRIES_PER_READ = 100_000;
 
   record Page(List<LogEntry> entries, long nextOffset) {}
 
-  /**
-   * The limits of one listing, which all its logs share.
-   *
-   * @param isValueNeeded by client id; another register is listed with an empty value
-   */
-  record Scan(Predicate<String> isValueNeeded, long maxBytes, AtomicLong heldBytes) {
-    Scan(Predicate<String> isValueNeeded, long maxBytes) {
-      this(isValueNeeded, maxBytes, new AtomicLong());
-    }
-  }
+  record Row<V>(long requestId, V value) {}
 
-  private final Scan scan;
+  private final RegisterScan<V> scan;
   private final LogName log;
   private final long startOffset;
-  private final Map<String, NewEntry> values = new HashMap<>();
+  private final Map<String, Row<V>> rows = new HashMap<>();
 
   private long nextOffset;
+  private boolean hasLostRange;
 
-  private CheckpointTable(Scan scan, LogName log, long startOffset) {
+  private CheckpointTable(RegisterScan<V> scan, LogName log, long startOffset) {
     this.scan = scan;
     this.log = log;
     this.startOffset = startOffset;
@@ -47,12 +39,12 @@ final class CheckpointTable {
   }
 
   /** Reads the whole log, and starts again if a compaction trims it meanwhile. */
-  static CompletableFuture<CheckpointTable> readLog(ChainlogClient client, LogName log, Scan scan) {
+  static <V> CompletableFuture<CheckpointTable<V>> readLog(ChainlogClient client, LogName log, RegisterScan<V> scan) {
     return client
         .getOffsetRange(log)
         .thenCompose(
             range -> {
-              var table = new CheckpointTable(scan, log, range.startOffset());
+              var table = new CheckpointTable<>(scan, log, range.startOffset());
               return table
                   .addEntries(client, range.latestOffset())
                   .exceptionallyCompose(
@@ -60,11 +52,8 @@ final class CheckpointTable {
                         if (ChainlogException.findErrorCode(failure) != ErrorCode.OFFSET_TRIMMED) {
                           return CompletableFuture.failedFuture(failure);
                         }
-                        table
-                            .values
-                            .values()
-                            .forEach(value -> scan.heldBytes().addAndGet(-countBytes(value)));
-                        table.values.clear();
+                        table.rows.forEach((clientId, row) -> scan.recordReplacement(clientId, row.value(), null));
+                        table.rows.clear();
                         return readLog(client, log, scan);
                       });
             });
@@ -97,18 +86,23 @@ final class CheckpointTable {
     return startOffset;
   }
 
-  /** Returns the values by client id. */
-  Map<String, NewEntry> getValues() {
-    return values;
+  /** Returns whether a register may have a newer value than its row. */
+  boolean hasLostRange() {
+    return hasLostRange;
   }
 
-  private CompletableFuture<CheckpointTable> addEntries(ChainlogClient client, long endOffset) {
+  /** Returns the rows by client id. */
+  Map<String, Row<V>> getRows() {
+    return rows;
+  }
+
+  private CompletableFuture<CheckpointTable<V>> addEntries(ChainlogClient client, long endOffset) {
     return nextOffset >= endOffset
         ? CompletableFuture.completedFuture(this)
         : addPage(client, endOffset).thenCompose(unused -> addEntries(client, endOffset));
   }
 
-  private CompletableFuture<CheckpointTable> addPage(ChainlogClient client, long endOffset) {
+  private CompletableFuture<CheckpointTable<V>> addPage(ChainlogClient client, long endOffset) {
     return readPage(
             client, log, nextOffset, (int) Math.min(ENTRIES_PER_READ, endOffset - nextOffset))
         .thenApply(
@@ -116,7 +110,12 @@ final class CheckpointTable {
               if (result.nextOffset() == nextOffset) {
                 throw ReadPosition.ofOffset(endOffset).createHistoryFailure(log);
               }
-              result.entries().forEach(this::addEntry);
+              scan.readEntryCount.addAndGet(result.entries().size());
+              hasLostRange |= result.entries().isEmpty();
+              // In reverse, so that only a page's newest value of each register is decoded.
+              for (int index = result.entries().size() - 1; index >= 0; index--) {
+                addEntry(result.entries().get(index));
+              }
               nextOffset = result.nextOffset();
               return this;
             });
@@ -124,31 +123,12 @@ final class CheckpointTable {
 
   private void addEntry(LogEntry entry) {
     String clientId = entry.getClientId();
-    NewEntry previous = values.get(clientId);
-    if (previous != null && previous.requestId() >= entry.getRequestId()) {
+    Row<V> previous = rows.get(clientId);
+    if (!scan.filter.test(clientId) || (previous != null && previous.requestId() >= entry.getRequestId())) {
       return;
     }
-    NewEntry value =
-        scan.isValueNeeded().test(clientId)
-            ? copyEntry(log, entry)
-            : NewEntry.of(log, new byte[0]).withRequestId(entry.getRequestId());
-    values.put(clientId, value);
-    if (scan.heldBytes()
-            .addAndGet(countBytes(value) - (previous == null ? 0 : countBytes(previous)))
-        > scan.maxBytes()) {
-      throw new ChainlogException(
-          ErrorCode.OVERLOADED,
-          "the values of topic %s exceed maxBytes=%d, an eighth of the heap, at clientId=%s"
-              .formatted(log.topic(), scan.maxBytes(), clientId));
-    }
-  }
-
-  private static long countBytes(NewEntry value) {
-    return value.payload().length
-        + value.extension().headers().stream()
-            .mapToLong(
-                header ->
-                    header.name().length() + (header.value() == null ? 0L : header.value().length))
-            .sum();
+    V value = scan.decoder.apply(clientId, copyEntry(log, entry));
+    rows.put(clientId, new Row<>(entry.getRequestId(), value));
+    scan.recordReplacement(clientId, previous == null ? null : previous.value(), value);
   }
 }

@@ -49,7 +49,13 @@ public final class CheckpointTopic {
     this.registryLog = new LogName(topic, 0);
   }
 
-  /** Returns the register's value, or empty if it never had one. A trimmed value is an error. */
+  /** Returns whether a read of a register failed because its newest value was given up or trimmed. */
+  public static boolean isValueLost(Throwable failure) {
+    ErrorCode code = ChainlogException.findErrorCode(failure);
+    return code != null && code.isRequestIdRetired();
+  }
+
+  /** Returns the register's value, or empty if it never had one. See also {@link #isValueLost}. */
   public CompletableFuture<Optional<NewEntry>> readRegister(String clientId) {
     return findLog(clientId).thenCompose(log -> readRegister(log, clientId, Request.NO_REQUEST_ID));
   }
@@ -98,50 +104,35 @@ public final class CheckpointTopic {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  CompletableFuture<Long> getHighestRequestId(String clientId) {
+  /** Returns the request id of the register's newest value, even if that value is lost. */
+  public CompletableFuture<Long> getHighestRequestId(String clientId) {
     return findLog(clientId).thenCompose(log -> client.getHighestRequestId(log, clientId));
   }
 
   /**
-   * Returns the value of every register, by client id. It fails with {@code OVERLOADED} if the
-   * values exceed an eighth of the heap.
+   * Returns the values of the selected registers by client id. A value is empty if it is {@linkplain
+   * #isValueLost lost}. A register is omitted if neither a value nor its registration is left.
    */
-  public CompletableFuture<Map<String, NewEntry>> readAllRegisters() {
-    return readRegisters(clientId -> true);
-  }
-
-  /** Like {@link #readAllRegisters}, but the values that are not needed are empty. */
-  CompletableFuture<Map<String, NewEntry>> readRegisters(Predicate<String> isValueNeeded) {
-    var scan = new CheckpointTable.Scan(isValueNeeded, Runtime.getRuntime().maxMemory() / 8);
-    var registers = new HashMap<String, NewEntry>();
+  public <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(RegisterScan<V> scan) {
     return client
         .getLogCount(registryLog.topic())
         .thenCompose(
-            logCount ->
-                Futures.mapConcurrently(
-                    IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList(),
-                    index ->
-                        CheckpointTable.readLog(
-                            client, new LogName(registryLog.topic(), index), scan)))
-        .thenApply(
-            tables -> {
-              tables.forEach(table -> registers.putAll(table.getValues()));
-              return registers;
-            });
+            logCount -> readRegisters(IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList(), scan));
   }
 
-  /**
-   * Returns the client ids of all registers. It reads only the registry, unless that was trimmed.
-   */
+  /** Like {@link #readRegisters(RegisterScan)}, for the registers in the logs {@code logIndexes}. */
+  <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(List<Integer> logIndexes, RegisterScan<V> scan) {
+    return new RegisterListing<>(client, this, registryLog, scan).readLogs(logIndexes);
+  }
+
+  /** Returns the client ids of all registers. It reads only the registry, if that is complete. */
   public CompletableFuture<Set<String>> listClientIds() {
-    return CheckpointTable.readLog(
-            client, registryLog, new CheckpointTable.Scan(clientId -> false, 0))
+    return CheckpointTable.readLog(client, registryLog, RegisterScan.createIdScan(clientId -> true))
         .thenCompose(
-            table ->
-                table.getStartOffset() == 0
-                    ? CompletableFuture.completedFuture(table.getValues())
-                    : readRegisters(clientId -> false))
-        .thenApply(Map::keySet);
+            registry ->
+                registry.getStartOffset() == 0 && !registry.hasLostRange()
+                    ? CompletableFuture.completedFuture(registry.getRows().keySet())
+                    : readRegisters(RegisterScan.createIdScan(clientId -> true)).thenApply(Map::keySet));
   }
 
   /** Returns the index of the log that holds the register {@code clientId}. */
@@ -165,10 +156,21 @@ public final class CheckpointTopic {
             requestId ->
                 readValue(log, clientId, requestId)
                     .exceptionallyCompose(
-                        failure ->
-                            requestId > trimmedRequestId && isTrimmed(failure)
-                                ? readRegister(log, clientId, requestId)
-                                : CompletableFuture.failedFuture(failure)));
+                        failure -> {
+                          ErrorCode code = ChainlogException.findErrorCode(failure);
+                          if (code == null || !(code.isRequestIdRetired() || code.isEntryRemoved())) {
+                            return CompletableFuture.failedFuture(failure);
+                          }
+                          if (requestId > trimmedRequestId) {
+                            return readRegister(log, clientId, requestId);
+                          }
+                          // A member that has regained a lost entry finds it, and refuses the read.
+                          throw new ChainlogException(
+                              code.isEntryRemoved() ? ErrorCode.REQUEST_EXPIRED : code,
+                              "checkpoint %s needs a reset: its newest entry is lost or trimmed, with requestId=%d in log %s"
+                                  .formatted(clientId, requestId, log),
+                              failure);
+                        }));
   }
 
   private CompletableFuture<Optional<NewEntry>> readValue(
@@ -180,11 +182,6 @@ public final class CheckpointTopic {
         .findRequest(log, clientId, requestId)
         .thenCompose(offset -> client.read(log, offset, 1))
         .thenApply(result -> Optional.of(CheckpointTable.copyEntry(log, result.entries().get(0))));
-  }
-
-  private static boolean isTrimmed(Throwable failure) {
-    ErrorCode code = ChainlogException.findErrorCode(failure);
-    return code != null && (code.isRequestIdRetired() || code == ErrorCode.OFFSET_TRIMMED);
   }
 
   private static void checkRegistration(AppendResult result) {

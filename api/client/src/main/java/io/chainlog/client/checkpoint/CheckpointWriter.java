@@ -223,15 +223,10 @@ final class CheckpointWriter {
         .thenApply(value -> value.map(CheckpointRecord::decodeRecord))
         .exceptionallyCompose(
             failure ->
-                save.isReset() && isValueLost(failure)
+                save.isReset() && CheckpointTopic.isValueLost(failure)
                     ? substituteLostRecord(clientId, save)
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(current -> writeRecord(clientId, current.orElse(null), save, view));
-  }
-
-  private static boolean isValueLost(Throwable failure) {
-    ErrorCode code = ChainlogException.findErrorCode(failure);
-    return code != null && code.isRequestIdRetired();
   }
 
   /** Uses a generation above every earlier one, so that running readers cannot undo the reset. */

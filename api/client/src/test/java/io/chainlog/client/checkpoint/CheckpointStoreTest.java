@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.function.Predicate;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -66,7 +67,7 @@ class CheckpointStoreTest {
     assertThat(singleLogStore.listStatuses().get())
         .containsOnlyKeys(new CheckpointId("valid", LOG));
     var scanner = new CheckpointLagScanner(client, 10);
-    scanner.scanLog(new LogName("single", 0));
+    scanner.scanLogs("single", List.of(0));
     assertThat(scanner.computeLags())
         .containsEntry(new CheckpointLagScanner.Reader("valid", LOG.topic()), 998L);
   }
@@ -74,26 +75,20 @@ class CheckpointStoreTest {
   @Test
   void boundsTheValuesThatAListingHolds() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));
-    var singleLog = new LogName("single", 0);
     var topic = new CheckpointTopic(client, "single");
     for (int requestId = 0; requestId < 3; requestId++) {
       topic.writeRegister("a:group", requestId, new byte[1000], List.of()).get();
       topic.writeRegister("b:group", requestId, new byte[1000], List.of()).get();
     }
 
-    assertThat(
-            CheckpointTable.readLog(
-                    client, singleLog, new CheckpointTable.Scan("a:group"::equals, 1500))
-                .get()
-                .getValues())
+    assertThat(topic.readRegisters(createPayloadScan("a:group"::equals, 1500)).get())
         .hasSize(2)
-        .hasEntrySatisfying("a:group", value -> assertThat(value.payload()).hasSize(1000));
-    assertThatThrownBy(
-            () ->
-                CheckpointTable.readLog(
-                        client, singleLog, new CheckpointTable.Scan(clientId -> true, 1500))
-                    .get())
+        .hasEntrySatisfying("a:group", value -> assertThat(value.orElseThrow()).hasSize(1000));
+    assertThatThrownBy(() -> topic.readRegisters(createPayloadScan(clientId -> true, 1500)).get())
         .hasMessageContaining("exceed maxBytes=1500");
+    assertThatThrownBy(() -> topic.readRegisters(createPayloadScan(clientId -> false, 200)).get())
+        .as("registers without values")
+        .hasMessageContaining("exceed maxBytes=200");
   }
 
   @Test
@@ -149,10 +144,8 @@ class CheckpointStoreTest {
     var scanner = new CheckpointLagScanner(client, 3);
     var limitedScanner = new CheckpointLagScanner(client, 2);
 
-    for (int index = 1; index < 3; index++) {
-      scanner.scanLog(new LogName(CheckpointStore.DEFAULT_TOPIC, index));
-      limitedScanner.scanLog(new LogName(CheckpointStore.DEFAULT_TOPIC, index));
-    }
+    scanner.scanLogs(CheckpointStore.DEFAULT_TOPIC, List.of(1, 2));
+    limitedScanner.scanLogs(CheckpointStore.DEFAULT_TOPIC, List.of(1, 2));
 
     assertThat(scanner.computeLags())
         .hasSize(2)
@@ -379,7 +372,7 @@ class CheckpointStoreTest {
     server.changeCluster(fake -> fake.getLog("single", 0).lostOffset = 0);
     var scanner = new CheckpointLagScanner(client, 10);
 
-    scanner.scanLog(singleLog);
+    scanner.scanLogs("single", List.of(0));
 
     assertThat(scanner.computeLags().values()).containsExactly(998L);
     assertThat(singleLogStore.listCheckpoints().get())
@@ -400,7 +393,6 @@ class CheckpointStoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "lost-checkpoint-listing", message = "the listed offsets")
   void listsNoFormerOffsetOfLostValue() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var singleLogStore = new CheckpointStore(client, "single");
@@ -411,6 +403,59 @@ class CheckpointStoreTest {
     assertThat(singleLogStore.listStatuses().get().values())
         .as("the listed offsets")
         .noneMatch(status -> status.nextOffset().isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsLostValueUntilItsReset(boolean isCompacted) throws Exception {
+    var id = new CheckpointId("reader", LOG);
+    var registerLog = new LogName(CheckpointStore.DEFAULT_TOPIC, CheckpointTopic.selectLogIndex(id.formatClientId(0), 3));
+    store.saveOffset("reader", LOG, 5).get();
+    store.saveOffset("reader", LOG, 9).get();
+    store.saveOffset("intact", LOG, 2).get();
+    server.changeCluster(fake -> fake.getLog(registerLog.topic(), registerLog.index()).lostOffset = 1);
+    if (isCompacted) {
+      assertThat(new CheckpointCopier(client, registerLog).copyCurrentValues(0, 2).get()).isZero();
+      server.changeCluster(fake -> fake.getLog(registerLog.topic(), registerLog.index()).startOffset = 2);
+    }
+
+    assertThat(store.listStatuses().get().values()).extracting(CheckpointStatus::isLost).containsExactly(false, true);
+    assertThatThrownBy(() -> store.listRecords(id::equals).get()).hasMessageContaining("is lost");
+    var scanner = new CheckpointLagScanner(client, 10);
+    scanner.scanLogs(registerLog.topic(), List.of(1, 2));
+    assertThat(scanner.computeLags().values()).containsExactly(998L);
+    assertThat(scanner.isComplete()).isFalse();
+
+    otherStore.resetOffset("reader", LOG, 7).get();
+    assertThat(store.listStatuses().get().values()).extracting(CheckpointStatus::getLag).containsExactly(998L, 993L);
+  }
+
+  @Test
+  void listsCheckpointWhoseRegistrationIsLost() throws Exception {
+    store.saveOffset("reader", LOG, 5).get();
+    server.changeCluster(fake -> fake.getLog(CheckpointStore.DEFAULT_TOPIC, 0).lostOffset = 0);
+
+    assertThat(store.listCheckpoints().get()).containsExactly(new CheckpointId("reader", LOG));
+  }
+
+  @Test
+  void listsNoStatusBeforeTheFirstWrite() throws Exception {
+    runtime.createClient(new CheckpointId("reader", LOG).formatClientId(0))
+        .appendAndWait(new LogName(CheckpointStore.DEFAULT_TOPIC, 0), 0, new byte[0]).getOffsetOrThrow();
+
+    assertThat(store.listStatuses().get()).isEmpty();
+  }
+
+  @Test
+  void resetsLostValueThatAMemberHasRegained() throws Exception {
+    store.saveOffset("reader", LOG, 5).get();
+    server.changeCluster(
+        fake -> fake.script = request -> request instanceof Request.Read read && read.fromOffset() == 0
+                        ? FakeCluster.refuseRequest(request, ErrorCode.OFFSET_LOST) : null);
+
+    otherStore.resetOffset("reader", LOG, 7).get();
+
+    assertThat(store.loadOffset("reader", LOG).get()).hasValue(7);
   }
 
   @Test
@@ -522,6 +567,11 @@ class CheckpointStoreTest {
 
     assertThat(topic.writeRegister("a:group", 0, new byte[1], List.of()).get()).isTrue();
     assertThat(topic.writeRegister("a:group", 2, new byte[1], List.of()).get()).isFalse();
+  }
+
+  private static RegisterScan<byte[]> createPayloadScan(Predicate<String> isValueNeeded, long maxBytes) {
+    return new RegisterScan<>(
+        clientId -> true, (clientId, entry) -> isValueNeeded.test(clientId) ? entry.payload() : new byte[0], payload -> payload.length, maxBytes);
   }
 
   private void appendEntries(LogName log, int entryCount) {

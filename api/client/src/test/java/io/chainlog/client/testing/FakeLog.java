@@ -72,7 +72,7 @@ public final class FakeLog {
   RecordBatch readBatch(long offset) {
     int firstOffset = (int) (offset - offset % BATCH_ENTRIES);
     List<byte[]> members =
-        entries.subList(firstOffset, Math.min(commitOffset, firstOffset + BATCH_ENTRIES));
+        entries.subList(firstOffset, (int) Math.min(findReadLimit(offset), firstOffset + BATCH_ENTRIES));
     var bytes =
         ByteBuffer.allocate(
             RecordBatch.HEADER_BYTES + members.stream().mapToInt(entry -> entry.length).sum());
@@ -80,5 +80,10 @@ public final class FakeLog {
     members.forEach(bytes::put);
     return RecordBatch.sealBatch(
         bytes.array(), members.size(), epoch, firstOffset, firstOffset * 1000L);
+  }
+
+  /** Returns the exclusive end of a read from {@code offset}, which stops before a lost entry. */
+  long findReadLimit(long offset) {
+    return offset < lostOffset ? lostOffset : commitOffset;
   }
 }

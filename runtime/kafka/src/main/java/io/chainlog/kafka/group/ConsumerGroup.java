@@ -271,6 +271,7 @@ final class ConsumerGroup {
       throw Errors.INVALID_SESSION_TIMEOUT.exception();
     }
     if (request.protocolType().isEmpty()
+        || request.protocolType().length() > GroupSummary.MAX_PROTOCOL_TYPE_LENGTH
         || (!members.isEmpty() && !request.protocolType().equals(protocolType))
         || request.protocols().stream().noneMatch(protocol -> isSupportedByAll(protocol.name()))) {
       throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();

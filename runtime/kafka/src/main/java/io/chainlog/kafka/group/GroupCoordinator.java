@@ -1,5 +1,7 @@
 package io.chainlog.kafka.group;
 
+import java.util.PriorityQueue;
+import java.util.Comparator;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -51,9 +53,12 @@ public final class GroupCoordinator {
   /** Instances that start together need one rebalance, and not a heartbeat interval for each. */
   private static final long JOIN_DELAY_MS = 500;
 
-  private static final int MAX_GROUP_ID_LENGTH = 1024;
   private static final int GROUP_OVERHEAD_BYTES = 4096;
   private static final long MAX_TOTAL_BYTES = 32 << 20;
+
+  /** Leaves memory for active groups, whatever the stored ones take. */
+  private static final long MAX_RESTORED_BYTES = MAX_TOTAL_BYTES / 2;
+
   private static final byte GROUP_KEY_TYPE = 0;
 
   /** A group's membership together with its storage. */
@@ -63,6 +68,9 @@ public final class GroupCoordinator {
     final ChainlogClient client;
     final CompletableFuture<LoadedGroup> group = new CompletableFuture<>();
     long lastRequestMs;
+
+    /** The stored size of a group that was restored and has had no request since, or 0. */
+    int restoredBytes;
 
     Slot(ChainlogClient client) {
       this.client = client;
@@ -89,11 +97,17 @@ public final class GroupCoordinator {
   private boolean isTickScheduled;
   private boolean hasEvictedSinceTick;
 
-  /** The ids of the led checkpoint logs whose groups with members have been loaded. */
+  /** The ids of the led checkpoint logs whose groups with members have been listed. */
   private List<Integer> restoredLogIds = List.of();
 
   /** Computed at each tick, and raised by the requests since. */
   private long estimatedBytes;
+
+  /** The sum of {@link Slot#restoredBytes}, maintained like {@link #estimatedBytes}. */
+  private long restoredBytes;
+
+  /** The groups with members that wait for memory to be restored, smallest first. */
+  private final PriorityQueue<GroupSummary> unrestoredGroups = new PriorityQueue<>(Comparator.comparingInt(GroupSummary::storedBytes));
 
   public GroupCoordinator(ClusterAccess cluster, TopicAdmin topicAdmin, KafkaMetrics metrics) {
     this.metrics = metrics;
@@ -185,6 +199,7 @@ public final class GroupCoordinator {
         () -> {
           checkCoordinator(exchange, groupId);
           Slot slot = getSlot(groupId);
+          slot.restoredBytes = 0;
           return slot.group.thenCompose(
               group -> {
                 group.membership().applyTopicIds(exchange.getView()::findTopicId);
@@ -193,7 +208,7 @@ public final class GroupCoordinator {
         });
   }
 
-  /** Loads no group, because lag tools describe all of them. Tools report "Dead" as unknown. */
+  /** Loads no empty group, because lag tools describe all of them. Tools report "Dead" as unknown. */
   CompletableFuture<DescribedGroup> describeGroup(KafkaExchange exchange, String groupId) {
     checkCoordinator(exchange, groupId);
     Optional<ConsumerGroup> loaded =
@@ -203,21 +218,26 @@ public final class GroupCoordinator {
     }
     return scanner
         .scanGroups()
-        .thenApply(
+        .thenCompose(
             groups -> {
-              GroupSnapshot snapshot = groups.get(GroupNames.toCheckpointName(groupId));
-              return snapshot == null || !snapshot.groupId().equals(groupId)
-                  ? new DescribedGroup().setGroupState("Dead")
-                  : new ConsumerGroup(snapshot, (_, _) -> {}, GroupCoordinator::getNowMs, 0)
-                      .describeGroup();
+              GroupSummary summary = groups.get(GroupNames.toCheckpointName(groupId));
+              if (summary == null || !summary.groupId().equals(groupId)) {
+                return CompletableFuture.completedFuture(new DescribedGroup().setGroupState("Dead"));
+              }
+              if (!summary.hasMembers()) {
+                return CompletableFuture.completedFuture(
+                    new DescribedGroup().setGroupState(ConsumerGroup.State.EMPTY.wireName).setProtocolType(summary.protocolType()));
+              }
+              if (!restoreGroup(summary)) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+              }
+              return getSlot(groupId).group.thenApply(group -> group.membership().describeGroup());
             });
   }
 
-  /** Returns the unverified checkpoints of a group. */
-  CompletableFuture<Map<CheckpointId, CheckpointRecord>> listOffsets(String groupId) {
-    return scanner
-        .scanOffsets()
-        .thenApply(offsets -> offsets.getOrDefault(GroupNames.toCheckpointName(groupId), Map.of()));
+  /** Returns the unverified checkpoints of a group. A lost one is empty. */
+  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOffsets(String groupId) {
+    return scanner.scanOffsets(GroupNames.toCheckpointName(groupId));
   }
 
   /** Accounts for state that a request may add, or throws if the coordinator's memory is full. */
@@ -255,19 +275,39 @@ public final class GroupCoordinator {
     List<Integer> logIds = view.isCurrent() ? listLedLogIds(view) : List.of();
     if (restoredLogIds.containsAll(logIds)) {
       restoredLogIds = logIds;
+      restoreQueuedGroups(view);
       return CompletableFuture.allOf();
     }
     return scanner
         .scanGroups()
         .thenAccept(
             groups -> {
-              for (GroupSnapshot group : groups.values()) {
-                if (!group.members().isEmpty() && isLocalCoordinator(view, group.groupId())) {
-                  getSlot(group.groupId());
-                }
-              }
+              unrestoredGroups.clear();
+              groups.values().stream().filter(GroupSummary::hasMembers).forEach(unrestoredGroups::add);
               restoredLogIds = logIds;
+              restoreQueuedGroups(view);
             });
+  }
+
+  private void restoreQueuedGroups(ClusterView view) {
+    for (GroupSummary group; (group = unrestoredGroups.peek()) != null; unrestoredGroups.remove()) {
+      if (isLocalCoordinator(view, group.groupId()) && !restoreGroup(group)) {
+        return;
+      }
+    }
+  }
+
+  /** Loads a group without a request of a member. Returns false if it has to wait for memory. */
+  private boolean restoreGroup(GroupSummary group) {
+    if (slots.containsKey(group.groupId())) {
+      return true;
+    }
+    if (restoredBytes > 0 && restoredBytes + group.storedBytes() > MAX_RESTORED_BYTES) {
+      return false;
+    }
+    getSlot(group.groupId()).restoredBytes = group.storedBytes();
+    restoredBytes += group.storedBytes();
+    return true;
   }
 
   private static List<Integer> listLedLogIds(ClusterView view) {
@@ -292,7 +332,7 @@ public final class GroupCoordinator {
   }
 
   private static void checkAccess(KafkaExchange exchange, String groupId) {
-    if (groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH) {
+    if (groupId.isEmpty() || groupId.length() > GroupSummary.MAX_GROUP_ID_LENGTH) {
       throw Errors.INVALID_GROUP_ID.exception();
     }
     if (!isAllowed(exchange, groupId)) {
@@ -348,17 +388,14 @@ public final class GroupCoordinator {
     return topicCreation;
   }
 
-  private ListedGroup summarizeGroup(GroupSnapshot snapshot) {
+  private ListedGroup summarizeGroup(GroupSummary stored) {
     ConsumerGroup.State state =
-        findMembership(snapshot.groupId())
+        findMembership(stored.groupId())
             .map(ConsumerGroup::getState)
-            .orElse(
-                snapshot.members().isEmpty()
-                    ? ConsumerGroup.State.EMPTY
-                    : ConsumerGroup.State.STABLE);
+            .orElse(stored.hasMembers() ? ConsumerGroup.State.STABLE : ConsumerGroup.State.EMPTY);
     return new ListedGroup()
-        .setGroupId(snapshot.groupId())
-        .setProtocolType(snapshot.protocolType())
+        .setGroupId(stored.groupId())
+        .setProtocolType(stored.protocolType())
         .setGroupState(state.wireName);
   }
 
@@ -388,6 +425,12 @@ public final class GroupCoordinator {
                           new ConsumerGroup(
                               snapshot, writer, GroupCoordinator::getNowMs, JOIN_DELAY_MS),
                           store));
+                })
+            // A malformed member must not leave the group loading.
+            .exceptionally(
+                _ -> {
+                  unloadGroup(groupId, slot, Errors.NOT_COORDINATOR);
+                  return null;
                 });
     return slot;
   }
@@ -430,6 +473,7 @@ public final class GroupCoordinator {
   private void handleTick(ClusterView view) {
     hasEvictedSinceTick = false;
     estimatedBytes = 0;
+    restoredBytes = 0;
     // The node replaces its client when the security files change.
     ChainlogClient client = cluster.getClient();
     Map.copyOf(slots)
@@ -445,6 +489,7 @@ public final class GroupCoordinator {
                 unloadGroup(groupId, slot, Errors.NOT_COORDINATOR);
               } else {
                 membership.ifPresent(ConsumerGroup::expireMembers);
+                restoredBytes += slot.restoredBytes;
                 estimatedBytes +=
                     GROUP_OVERHEAD_BYTES + membership.map(ConsumerGroup::estimateBytes).orElse(0L);
               }

@@ -1,5 +1,9 @@
 package io.chainlog.kafka.group;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Optional;
+import io.chainlog.client.checkpoint.RegisterScan;
 import io.chainlog.client.NewEntry;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
@@ -19,8 +23,6 @@ import org.slf4j.LoggerFactory;
  * Reads the whole checkpoint topic once for all waiting requests. Confined to the gateway's loop.
  */
 final class GroupScanner {
-  private static final Logger LOGGER = LoggerFactory.getLogger(GroupScanner.class);
-
   /** A caller shares the next scan, because a running one may predate the caller's own write. */
   private final class SharedScan<V> {
     private CompletableFuture<Map<String, V>> lastScan =
@@ -42,59 +44,67 @@ final class GroupScanner {
   }
 
   private final ClusterAccess cluster;
-  private final SharedScan<GroupSnapshot> groupScan = new SharedScan<>();
-  private final SharedScan<Map<CheckpointId, CheckpointRecord>> offsetScan = new SharedScan<>();
+  private final SharedScan<GroupSummary> groupScan = new SharedScan<>();
+  private final SharedScan<Map<CheckpointId, Optional<CheckpointRecord>>> offsetScan = new SharedScan<>();
+
+  /** The checkpoint names for which the next scan of offsets was requested. */
+  private final Set<String> requestedNames = new HashSet<>();
 
   GroupScanner(ClusterAccess cluster) {
     this.cluster = cluster;
   }
 
-  /** Returns the stored groups by checkpoint name. A native reader is an empty group. */
-  CompletableFuture<Map<String, GroupSnapshot>> scanGroups() {
+  /** Returns the stored groups by checkpoint name. A native reader, or a lost membership, is an empty group. */
+  CompletableFuture<Map<String, GroupSummary>> scanGroups() {
     return groupScan.requestScan(
         () ->
             new CheckpointTopic(cluster.getClient(), TopicNames.CHECKPOINTS)
-                .readAllRegisters()
-                .thenApply(GroupScanner::decodeGroups));
+                .readRegisters(
+                    new RegisterScan<>(
+                        clientId -> CheckpointId.findName(clientId).isPresent(),
+                        GroupScanner::decodeMembership,
+                        summary -> summary.map(GroupSummary::estimateBytes).orElse(0L)))
+                .thenApply(GroupScanner::collectGroups));
   }
 
-  /** Returns the unverified checkpoints by their name. */
-  CompletableFuture<Map<String, Map<CheckpointId, CheckpointRecord>>> scanOffsets() {
-    return offsetScan.requestScan(
-        () ->
-            new CheckpointStore(cluster.getClient())
-                .listRecords(_ -> true)
-                .thenApply(GroupScanner::groupByName));
+  /** Returns the unverified checkpoints with the name {@code name}. A lost one is empty. */
+  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> scanOffsets(String name) {
+    requestedNames.add(name);
+    return offsetScan
+        .requestScan(
+            () -> {
+              Set<String> names = Set.copyOf(requestedNames);
+              requestedNames.clear();
+              return new CheckpointStore(cluster.getClient())
+                  .listOptionalRecords(id -> names.contains(id.name()), /* includesMetadata= */ true)
+                  .thenApply(GroupScanner::groupByName);
+            })
+        .thenApply(offsets -> offsets.getOrDefault(name, Map.of()));
   }
 
-  private static Map<String, Map<CheckpointId, CheckpointRecord>> groupByName(
-      Map<CheckpointId, CheckpointRecord> records) {
-    var groups = new HashMap<String, Map<CheckpointId, CheckpointRecord>>();
+  private static <V> Map<String, Map<CheckpointId, V>> groupByName(Map<CheckpointId, V> records) {
+    var groups = new HashMap<String, Map<CheckpointId, V>>();
     records.forEach(
         (id, record) ->
             groups.computeIfAbsent(id.name(), _ -> new LinkedHashMap<>()).put(id, record));
     return groups;
   }
 
-  private static Map<String, GroupSnapshot> decodeGroups(Map<String, NewEntry> registers) {
-    var groups = new HashMap<String, GroupSnapshot>();
-    registers.keySet().stream()
-        .flatMap(clientId -> CheckpointId.findName(clientId).stream())
-        .distinct()
-        .forEach(name -> groups.put(name, decodeGroup(name, registers)));
-    return groups;
+  /** Returns empty for the register of an offset. */
+  private static Optional<GroupSummary> decodeMembership(String clientId, NewEntry value) {
+    return CheckpointId.findName(clientId)
+        .filter(name -> CheckpointId.formatGroupClientId(name).equals(clientId))
+        .map(name -> GroupSummary.decodeSummary(name, value.payload()));
   }
 
-  /** Native clients can write any bytes to a register, which must not fail a listing. */
-  private static GroupSnapshot decodeGroup(String name, Map<String, NewEntry> registers) {
-    NewEntry stored = registers.get(CheckpointId.formatGroupClientId(name));
-    try {
-      return stored == null
-          ? GroupSnapshot.createEmpty(name)
-          : GroupSnapshot.decodeSnapshot(stored.payload());
-    } catch (RuntimeException _) {
-      LOGGER.warn("The stored membership of group {} is malformed", name);
-      return GroupSnapshot.createEmpty(name);
-    }
+  private static Map<String, GroupSummary> collectGroups(Map<String, Optional<Optional<GroupSummary>>> registers) {
+    var groups = new HashMap<String, GroupSummary>();
+    registers.forEach(
+        (clientId, stored) -> {
+          String name = CheckpointId.findName(clientId).orElseThrow();
+          stored.orElse(Optional.empty()).ifPresentOrElse(
+              summary -> groups.put(name, summary), () -> groups.computeIfAbsent(name, GroupSummary::createEmpty));
+        });
+    return groups;
   }
 }

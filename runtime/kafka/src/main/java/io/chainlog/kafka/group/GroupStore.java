@@ -226,7 +226,7 @@ final class GroupStore {
 
   /**
    * In Kafka the last commit wins, but only a coordinator that proves its role may undo another. A
-   * consumer that has moved back after a data loss also replaces the abandoned position.
+   * consumer that has moved back after a data loss also replaces the abandoned position, and any commit replaces a lost one.
    *
    * @param maxEpoch 0 if the log is readable
    */
@@ -243,7 +243,7 @@ final class GroupStore {
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
-              return code == ErrorCode.STALE_CHECKPOINT || code == ErrorCode.HISTORY_CHANGED
+              return code == ErrorCode.STALE_CHECKPOINT || code == ErrorCode.HISTORY_CHANGED || CheckpointTopic.isValueLost(failure)
                   ? offsets.checkpoints.replaceRecord(
                       offsets.id, position, value.metadata(), maxEpoch, guard)
                   : CompletableFuture.failedFuture(failure);
@@ -287,6 +287,20 @@ final class GroupStore {
               return value
                   .map(entry -> GroupSnapshot.decodeSnapshot(entry.payload()))
                   .orElse(lastSnapshot);
+            },
+            loop)
+        .exceptionallyCompose(failure -> CheckpointTopic.isValueLost(failure) ? substituteLostSnapshot() : CompletableFuture.failedFuture(failure))
+        .whenCompleteAsync((_, _) -> {}, loop);
+  }
+
+  /** The members join again. The substitute has no writer id, so it fences a former coordinator. */
+  private CompletableFuture<GroupSnapshot> substituteLostSnapshot() {
+    return registers
+        .getHighestRequestId(register)
+        .thenApplyAsync(
+            highestId -> {
+              requestId = highestId;
+              return GroupSnapshot.createEmpty(lastSnapshot.groupId());
             },
             loop);
   }

@@ -1,5 +1,6 @@
 package io.chainlog.kafka.group;
 
+import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -248,14 +249,14 @@ public final class OffsetApis {
         .listOffsets(groupId)
         .thenApply(
             records ->
-                Optional.ofNullable(records.get(id))
+                records.getOrDefault(id, Optional.empty())
                     .map(record -> describeOffset(exchange, log, record))
                     .filter(offset -> offset.committedLeaderEpoch() != LeaderEpochs.NO_EPOCH));
   }
 
   private static CompletableFuture<OffsetFetchResponsePartition> describeAbandonedOffset(
       Throwable failure) {
-    if (ChainlogException.findErrorCode(failure) != ErrorCode.HISTORY_CHANGED) {
+    if (ChainlogException.findErrorCode(failure) != ErrorCode.HISTORY_CHANGED && !CheckpointTopic.isValueLost(failure)) {
       return CompletableFuture.failedFuture(failure);
     }
     LOGGER.warn(
@@ -270,7 +271,7 @@ public final class OffsetApis {
         .listOffsets(groupId)
         .thenCompose(
             records -> {
-              var topics = new LinkedHashMap<String, Map<LogName, CheckpointRecord>>();
+              var topics = new LinkedHashMap<String, Map<LogName, Optional<CheckpointRecord>>>();
               records.forEach(
                   (id, record) -> {
                     if (findPartitionError(exchange, id.log()) == Errors.NONE) {
@@ -293,7 +294,11 @@ public final class OffsetApis {
 
   /** An unreadable log fails only its own partition, so that lag tools still show the others. */
   private CompletableFuture<OffsetFetchResponsePartition> verifyOffset(
-      KafkaExchange exchange, LogName log, CheckpointRecord record) {
+      KafkaExchange exchange, LogName log, Optional<CheckpointRecord> stored) {
+    if (stored.isEmpty()) {
+      return CompletableFuture.completedFuture(describeAbsentOffset(Errors.OFFSET_OUT_OF_RANGE.code()).setPartitionIndex(log.index()));
+    }
+    CheckpointRecord record = stored.get();
     return new CheckpointStore(cluster.getClient())
         .checkRecord(log, record)
         .thenApply(_ -> describeOffset(exchange, log, record))

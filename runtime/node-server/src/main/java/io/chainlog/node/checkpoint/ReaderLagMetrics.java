@@ -76,7 +76,7 @@ public final class ReaderLagMetrics {
   private Scan scanLogs(List<Integer> logIndexes) {
     var scanner = new CheckpointLagScanner(clientSupplier.get(), MAX_CHECKPOINT_COUNT);
     try {
-      logIndexes.forEach(index -> scanner.scanLog(new LogName(TopicNames.CHECKPOINTS, index)));
+      scanner.scanLogs(TopicNames.CHECKPOINTS, logIndexes);
       List<Map.Entry<Reader, Long>> largestLags =
           scanner.computeLags().entrySet().stream()
               .sorted(Map.Entry.<Reader, Long>comparingByValue().reversed())

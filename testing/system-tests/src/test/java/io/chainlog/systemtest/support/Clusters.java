@@ -1,5 +1,7 @@
 package io.chainlog.systemtest.support;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.io.RandomAccessFile;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.admin.ControllerStatus;
@@ -79,6 +81,21 @@ public final class Clusters {
     return IntStream.range(0, lineCount)
         .mapToObj(index -> "event-" + index + "\n")
         .collect(Collectors.joining());
+  }
+
+  /** Overwrites the first byte of {@code value} in each data file of a stopped node. */
+  public static void corruptValue(Path dataDirectory, String value) throws IOException {
+    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+      for (Path path : paths.filter(each -> each.toString().endsWith(".data")).toList()) {
+        int index = Files.readString(path, ISO_8859_1).indexOf(value);
+        if (index >= 0) {
+          try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(index);
+            file.write(0);
+          }
+        }
+      }
+    }
   }
 
   public static void copyDirectory(Path source, Path target) throws IOException {

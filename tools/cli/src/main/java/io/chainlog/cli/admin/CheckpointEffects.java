@@ -94,10 +94,14 @@ final class CheckpointEffects {
     var effects = new ArrayList<String>();
     var trimOffsets = new HashMap<LogName, Long>();
     try {
-      awaitResult(new CheckpointStore(client).listRecords(id -> isAffected.test(id.log())))
+      awaitResult(new CheckpointStore(client).listOptionalRecords(id -> isAffected.test(id.log()), /* includesMetadata= */ false))
           .forEach(
               (id, record) -> {
-                long offset = record.position().offset();
+                if (record.isEmpty()) {
+                  effects.add("Reader %s, whose checkpoint in log %s is lost, may lose unread entries.".formatted(id.name(), id.log()));
+                  return;
+                }
+                long offset = record.get().position().offset();
                 long lostCount = trimOffsets.computeIfAbsent(id.log(), findTrimOffset) - offset;
                 if (lostCount > 0) {
                   effects.add(

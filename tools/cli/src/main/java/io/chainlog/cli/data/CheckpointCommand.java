@@ -34,7 +34,9 @@ public final class CheckpointCommand {
     /** Entries that the reader has not confirmed were trimmed. */
     OVERTAKEN,
     /** The log has lost the entry that the reader confirmed last. */
-    HISTORY_CHANGED
+    HISTORY_CHANGED,
+    /** The checkpoint's newest value was given up. */
+    LOST
   }
 
   /** {@code offset} is the first one that the reader has not confirmed, or null if it has none. */
@@ -44,7 +46,7 @@ public final class CheckpointCommand {
       int log,
       @Nullable Long offset,
       long latestOffset,
-      long lag,
+      @Nullable Long lag,
       State state,
       long trimmedCount) {}
 
@@ -148,14 +150,19 @@ public final class CheckpointCommand {
   private static Checkpoint createCheckpoint(String name, LogName log, CheckpointStatus status) {
     Long offset = status.nextOffset().isPresent() ? status.nextOffset().getAsLong() : null;
     State state = status.getTrimmedCount() > 0 ? State.OVERTAKEN : State.OK;
+    if (status.isLost()) {
+      state = State.LOST;
+    } else if (status.hasHistoryChanged()) {
+      state = State.HISTORY_CHANGED;
+    }
     return new Checkpoint(
         name,
         log.topic(),
         log.index(),
         offset,
         status.range().latestOffset(),
-        status.getLag(),
-        status.hasHistoryChanged() ? State.HISTORY_CHANGED : state,
+        status.isLost() ? null : status.getLag(),
+        state,
         status.getTrimmedCount());
   }
 
@@ -167,7 +174,7 @@ public final class CheckpointCommand {
           checkpoint.topic() + "/" + checkpoint.log(),
           Objects.toString(checkpoint.offset(), "none"),
           checkpoint.latestOffset(),
-          checkpoint.lag(),
+          Objects.toString(checkpoint.lag(), "unknown"),
           checkpoint.state() == State.OVERTAKEN
               ? "OVERTAKEN: %d unread entries trimmed".formatted(checkpoint.trimmedCount())
               : checkpoint.state());
