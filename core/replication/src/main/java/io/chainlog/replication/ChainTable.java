@@ -26,6 +26,7 @@ public final class ChainTable {
   private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
   private final List<IntConsumer> routeListeners = new ArrayList<>();
+  private final List<IntConsumer> deletionListeners = new ArrayList<>();
   private final Map<Integer, TopicDescriptor> deletedTopicsByLogId = new HashMap<>();
 
   /** The only field that other threads may read. */
@@ -91,7 +92,9 @@ public final class ChainTable {
   private void deleteTopic(TopicDescriptor topic) {
     for (int logId : topic.logIds()) {
       deletedTopicsByLogId.put(logId, topic);
-      chains.remove(logId);
+      if (chains.remove(logId) != null) {
+        deletionListeners.forEach(listener -> listener.accept(logId));
+      }
       TopicDescriptor listed = topicsByLogId.remove(logId);
       if (listed != null) {
         topics.remove(listed.name(), listed);
@@ -109,6 +112,11 @@ public final class ChainTable {
    */
   public void addRouteListener(IntConsumer listener) {
     routeListeners.add(listener);
+  }
+
+  /** {@code listener} gets the id of each log whose chain leaves the table. */
+  public void addDeletionListener(IntConsumer listener) {
+    deletionListeners.add(listener);
   }
 
   /** Returns the decisions that gave up ranges of the log. */

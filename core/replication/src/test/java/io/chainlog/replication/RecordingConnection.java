@@ -1,11 +1,13 @@
 package io.chainlog.replication;
 
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Response;
 
 /** A connection that keeps its last response. */
 public final class RecordingConnection implements ClientConnection {
   final DroppedAppends drops = new DroppedAppends();
   Response lastResponse;
+  ProtocolOptions options = ProtocolOptions.ALL;
   private final AppendLoad load = new AppendLoad();
 
   @Override
@@ -26,6 +28,11 @@ public final class RecordingConnection implements ClientConnection {
   @Override
   public DroppedAppends getDroppedAppends() {
     return drops;
+  }
+
+  @Override
+  public ProtocolOptions getProtocolOptions() {
+    return options;
   }
 
   @Override

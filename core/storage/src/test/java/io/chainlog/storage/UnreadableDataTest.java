@@ -394,6 +394,27 @@ final class UnreadableDataTest {
     assertThat(fixture.findRequest(getLog(1), "c", 6)).isEqualTo(new LookupResult.Expired());
   }
 
+  @Test
+  void mergesOtherClientRunsWhileOneIsUnreadable() {
+    appendAndCommit(1, 10);
+    getLog(1).trimTo(10);
+    fixture.runFor(60_000);
+    String name = fixture.listFiles(".ids").getFirst();
+    failReads(name);
+    for (int endOffset = 11; endOffset <= 30; endOffset++) {
+      appendAndCommit(1, endOffset);
+      getLog(1).trimTo(endOffset);
+      fixture.runFor(60_000);
+    }
+    assertThat(fixture.listFiles(".ids")).contains(name).hasSizeLessThanOrEqualTo(6);
+
+    endReadErrors();
+    fixture.runFor(600_000);
+    fixture.losePowerAndRestart();
+    assertThat(fixture.listFiles(".ids")).doesNotContain(name);
+    assertThat(fixture.findRequest(getLog(1), "c", 6)).isEqualTo(new LookupResult.Expired());
+  }
+
   @ParameterizedTest
   @CsvSource({".data,0,1", ".data,0,10", ".data,85,2", ".checkpoint,0,10"})
   void recoversAllEntriesDespiteWrongReads(String namePart, byte value, int readCount) {

@@ -19,6 +19,9 @@ final class SessionPool {
   private final HandshakePacer handshakePacer;
   private boolean isClosed;
 
+  /** The watches that the last removal kept. The next one waits until their number has doubled. */
+  private int retainedWatchCount;
+
   SessionPool(CoreContext context, @Nullable String credential, long idleTimeoutNanos) {
     this.context = context;
     this.credential = credential;
@@ -94,7 +97,7 @@ final class SessionPool {
   }
 
   RouteWatch getAppendWatch(CachedRoute log) {
-    return appendWatches.computeIfAbsent(log, key -> new RouteWatch(this, log, false));
+    return getOrCreateWatch(log, /* isForReads= */ false);
   }
 
   /** Prefers the watch of appends, so that a producer's queries need no further connection. */
@@ -102,7 +105,27 @@ final class SessionPool {
     RouteWatch watch = appendWatches.get(log);
     return watch != null
         ? watch
-        : readWatches.computeIfAbsent(log, key -> new RouteWatch(this, log, true));
+        : getOrCreateWatch(log, /* isForReads= */ true);
+  }
+
+  private RouteWatch getOrCreateWatch(CachedRoute log, boolean isForReads) {
+    Map<CachedRoute, RouteWatch> watches = isForReads ? readWatches : appendWatches;
+    RouteWatch watch = watches.get(log);
+    if (watch == null) {
+      removeObsoleteWatches();
+      watch = new RouteWatch(this, log, isForReads);
+      watches.put(log, watch);
+    }
+    return watch;
+  }
+
+  /** Removes the watches of deleted logs. Their polls end at their idle timeout. */
+  private void removeObsoleteWatches() {
+    if (appendWatches.size() + readWatches.size() > 2 * retainedWatchCount) {
+      appendWatches.keySet().removeIf(log -> log.getFatalFailure() != null);
+      readWatches.keySet().removeIf(log -> log.getFatalFailure() != null);
+      retainedWatchCount = appendWatches.size() + readWatches.size();
+    }
   }
 
   boolean hasAppendWatch(CachedRoute log) {

@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import java.io.RandomAccessFile;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The queue's events in segment files. Any thread appends; one thread reads and finishes.
  *
- * <p>A position is never used twice: each start writes to a new segment after the last byte of the
+ * <p>The position of a complete record is never used again: each start writes to a new segment after the last byte of the
  * previous one, torn or not, and the newest segment is never deleted or rewritten.
  *
  * <p>Events of different logs finish in any order. While one log is unavailable no segment finishes
@@ -161,12 +162,27 @@ final class EventJournal implements Closeable {
       activeSegment = directory.openSegment(position);
       segments.put(position, new Segment(0));
     }
-    activeSegment.write(record);
+    writeRecord(record, position);
     activeSegment.getFD().sync();
     hasWriteFailed = false;
     getSegment(position).byteCount += record.length;
     pendingBytes.addAndGet(record.length);
     endPosition = position + record.length;
+  }
+
+  /** Removes a partial record, which would be kept as damage and take the disk's free space for ever. */
+  private void writeRecord(byte[] record, long position) throws IOException {
+    try {
+      activeSegment.write(record);
+    } catch (IOException failure) {
+      long base = segments.lastKey();
+      try (var file = new RandomAccessFile(directory.getSegmentPath(base).toFile(), "rw")) {
+        file.setLength(position - base);
+      } catch (IOException truncationFailure) {
+        failure.addSuppressed(truncationFailure);
+      }
+      throw failure;
+    }
   }
 
   /** Reads the synced events of one segment, from {@code position} or earlier to its end. */

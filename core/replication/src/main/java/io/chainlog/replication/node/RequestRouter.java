@@ -40,6 +40,7 @@ final class RequestRouter {
     this.routeWatchers =
         new RouteWatchers(node.getScheduler(), table::createRoute, this::isListedAsHead);
     table.addRouteListener(routeWatchers::handleChainChange);
+    table.addDeletionListener(routeWatchers::handleLogDeletion);
   }
 
   void handleAppend(ClientConnection connection, AppendView append) {

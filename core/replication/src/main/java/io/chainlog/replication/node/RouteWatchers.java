@@ -166,6 +166,16 @@ public final class RouteWatchers {
     sendPacedAnswers(watchers);
   }
 
+  /** Drops the log's polls unanswered. Its clients learn of the deletion at their next request. */
+  void handleLogDeletion(int logId) {
+    LogWatchers watchers = watchersByLogId.remove(logId);
+    if (watchers != null) {
+      var connections = new ArrayList<>(watchers.urgentPolls.keySet());
+      connections.addAll(watchers.pacedPolls.keySet());
+      connections.forEach(connection -> removePoll(watchers, connection));
+    }
+  }
+
   void handleClientClose(ClientConnection connection) {
     Set<LogWatchers> logs = watchedLogs.remove(connection);
     if (logs != null) {
@@ -219,6 +229,10 @@ public final class RouteWatchers {
     if (poll != null) {
       watchers.reportTimes.remove(connection);
       watcherCount--;
+      Set<LogWatchers> logs = watchedLogs.get(connection);
+      if (logs != null) {
+        logs.remove(watchers);
+      }
     }
     return poll;
   }

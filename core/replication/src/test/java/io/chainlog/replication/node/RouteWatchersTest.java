@@ -37,6 +37,18 @@ final class RouteWatchersTest implements Scheduler {
   }
 
   @Test
+  void releasesThePollsOfADeletedLog() {
+    addWatchers(50_000, 1, false);
+    addWatchers(50_000, 1, true);
+
+    watchers.handleLogDeletion(0);
+    addWatchers(1, 1, false);
+
+    assertThat(responses).as("refusals at the node's limit").isEmpty();
+    assertThat(watchers.countWatchers(0)).isEqualTo(1);
+  }
+
+  @Test
   void pacesASuccessorChangeSlowlyAndAHeadChangeFast() {
     addWatchers(100, 1, false);
 

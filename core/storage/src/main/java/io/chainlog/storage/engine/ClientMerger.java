@@ -1,5 +1,7 @@
 package io.chainlog.storage.engine;
 
+import java.util.HashSet;
+import java.util.concurrent.TimeUnit;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.dedup.ClientRunWriter;
@@ -17,12 +19,17 @@ final class ClientMerger {
   /** The size of a data file divided by that of its checkpoint's run, for entries of 1 KB. */
   private static final int DATA_BYTES_PER_RUN_BYTE = 128;
 
+  private static final long READ_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(256);
+
   private final StoreRuntime runtime;
   private final StoreState storeState;
   private final CheckpointRequests checkpoints;
   private final DiskSpace space;
   private final MergeSelector<ClientRun> selector;
   private Set<Integer> indexIds = Set.of();
+
+  /** Runs with a recent read error. Merges omit them, so that the other runs do not accumulate. */
+  private final Set<ClientRun> unreadableRuns = new HashSet<>();
 
   ClientMerger(
       StoreRuntime runtime,
@@ -50,8 +57,8 @@ final class ClientMerger {
     if (!indexIds.containsAll(previousIndexIds)) {
       storeState.clients.getRuns().forEach(selector::requestRewrite);
     }
-    for (List<ClientRun> inputs :
-        selector.selectMerges(storeState.clients.getRuns(), Long.MAX_VALUE)) {
+    List<ClientRun> readableRuns = storeState.clients.getRuns().stream().filter(run -> !unreadableRuns.contains(run)).toList();
+    for (List<ClientRun> inputs : selector.selectMerges(readableRuns, Long.MAX_VALUE)) {
       if (space.hasSpaceFor(2 * inputs.stream().mapToLong(ClientRun::byteCount).sum())) {
         startMerge(inputs);
       }
@@ -60,6 +67,12 @@ final class ClientMerger {
 
   /** Writes a run from {@code reader} in background steps, and passes whether that succeeded. */
   void writeRun(ClientRunReader reader, ClientRunWriter writer, Consumer<Boolean> callback) {
+    writeRows(
+        reader, writer, callback,
+        () -> runtime.scheduler().schedule(runtime.getCheckpointDelayNanos(), () -> writeRun(reader, writer, callback)));
+  }
+
+  private void writeRows(ClientRunReader reader, ClientRunWriter writer, Consumer<Boolean> callback, Runnable readErrorHandler) {
     runtime
         .tasks()
         .runRead(
@@ -69,16 +82,12 @@ final class ClientMerger {
               if (finished) {
                 callback.accept(true);
               } else {
-                writeRun(reader, writer, callback);
+                writeRows(reader, writer, callback, readErrorHandler);
               }
             },
             () -> {
               if (reader.hasReadError()) {
-                runtime
-                    .scheduler()
-                    .schedule(
-                        runtime.getCheckpointDelayNanos(),
-                        () -> writeRun(reader, writer, callback));
+                readErrorHandler.run();
                 return;
               }
               storeState.abandonClientRun(reader.getUnreadableRun());
@@ -94,12 +103,25 @@ final class ClientMerger {
     ClientRunWriter writer =
         ClientRunWriter.prepareMerge(outputFile, reader, indexIds)
             .withLogIds(storeState.getLogIdsByIndexId());
-    writeRun(reader, writer, _ -> finishMerge(inputs, writer.getRun()));
+    writeRows(
+        reader, writer,
+        isWritten -> finishMerge(inputs, writer.getRun(), isWritten),
+        () -> {
+          postponeRun(reader.getUnreadableRun());
+          finishMerge(inputs, writer.getRun(), /* isWritten= */ false);
+        });
   }
 
-  /** A merge that failed has lost one of its inputs. */
-  private void finishMerge(List<ClientRun> inputs, ClientRun output) {
-    if (storeState.clients.getRuns().containsAll(inputs)) {
+  private void postponeRun(ClientRun run) {
+    unreadableRuns.add(run);
+    runtime.scheduler().schedule(READ_RETRY_DELAY_NANOS, () -> {
+      unreadableRuns.remove(run);
+      repairRun(run);
+    });
+  }
+
+  private void finishMerge(List<ClientRun> inputs, ClientRun output, boolean isWritten) {
+    if (isWritten && storeState.clients.getRuns().containsAll(inputs)) {
       storeState.clients.replaceRuns(inputs, List.of(output));
       inputs.forEach(storeState::retireClientRun);
     } else {
