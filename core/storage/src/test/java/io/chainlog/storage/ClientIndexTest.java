@@ -1,5 +1,6 @@
 package io.chainlog.storage;
 
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -219,6 +220,23 @@ final class ClientIndexTest {
     assertThat(findRequest(joiner, "c", 2))
         .as("an id of which no copy is left")
         .isNotEqualTo(ABSENT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K24", message = "the index of an empty log")
+  void releasesTheSpaceOfTrimmedClients() throws IOException {
+    for (int index = 0; index < 2000; index++) {
+      commitEntries(List.of(new Entry("client-" + index, 0, 0)));
+      fixture.runFor(10);
+    }
+    trimAll(fixture);
+    fixture.runFor(60_000);
+
+    long indexBytes = 0;
+    for (String name : fixture.listFiles(".ids")) {
+      indexBytes += fixture.disk.getFileSize(name);
+    }
+    assertThat(indexBytes).as("the index of an empty log").isLessThan(32 << 10);
   }
 
   @Test
