@@ -409,9 +409,11 @@ final class UnreadableDataTest {
     assertThat(fixture.listFiles(".ids")).contains(name).hasSizeLessThanOrEqualTo(6);
 
     endReadErrors();
-    fixture.runFor(600_000);
-    fixture.losePowerAndRestart();
+    for (int minute = 0; minute < 5; minute++) {
+      fixture.runFor(60_000);
+    }
     assertThat(fixture.listFiles(".ids")).doesNotContain(name);
+    fixture.losePowerAndRestart();
     assertThat(fixture.findRequest(getLog(1), "c", 6)).isEqualTo(new LookupResult.Expired());
   }
 
