@@ -1,10 +1,10 @@
 package io.chainlog.replication;
 
 import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.protocol.TopicNames;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Response;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.replication.DroppedAppends.Stage;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +40,23 @@ public final class RequestRefuser {
     // A register's ids are consecutive, so one that is not above the highest was used. Earlier
     // clients take REQUEST_EXPIRED as a conflict, but would fail every save on the usual fallback.
     boolean isExpired =
-        code == ErrorCode.REQUEST_UNDECIDABLE && !connection.getProtocolOptions().hasUndecidableRequests() && isRegisterWrite(append);
-    AppendRefusals.refuseAppend(connection, append, stage, isExpired ? ErrorCode.REQUEST_EXPIRED : code, message, findRefusalRoute(code));
+        code == ErrorCode.REQUEST_UNDECIDABLE
+            && !connection.getProtocolOptions().hasUndecidableRequests()
+            && isRegisterWrite(append);
+    AppendRefusals.refuseAppend(
+        connection,
+        append,
+        stage,
+        isExpired ? ErrorCode.REQUEST_EXPIRED : code,
+        message,
+        findRefusalRoute(code));
   }
 
   private boolean isRegisterWrite(AppendView append) {
     TopicDescriptor topic = table.findTopicOfLog(logId);
-    return topic != null && topic.name().equals(TopicNames.CHECKPOINTS) && append.getViolation() == null;
+    return topic != null
+        && topic.name().equals(TopicNames.CHECKPOINTS)
+        && append.getViolation() == null;
   }
 
   /** A retryable refusal carries the route, so that the client can move. */

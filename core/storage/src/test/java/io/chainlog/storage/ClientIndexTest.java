@@ -1,6 +1,5 @@
 package io.chainlog.storage;
 
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.chainlog.cluster.ClientPage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.TestBatches.Entry;
 import io.chainlog.testkit.ExpectedFailure;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -66,9 +66,12 @@ final class CheckpointListingIT {
                 .addNodeJvmOption("-Xmx128m")
                 .build());
     node = cluster.getNodes().getFirst();
-    client = ChainlogClient.connect(cluster.createClientOptions().setRequestTimeout(Clusters.TIMEOUT).build(), "reader");
+    client =
+        ChainlogClient.connect(
+            cluster.createClientOptions().setRequestTimeout(Clusters.TIMEOUT).build(), "reader");
     cli = Cli.createCli(cluster);
-    cli.runCommand("topic create checkpoints --logs 2 --chain-length 1 --min-chain-length 1").assertSuccess();
+    cli.runCommand("topic create checkpoints --logs 2 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
     for (int index = 0; index < 3; index++) {
       client.append(LOG, new byte[1]).join().getOffsetOrThrow();
     }
@@ -84,7 +87,9 @@ final class CheckpointListingIT {
   void reportsLostOffsetOfGroupWithLostMembershipUntilACommit() throws IOException {
     var store = new CheckpointStore(client);
     store.saveOffset("billing", LOG, 1).join();
-    store.saveRecord(new CheckpointId("billing", LOG), ReadPosition.ofOffset(2), "lost-offset").join();
+    store
+        .saveRecord(new CheckpointId("billing", LOG), ReadPosition.ofOffset(2), "lost-offset")
+        .join();
     writeMembership("billing", "lostMembers0");
     // The start writes the request ids to the client index, before it admits an append.
     node.stopProcess();
@@ -98,7 +103,9 @@ final class CheckpointListingIT {
         .untilAsserted(
             () -> {
               var _ = cli.runCommand("read --topic checkpoints --log 1 --timeout 1s");
-              cli.runCommand("log accept-data-loss --topic checkpoints --log 1 --lost-entries 2 --yes").assertSuccess();
+              cli.runCommand(
+                      "log accept-data-loss --topic checkpoints --log 1 --lost-entries 2 --yes")
+                  .assertSuccess();
             });
     cluster.waitUntilWhole(Clusters.TIMEOUT);
 
@@ -106,19 +113,39 @@ final class CheckpointListingIT {
         .containsPattern("billing +default/0 +none +3 +unknown +LOST")
         .containsPattern("intact +default/0 +3 +3 +0 +OK");
     var allOffsets = new OffsetFetchRequestData().setGroupId("billing").setTopics(null);
-    var oneOffset = new OffsetFetchRequestData().setGroupId("billing")
-            .setTopics(List.of(new OffsetFetchRequestTopic().setName(LOG.topic()).setPartitionIndexes(List.of(0))));
+    var oneOffset =
+        new OffsetFetchRequestData()
+            .setGroupId("billing")
+            .setTopics(
+                List.of(
+                    new OffsetFetchRequestTopic()
+                        .setName(LOG.topic())
+                        .setPartitionIndexes(List.of(0))));
     for (OffsetFetchRequestData request : List.of(allOffsets, oneOffset)) {
       OffsetFetchResponsePartition partition = fetchOffset(request);
       assertThat(partition.errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
       assertThat(partition.committedOffset()).isEqualTo(-1);
     }
 
-    var commit = new OffsetCommitRequestData().setGroupId("billing")
-            .setTopics(List.of(new OffsetCommitRequestTopic().setName(LOG.topic())
-                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(3)))));
+    var commit =
+        new OffsetCommitRequestData()
+            .setGroupId("billing")
+            .setTopics(
+                List.of(
+                    new OffsetCommitRequestTopic()
+                        .setName(LOG.topic())
+                        .setPartitions(
+                            List.of(new OffsetCommitRequestPartition().setCommittedOffset(3)))));
     Clusters.createWait("the commit")
-        .until(() -> callApi(commit, 2, new OffsetCommitResponseData()).topics().getFirst().partitions().getFirst().errorCode() == 0);
+        .until(
+            () ->
+                callApi(commit, 2, new OffsetCommitResponseData())
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()
+                        .errorCode()
+                    == 0);
     assertThat(fetchOffset(allOffsets).committedOffset()).isEqualTo(3);
   }
 
@@ -134,12 +161,24 @@ final class CheckpointListingIT {
 
     Clusters.createWait("the listing")
         .ignoreExceptionsInstanceOf(IOException.class)
-        .until(() -> callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData()).groups().size() == 201);
+        .until(
+            () ->
+                callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData())
+                        .groups()
+                        .size()
+                    == 201);
     var describe = new DescribeGroupsRequestData();
     describe.groups().add("small");
     IntStream.range(0, 200).forEach(index -> describe.groups().add("large-" + index));
     Clusters.createWait("the description")
-        .until(() -> callApi(describe, 0, new DescribeGroupsResponseData()).groups().getFirst().members().size() == 1);
+        .until(
+            () ->
+                callApi(describe, 0, new DescribeGroupsResponseData())
+                        .groups()
+                        .getFirst()
+                        .members()
+                        .size()
+                    == 1);
     assertThat(node.getLogFile()).content().doesNotContain("OutOfMemory");
   }
 
@@ -147,28 +186,49 @@ final class CheckpointListingIT {
   void listsOffsetsBesideLargeMetadataOfOtherGroups() {
     var store = new CheckpointStore(client);
     IntStream.range(0, 600)
-        .mapToObj(index -> store.saveRecord(new CheckpointId("large-" + index, LOG), ReadPosition.ofOffset(0), "x".repeat(30_000)))
+        .mapToObj(
+            index ->
+                store.saveRecord(
+                    new CheckpointId("large-" + index, LOG),
+                    ReadPosition.ofOffset(0),
+                    "x".repeat(30_000)))
         .toList()
         .forEach(CompletableFuture::join);
     store.saveOffset("small", LOG, 2).join();
 
-    assertThat(fetchOffset(new OffsetFetchRequestData().setGroupId("small").setTopics(null)).committedOffset()).isEqualTo(2);
+    assertThat(
+            fetchOffset(new OffsetFetchRequestData().setGroupId("small").setTopics(null))
+                .committedOffset())
+        .isEqualTo(2);
   }
 
   private void writeMembership(String groupId, String base64Metadata) {
-    assertThat(new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC)
-        .writeRegister(CheckpointId.formatGroupClientId(groupId), 0, SNAPSHOT.formatted(groupId, base64Metadata).getBytes(UTF_8), List.of()).join()).isTrue();
+    assertThat(
+            new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC)
+                .writeRegister(
+                    CheckpointId.formatGroupClientId(groupId),
+                    0,
+                    SNAPSHOT.formatted(groupId, base64Metadata).getBytes(UTF_8),
+                    List.of())
+                .join())
+        .isTrue();
   }
 
   /** The gateway closes the connection after a temporary error. */
   private OffsetFetchResponsePartition fetchOffset(OffsetFetchRequestData request) {
     return Clusters.createWait("the offset")
         .ignoreExceptionsInstanceOf(IOException.class)
-        .until(() -> callApi(request, 2, new OffsetFetchResponseData()), response -> response.errorCode() == 0)
-        .topics().getFirst().partitions().getFirst();
+        .until(
+            () -> callApi(request, 2, new OffsetFetchResponseData()),
+            response -> response.errorCode() == 0)
+        .topics()
+        .getFirst()
+        .partitions()
+        .getFirst();
   }
 
-  private <T extends ApiMessage> T callApi(ApiMessage request, int version, T response) throws IOException {
+  private <T extends ApiMessage> T callApi(ApiMessage request, int version, T response)
+      throws IOException {
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
       return socket.callApi(request, version, response);
     }

@@ -1,19 +1,17 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
-import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
-import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -51,9 +49,12 @@ public final class CheckpointLagScanner {
             offset -> 0);
     try {
       new CheckpointTopic(client, checkpointTopic)
-        .readRegisters(logIndexes, scan)
-        .join()
-        .forEach((clientId, stored) -> stored.ifPresentOrElse(offset -> offsetsByClientId.put(clientId, offset), () -> isComplete = false));
+          .readRegisters(logIndexes, scan)
+          .join()
+          .forEach(
+              (clientId, stored) ->
+                  stored.ifPresentOrElse(
+                      offset -> offsetsByClientId.put(clientId, offset), () -> isComplete = false));
     } finally {
       readEntryCount += scan.readEntryCount.get();
     }
@@ -78,7 +79,10 @@ public final class CheckpointLagScanner {
     return lags;
   }
 
-  /** Returns false if a checkpoint was omitted, as are lost ones and those past {@code maxCheckpointCount}. */
+  /**
+   * Returns false if a checkpoint was omitted, as are lost ones and those past {@code
+   * maxCheckpointCount}.
+   */
   public boolean isComplete() {
     return isComplete;
   }

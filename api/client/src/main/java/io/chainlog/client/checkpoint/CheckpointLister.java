@@ -1,18 +1,18 @@
 package io.chainlog.client.checkpoint;
 
-import io.chainlog.client.ChainlogException;
-import io.chainlog.protocol.ErrorCode;
-import java.util.Optional;
-import io.chainlog.client.LogRange;
 import static java.util.Objects.requireNonNull;
 
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
+import io.chainlog.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -56,7 +56,8 @@ final class CheckpointLister {
         new RegisterScan<Optional<CheckpointRecord>>(
             clientId -> CheckpointId.parseClientId(clientId).filter(filter).isPresent(),
             (clientId, entry) ->
-                CheckpointRecord.decodeIfValid(entry).map(record -> includesMetadata ? record : record.removeMetadata()),
+                CheckpointRecord.decodeIfValid(entry)
+                    .map(record -> includesMetadata ? record : record.removeMetadata()),
             decoded -> decoded.map(record -> record.metadata().length()).orElse(0));
     return topic
         .readRegisters(scan)
@@ -65,12 +66,14 @@ final class CheckpointLister {
                 findCurrentIds(values.keySet())
                     .thenApply(
                         ids -> {
-                          Map<CheckpointId, Optional<CheckpointRecord>> records = new LinkedHashMap<>();
+                          Map<CheckpointId, Optional<CheckpointRecord>> records =
+                              new LinkedHashMap<>();
                           ids.forEach(
                               (id, clientId) -> {
                                 var stored = requireNonNull(values.get(clientId));
                                 if (stored.isPresent() && stored.get().isEmpty()) {
-                                  LOGGER.error("Omitting checkpoint {}, whose value is invalid", clientId);
+                                  LOGGER.error(
+                                      "Omitting checkpoint {}, whose value is invalid", clientId);
                                 } else {
                                   records.put(id, stored.orElse(Optional.empty()));
                                 }
@@ -79,12 +82,15 @@ final class CheckpointLister {
                         }));
   }
 
-  static Map<CheckpointId, CheckpointRecord> requireRecords(Map<CheckpointId, Optional<CheckpointRecord>> optionalRecords) {
+  static Map<CheckpointId, CheckpointRecord> requireRecords(
+      Map<CheckpointId, Optional<CheckpointRecord>> optionalRecords) {
     Map<CheckpointId, CheckpointRecord> records = new LinkedHashMap<>();
     optionalRecords.forEach(
         (id, record) -> {
           if (record.isEmpty()) {
-            throw new ChainlogException(ErrorCode.REQUEST_EXPIRED, "checkpoint %s of log %s is lost and needs a reset".formatted(id.name(), id.log()));
+            throw new ChainlogException(
+                ErrorCode.REQUEST_EXPIRED,
+                "checkpoint %s of log %s is lost and needs a reset".formatted(id.name(), id.log()));
           }
           records.put(id, record.get());
         });
@@ -96,7 +102,10 @@ final class CheckpointLister {
     Map<CheckpointId, LogPosition> positions = new HashMap<>();
     records.forEach(
         (id, stored) ->
-            stored.ifPresent(record -> positions.put(id, new LogPosition(id.log(), record.position(), record.epoch()))));
+            stored.ifPresent(
+                record ->
+                    positions.put(
+                        id, new LogPosition(id.log(), record.position(), record.epoch()))));
     return queryDistinct(
             positions.values().stream(),
             saved -> logs.hasHistoryChanged(saved.log(), saved.position(), saved.epoch()))
@@ -110,9 +119,12 @@ final class CheckpointLister {
                 statuses.put(
                     id,
                     saved == null
-                        ? new CheckpointStatus(OptionalLong.empty(), range, false, /* isLost= */ true)
+                        ? new CheckpointStatus(
+                            OptionalLong.empty(), range, false, /* isLost= */ true)
                         : new CheckpointStatus(
-                            OptionalLong.of(saved.position().offset()), range, requireNonNull(changes.get(saved))));
+                            OptionalLong.of(saved.position().offset()),
+                            range,
+                            requireNonNull(changes.get(saved))));
               }
               return statuses;
             });
@@ -122,12 +134,10 @@ final class CheckpointLister {
    * Returns, in order, the checkpoints whose log name and log id still match, with their client
    * ids.
    */
-  private CompletableFuture<Map<CheckpointId, String>> findCurrentIds(
-      Set<String> clientIds) {
+  private CompletableFuture<Map<CheckpointId, String>> findCurrentIds(Set<String> clientIds) {
     var parsedIds = new HashMap<String, CheckpointId>();
     for (String clientId : clientIds) {
-      CheckpointId.parseClientId(clientId)
-          .ifPresent(id -> parsedIds.put(clientId, id));
+      CheckpointId.parseClientId(clientId).ifPresent(id -> parsedIds.put(clientId, id));
     }
     return queryDistinct(
             parsedIds.values().stream().map(id -> id.log().topic()), logs::findCurrentLogIds)

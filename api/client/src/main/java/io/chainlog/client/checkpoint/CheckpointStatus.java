@@ -6,11 +6,14 @@ import java.util.OptionalLong;
 /**
  * A reader's position in one log.
  *
- * @param nextOffset the first offset that the reader has not confirmed; empty if it never saved one, or if {@code isLost}
+ * @param nextOffset the first offset that the reader has not confirmed; empty if it never saved
+ *     one, or if {@code isLost}
  * @param hasHistoryChanged whether the log no longer holds the entry that the reader confirmed last
- * @param isLost whether the checkpoint's newest value was given up, so that loads fail until a reset
+ * @param isLost whether the checkpoint's newest value was given up, so that loads fail until a
+ *     reset
  */
-public record CheckpointStatus(OptionalLong nextOffset, LogRange range, boolean hasHistoryChanged, boolean isLost) {
+public record CheckpointStatus(
+    OptionalLong nextOffset, LogRange range, boolean hasHistoryChanged, boolean isLost) {
   public CheckpointStatus(OptionalLong nextOffset, LogRange range, boolean hasHistoryChanged) {
     this(nextOffset, range, hasHistoryChanged, false);
   }

@@ -172,8 +172,9 @@ public final class CheckpointStore {
   }
 
   /**
-   * Returns the unverified values of the listed checkpoints that match {@code filter}, in order.
-   * A value is empty if it {@linkplain CheckpointStatus#isLost is lost}. The listing fails with {@code OVERLOADED} if it exceeds an eighth of the heap.
+   * Returns the unverified values of the listed checkpoints that match {@code filter}, in order. A
+   * value is empty if it {@linkplain CheckpointStatus#isLost is lost}. The listing fails with
+   * {@code OVERLOADED} if it exceeds an eighth of the heap.
    */
   public CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOptionalRecords(
       Predicate<CheckpointId> filter, boolean includesMetadata) {
@@ -181,13 +182,17 @@ public final class CheckpointStore {
   }
 
   /** Like {@link #listOptionalRecords}, but a lost value fails it with {@code REQUEST_EXPIRED}. */
-  public CompletableFuture<Map<CheckpointId, CheckpointRecord>> listRecords(Predicate<CheckpointId> filter) {
-    return listOptionalRecords(filter, /* includesMetadata= */ true).thenApply(CheckpointLister::requireRecords);
+  public CompletableFuture<Map<CheckpointId, CheckpointRecord>> listRecords(
+      Predicate<CheckpointId> filter) {
+    return listOptionalRecords(filter, /* includesMetadata= */ true)
+        .thenApply(CheckpointLister::requireRecords);
   }
 
   /** Returns the status of every listed checkpoint, in order. */
   public CompletableFuture<Map<CheckpointId, CheckpointStatus>> listStatuses() {
-    return lister.listRecords(id -> true, /* includesMetadata= */ false).thenCompose(lister::findStatuses);
+    return lister
+        .listRecords(id -> true, /* includesMetadata= */ false)
+        .thenCompose(lister::findStatuses);
   }
 
   private CheckpointWriter getWriter(CheckpointId id) {

@@ -12,8 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 
 /** The newest readable value of each selected register in one log of a {@link CheckpointTopic}. */
 final class CheckpointTable<V> {
@@ -39,7 +37,8 @@ final class CheckpointTable<V> {
   }
 
   /** Reads the whole log, and starts again if a compaction trims it meanwhile. */
-  static <V> CompletableFuture<CheckpointTable<V>> readLog(ChainlogClient client, LogName log, RegisterScan<V> scan) {
+  static <V> CompletableFuture<CheckpointTable<V>> readLog(
+      ChainlogClient client, LogName log, RegisterScan<V> scan) {
     return client
         .getOffsetRange(log)
         .thenCompose(
@@ -52,7 +51,8 @@ final class CheckpointTable<V> {
                         if (ChainlogException.findErrorCode(failure) != ErrorCode.OFFSET_TRIMMED) {
                           return CompletableFuture.failedFuture(failure);
                         }
-                        table.rows.forEach((clientId, row) -> scan.recordReplacement(clientId, row.value(), null));
+                        table.rows.forEach(
+                            (clientId, row) -> scan.recordReplacement(clientId, row.value(), null));
                         table.rows.clear();
                         return readLog(client, log, scan);
                       });
@@ -124,7 +124,8 @@ final class CheckpointTable<V> {
   private void addEntry(LogEntry entry) {
     String clientId = entry.getClientId();
     Row<V> previous = rows.get(clientId);
-    if (!scan.filter.test(clientId) || (previous != null && previous.requestId() >= entry.getRequestId())) {
+    if (!scan.filter.test(clientId)
+        || (previous != null && previous.requestId() >= entry.getRequestId())) {
       return;
     }
     V value = scan.decoder.apply(clientId, copyEntry(log, entry));

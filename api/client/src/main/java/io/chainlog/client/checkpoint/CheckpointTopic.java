@@ -14,13 +14,11 @@ import io.chainlog.protocol.KeyHash;
 import io.chainlog.protocol.Request;
 import java.security.SecureRandom;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -49,7 +47,9 @@ public final class CheckpointTopic {
     this.registryLog = new LogName(topic, 0);
   }
 
-  /** Returns whether a read of a register failed because its newest value was given up or trimmed. */
+  /**
+   * Returns whether a read of a register failed because its newest value was given up or trimmed.
+   */
   public static boolean isValueLost(Throwable failure) {
     ErrorCode code = ChainlogException.findErrorCode(failure);
     return code != null && code.isRequestIdRetired();
@@ -110,18 +110,24 @@ public final class CheckpointTopic {
   }
 
   /**
-   * Returns the values of the selected registers by client id. A value is empty if it is {@linkplain
-   * #isValueLost lost}. A register is omitted if neither a value nor its registration is left.
+   * Returns the values of the selected registers by client id. A value is empty if it is
+   * {@linkplain #isValueLost lost}. A register is omitted if neither a value nor its registration
+   * is left.
    */
   public <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(RegisterScan<V> scan) {
     return client
         .getLogCount(registryLog.topic())
         .thenCompose(
-            logCount -> readRegisters(IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList(), scan));
+            logCount ->
+                readRegisters(
+                    IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList(), scan));
   }
 
-  /** Like {@link #readRegisters(RegisterScan)}, for the registers in the logs {@code logIndexes}. */
-  <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(List<Integer> logIndexes, RegisterScan<V> scan) {
+  /**
+   * Like {@link #readRegisters(RegisterScan)}, for the registers in the logs {@code logIndexes}.
+   */
+  <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(
+      List<Integer> logIndexes, RegisterScan<V> scan) {
     return new RegisterListing<>(client, this, registryLog, scan).readLogs(logIndexes);
   }
 
@@ -132,7 +138,8 @@ public final class CheckpointTopic {
             registry ->
                 registry.getStartOffset() == 0 && !registry.hasLostRange()
                     ? CompletableFuture.completedFuture(registry.getRows().keySet())
-                    : readRegisters(RegisterScan.createIdScan(clientId -> true)).thenApply(Map::keySet));
+                    : readRegisters(RegisterScan.createIdScan(clientId -> true))
+                        .thenApply(Map::keySet));
   }
 
   /** Returns the index of the log that holds the register {@code clientId}. */
@@ -158,7 +165,8 @@ public final class CheckpointTopic {
                     .exceptionallyCompose(
                         failure -> {
                           ErrorCode code = ChainlogException.findErrorCode(failure);
-                          if (code == null || !(code.isRequestIdRetired() || code.isEntryRemoved())) {
+                          if (code == null
+                              || !(code.isRequestIdRetired() || code.isEntryRemoved())) {
                             return CompletableFuture.failedFuture(failure);
                           }
                           if (requestId > trimmedRequestId) {

@@ -20,7 +20,8 @@ final class RegisterListing<V> {
   private final RegisterScan<V> scan;
   private final Map<String, Optional<V>> values = new ConcurrentHashMap<>();
 
-  RegisterListing(ChainlogClient client, CheckpointTopic topic, LogName registryLog, RegisterScan<V> scan) {
+  RegisterListing(
+      ChainlogClient client, CheckpointTopic topic, LogName registryLog, RegisterScan<V> scan) {
     this.client = client;
     this.topic = topic;
     this.registryLog = registryLog;
@@ -29,9 +30,14 @@ final class RegisterListing<V> {
 
   CompletableFuture<Map<String, Optional<V>>> readLogs(List<Integer> logIndexes) {
     return Futures.mapConcurrently(
-            logIndexes, index -> CheckpointTable.readLog(client, new LogName(registryLog.topic(), index), scan).thenCompose(this::addTable))
+            logIndexes,
+            index ->
+                CheckpointTable.readLog(client, new LogName(registryLog.topic(), index), scan)
+                    .thenCompose(this::addTable))
         .thenCompose(unused -> client.getLogCount(registryLog.topic()))
-        .thenCompose(logCount -> logCount == 1 ? CompletableFuture.allOf() : addRegistrations(logIndexes, logCount))
+        .thenCompose(
+            logCount ->
+                logCount == 1 ? CompletableFuture.allOf() : addRegistrations(logIndexes, logCount))
         .thenApply(unused -> values);
   }
 
@@ -41,14 +47,16 @@ final class RegisterListing<V> {
       return CompletableFuture.allOf();
     }
     return Futures.mapConcurrently(
-            List.copyOf(table.getRows().entrySet()), row -> verifyValue(row.getKey(), row.getValue().requestId()))
+            List.copyOf(table.getRows().entrySet()),
+            row -> verifyValue(row.getKey(), row.getValue().requestId()))
         .thenAccept(unused -> {});
   }
 
   private CompletableFuture<Void> verifyValue(String clientId, long requestId) {
     return topic
         .getHighestRequestId(clientId)
-        .thenCompose(highestId -> highestId > requestId ? reloadValue(clientId) : CompletableFuture.allOf());
+        .thenCompose(
+            highestId -> highestId > requestId ? reloadValue(clientId) : CompletableFuture.allOf());
   }
 
   /** Adds the registers of which no value was read. Their first write may also be unfinished. */
@@ -63,7 +71,8 @@ final class RegisterListing<V> {
         .thenCompose(
             registry -> {
               scan.readEntryCount.addAndGet(absentIds.readEntryCount.get());
-              return Futures.mapConcurrently(List.copyOf(registry.getRows().keySet()), this::reloadValue);
+              return Futures.mapConcurrently(
+                  List.copyOf(registry.getRows().keySet()), this::reloadValue);
             })
         .thenAccept(unused -> {});
   }
@@ -71,7 +80,11 @@ final class RegisterListing<V> {
   private CompletableFuture<Void> reloadValue(String clientId) {
     return topic
         .readRegister(clientId)
-        .thenAccept(stored -> stored.ifPresent(entry -> replaceValue(clientId, Optional.of(scan.decoder.apply(clientId, entry)))))
+        .thenAccept(
+            stored ->
+                stored.ifPresent(
+                    entry ->
+                        replaceValue(clientId, Optional.of(scan.decoder.apply(clientId, entry)))))
         .exceptionallyCompose(
             failure -> {
               if (!CheckpointTopic.isValueLost(failure)) {
@@ -83,7 +96,8 @@ final class RegisterListing<V> {
   }
 
   private void replaceValue(String clientId, Optional<V> value) {
-    scan.recordReplacement(clientId, values.getOrDefault(clientId, Optional.empty()).orElse(null), value.orElse(null));
+    scan.recordReplacement(
+        clientId, values.getOrDefault(clientId, Optional.empty()).orElse(null), value.orElse(null));
     values.put(clientId, value);
   }
 }

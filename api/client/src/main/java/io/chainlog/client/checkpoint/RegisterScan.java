@@ -33,12 +33,17 @@ public final class RegisterScan<V> {
    * @param byteCounter returns the size of the fields of variable length
    */
   public RegisterScan(
-      Predicate<String> filter, BiFunction<String, NewEntry, V> decoder, ToLongFunction<V> byteCounter) {
+      Predicate<String> filter,
+      BiFunction<String, NewEntry, V> decoder,
+      ToLongFunction<V> byteCounter) {
     this(filter, decoder, byteCounter, Runtime.getRuntime().maxMemory() / 8);
   }
 
   RegisterScan(
-      Predicate<String> filter, BiFunction<String, NewEntry, V> decoder, ToLongFunction<V> byteCounter, long maxBytes) {
+      Predicate<String> filter,
+      BiFunction<String, NewEntry, V> decoder,
+      ToLongFunction<V> byteCounter,
+      long maxBytes) {
     this.filter = filter;
     this.decoder = decoder;
     this.byteCounter = byteCounter;

@@ -103,9 +103,7 @@ final class SessionPool {
   /** Prefers the watch of appends, so that a producer's queries need no further connection. */
   RouteWatch getWatch(CachedRoute log) {
     RouteWatch watch = appendWatches.get(log);
-    return watch != null
-        ? watch
-        : getOrCreateWatch(log, /* isForReads= */ true);
+    return watch != null ? watch : getOrCreateWatch(log, /* isForReads= */ true);
   }
 
   private RouteWatch getOrCreateWatch(CachedRoute log, boolean isForReads) {

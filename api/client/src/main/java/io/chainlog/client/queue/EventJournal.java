@@ -1,6 +1,5 @@
 package io.chainlog.client.queue;
 
-import java.io.RandomAccessFile;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
@@ -9,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The queue's events in segment files. Any thread appends; one thread reads and finishes.
  *
- * <p>The position of a complete record is never used again: each start writes to a new segment after the last byte of the
- * previous one, torn or not, and the newest segment is never deleted or rewritten.
+ * <p>The position of a complete record is never used again: each start writes to a new segment
+ * after the last byte of the previous one, torn or not, and the newest segment is never deleted or
+ * rewritten.
  *
  * <p>Events of different logs finish in any order. While one log is unavailable no segment finishes
  * completely, so older segments are compacted: rewritten without their finished events.
@@ -170,7 +171,10 @@ final class EventJournal implements Closeable {
     endPosition = position + record.length;
   }
 
-  /** Removes a partial record, which would be kept as damage and take the disk's free space for ever. */
+  /**
+   * Removes a partial record, which would be kept as damage and take the disk's free space for
+   * ever.
+   */
   private void writeRecord(byte[] record, long position) throws IOException {
     try {
       activeSegment.write(record);

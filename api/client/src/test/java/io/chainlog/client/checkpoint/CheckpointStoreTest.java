@@ -1,6 +1,5 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.function.Predicate;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -22,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -409,17 +409,23 @@ class CheckpointStoreTest {
   @ValueSource(booleans = {false, true})
   void listsLostValueUntilItsReset(boolean isCompacted) throws Exception {
     var id = new CheckpointId("reader", LOG);
-    var registerLog = new LogName(CheckpointStore.DEFAULT_TOPIC, CheckpointTopic.selectLogIndex(id.formatClientId(0), 3));
+    var registerLog =
+        new LogName(
+            CheckpointStore.DEFAULT_TOPIC, CheckpointTopic.selectLogIndex(id.formatClientId(0), 3));
     store.saveOffset("reader", LOG, 5).get();
     store.saveOffset("reader", LOG, 9).get();
     store.saveOffset("intact", LOG, 2).get();
-    server.changeCluster(fake -> fake.getLog(registerLog.topic(), registerLog.index()).lostOffset = 1);
+    server.changeCluster(
+        fake -> fake.getLog(registerLog.topic(), registerLog.index()).lostOffset = 1);
     if (isCompacted) {
       assertThat(new CheckpointCopier(client, registerLog).copyCurrentValues(0, 2).get()).isZero();
-      server.changeCluster(fake -> fake.getLog(registerLog.topic(), registerLog.index()).startOffset = 2);
+      server.changeCluster(
+          fake -> fake.getLog(registerLog.topic(), registerLog.index()).startOffset = 2);
     }
 
-    assertThat(store.listStatuses().get().values()).extracting(CheckpointStatus::isLost).containsExactly(false, true);
+    assertThat(store.listStatuses().get().values())
+        .extracting(CheckpointStatus::isLost)
+        .containsExactly(false, true);
     assertThatThrownBy(() -> store.listRecords(id::equals).get()).hasMessageContaining("is lost");
     var scanner = new CheckpointLagScanner(client, 10);
     scanner.scanLogs(registerLog.topic(), List.of(1, 2));
@@ -427,7 +433,9 @@ class CheckpointStoreTest {
     assertThat(scanner.isComplete()).isFalse();
 
     otherStore.resetOffset("reader", LOG, 7).get();
-    assertThat(store.listStatuses().get().values()).extracting(CheckpointStatus::getLag).containsExactly(998L, 993L);
+    assertThat(store.listStatuses().get().values())
+        .extracting(CheckpointStatus::getLag)
+        .containsExactly(998L, 993L);
   }
 
   @Test
@@ -440,8 +448,10 @@ class CheckpointStoreTest {
 
   @Test
   void listsNoStatusBeforeTheFirstWrite() throws Exception {
-    runtime.createClient(new CheckpointId("reader", LOG).formatClientId(0))
-        .appendAndWait(new LogName(CheckpointStore.DEFAULT_TOPIC, 0), 0, new byte[0]).getOffsetOrThrow();
+    runtime
+        .createClient(new CheckpointId("reader", LOG).formatClientId(0))
+        .appendAndWait(new LogName(CheckpointStore.DEFAULT_TOPIC, 0), 0, new byte[0])
+        .getOffsetOrThrow();
 
     assertThat(store.listStatuses().get()).isEmpty();
   }
@@ -450,8 +460,12 @@ class CheckpointStoreTest {
   void resetsLostValueThatAMemberHasRegained() throws Exception {
     store.saveOffset("reader", LOG, 5).get();
     server.changeCluster(
-        fake -> fake.script = request -> request instanceof Request.Read read && read.fromOffset() == 0
-                        ? FakeCluster.refuseRequest(request, ErrorCode.OFFSET_LOST) : null);
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Read read && read.fromOffset() == 0
+                        ? FakeCluster.refuseRequest(request, ErrorCode.OFFSET_LOST)
+                        : null);
 
     otherStore.resetOffset("reader", LOG, 7).get();
 
@@ -569,9 +583,13 @@ class CheckpointStoreTest {
     assertThat(topic.writeRegister("a:group", 2, new byte[1], List.of()).get()).isFalse();
   }
 
-  private static RegisterScan<byte[]> createPayloadScan(Predicate<String> isValueNeeded, long maxBytes) {
+  private static RegisterScan<byte[]> createPayloadScan(
+      Predicate<String> isValueNeeded, long maxBytes) {
     return new RegisterScan<>(
-        clientId -> true, (clientId, entry) -> isValueNeeded.test(clientId) ? entry.payload() : new byte[0], payload -> payload.length, maxBytes);
+        clientId -> true,
+        (clientId, entry) -> isValueNeeded.test(clientId) ? entry.payload() : new byte[0],
+        payload -> payload.length,
+        maxBytes);
   }
 
   private void appendEntries(LogName log, int entryCount) {

@@ -15,7 +15,10 @@ final class SessionPoolTest {
   private final CoreContext context =
       new CoreContext(
           new CoreEnvironment(network.scheduler, network, new SplittableRandom(1)),
-          SimulatedNetwork.createOptions().build(), new AtomicLong(), new AtomicLong(), new AtomicLong());
+          SimulatedNetwork.createOptions().build(),
+          new AtomicLong(),
+          new AtomicLong(),
+          new AtomicLong());
 
   @Test
   void removesOnlyTheWatchesOfDeletedLogs() {

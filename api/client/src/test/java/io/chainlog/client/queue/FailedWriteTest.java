@@ -20,9 +20,15 @@ final class FailedWriteTest {
     // The unit of the limit is 512 or 1,024 bytes, depending on the shell.
     Process writer =
         new ProcessBuilder(
-                "sh", "-c", "ulimit -f 800 && exec \"$@\"", "sh",
+                "sh",
+                "-c",
+                "ulimit -f 800 && exec \"$@\"",
+                "sh",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp", System.getProperty("java.class.path"), FailedWriteTest.class.getName(), directory.toString())
+                "-cp",
+                System.getProperty("java.class.path"),
+                FailedWriteTest.class.getName(),
+                directory.toString())
             .redirectErrorStream(true)
             .start();
     try {
@@ -39,13 +45,19 @@ final class FailedWriteTest {
     try (var server = new LoopbackServer()) {
       for (int round = 0; round < 3; round++) {
         try (DiskQueue queue =
-            DiskQueue.open(Path.of(arguments[0]), 1 << 20, server.createOptions().build(), "t", result -> {})) {
+            DiskQueue.open(
+                Path.of(arguments[0]),
+                1 << 20,
+                server.createOptions().build(),
+                "t",
+                result -> {})) {
           queue.enqueueEvent(LOG, new byte[1]);
           assertThat(queue.waitUntilSent(Duration.ofSeconds(30))).isTrue();
           assertThatIOException().isThrownBy(() -> queue.enqueueEvent(LOG, new byte[900_000]));
         }
       }
-      assertThat(server.<Integer>inspectCluster(fake -> fake.getLog(LOG.topic(), 0).entries.size())).isEqualTo(3);
+      assertThat(server.<Integer>inspectCluster(fake -> fake.getLog(LOG.topic(), 0).entries.size()))
+          .isEqualTo(3);
     }
   }
 }

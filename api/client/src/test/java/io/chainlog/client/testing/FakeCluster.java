@@ -267,7 +267,8 @@ public final class FakeCluster {
             id, ErrorCode.OFFSET_LOST, "nextOffset=" + (log.lostOffset + 1), null);
       }
       var batches = new ArrayList<RecordBatch>();
-      long endOffset = Math.min(log.findReadLimit(read.fromOffset()), read.fromOffset() + read.maxEntries());
+      long endOffset =
+          Math.min(log.findReadLimit(read.fromOffset()), read.fromOffset() + read.maxEntries());
       for (long offset = read.fromOffset(); offset < endOffset; ) {
         batches.add(log.readBatch(offset));
         offset = batches.get(batches.size() - 1).getEndOffset();

@@ -72,7 +72,8 @@ public final class FakeLog {
   RecordBatch readBatch(long offset) {
     int firstOffset = (int) (offset - offset % BATCH_ENTRIES);
     List<byte[]> members =
-        entries.subList(firstOffset, (int) Math.min(findReadLimit(offset), firstOffset + BATCH_ENTRIES));
+        entries.subList(
+            firstOffset, (int) Math.min(findReadLimit(offset), firstOffset + BATCH_ENTRIES));
     var bytes =
         ByteBuffer.allocate(
             RecordBatch.HEADER_BYTES + members.stream().mapToInt(entry -> entry.length).sum());

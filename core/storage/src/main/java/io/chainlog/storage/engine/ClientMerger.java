@@ -1,14 +1,14 @@
 package io.chainlog.storage.engine;
 
-import java.util.HashSet;
-import java.util.concurrent.TimeUnit;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.dedup.ClientRunWriter;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -57,7 +57,8 @@ final class ClientMerger {
     if (!indexIds.containsAll(previousIndexIds)) {
       storeState.clients.getRuns().forEach(selector::requestRewrite);
     }
-    List<ClientRun> readableRuns = storeState.clients.getRuns().stream().filter(run -> !unreadableRuns.contains(run)).toList();
+    List<ClientRun> readableRuns =
+        storeState.clients.getRuns().stream().filter(run -> !unreadableRuns.contains(run)).toList();
     for (List<ClientRun> inputs : selector.selectMerges(readableRuns, Long.MAX_VALUE)) {
       if (space.hasSpaceFor(2 * inputs.stream().mapToLong(ClientRun::byteCount).sum())) {
         startMerge(inputs);
@@ -68,11 +69,21 @@ final class ClientMerger {
   /** Writes a run from {@code reader} in background steps, and passes whether that succeeded. */
   void writeRun(ClientRunReader reader, ClientRunWriter writer, Consumer<Boolean> callback) {
     writeRows(
-        reader, writer, callback,
-        () -> runtime.scheduler().schedule(runtime.getCheckpointDelayNanos(), () -> writeRun(reader, writer, callback)));
+        reader,
+        writer,
+        callback,
+        () ->
+            runtime
+                .scheduler()
+                .schedule(
+                    runtime.getCheckpointDelayNanos(), () -> writeRun(reader, writer, callback)));
   }
 
-  private void writeRows(ClientRunReader reader, ClientRunWriter writer, Consumer<Boolean> callback, Runnable readErrorHandler) {
+  private void writeRows(
+      ClientRunReader reader,
+      ClientRunWriter writer,
+      Consumer<Boolean> callback,
+      Runnable readErrorHandler) {
     runtime
         .tasks()
         .runRead(
@@ -104,7 +115,8 @@ final class ClientMerger {
         ClientRunWriter.prepareMerge(outputFile, reader, indexIds)
             .withLogIds(storeState.getLogIdsByIndexId());
     writeRows(
-        reader, writer,
+        reader,
+        writer,
         isWritten -> finishMerge(inputs, writer.getRun(), isWritten),
         () -> {
           postponeRun(reader.getUnreadableRun());
@@ -114,10 +126,14 @@ final class ClientMerger {
 
   private void postponeRun(ClientRun run) {
     unreadableRuns.add(run);
-    runtime.scheduler().schedule(READ_RETRY_DELAY_NANOS, () -> {
-      unreadableRuns.remove(run);
-      repairRun(run);
-    });
+    runtime
+        .scheduler()
+        .schedule(
+            READ_RETRY_DELAY_NANOS,
+            () -> {
+              unreadableRuns.remove(run);
+              repairRun(run);
+            });
   }
 
   private void finishMerge(List<ClientRun> inputs, ClientRun output, boolean isWritten) {

@@ -1,7 +1,5 @@
 package io.chainlog.kafka.group;
 
-import java.util.PriorityQueue;
-import java.util.Comparator;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -18,10 +16,12 @@ import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -107,7 +107,8 @@ public final class GroupCoordinator {
   private long restoredBytes;
 
   /** The groups with members that wait for memory to be restored, smallest first. */
-  private final PriorityQueue<GroupSummary> unrestoredGroups = new PriorityQueue<>(Comparator.comparingInt(GroupSummary::storedBytes));
+  private final PriorityQueue<GroupSummary> unrestoredGroups =
+      new PriorityQueue<>(Comparator.comparingInt(GroupSummary::storedBytes));
 
   public GroupCoordinator(ClusterAccess cluster, TopicAdmin topicAdmin, KafkaMetrics metrics) {
     this.metrics = metrics;
@@ -208,7 +209,9 @@ public final class GroupCoordinator {
         });
   }
 
-  /** Loads no empty group, because lag tools describe all of them. Tools report "Dead" as unknown. */
+  /**
+   * Loads no empty group, because lag tools describe all of them. Tools report "Dead" as unknown.
+   */
   CompletableFuture<DescribedGroup> describeGroup(KafkaExchange exchange, String groupId) {
     checkCoordinator(exchange, groupId);
     Optional<ConsumerGroup> loaded =
@@ -222,11 +225,14 @@ public final class GroupCoordinator {
             groups -> {
               GroupSummary summary = groups.get(GroupNames.toCheckpointName(groupId));
               if (summary == null || !summary.groupId().equals(groupId)) {
-                return CompletableFuture.completedFuture(new DescribedGroup().setGroupState("Dead"));
+                return CompletableFuture.completedFuture(
+                    new DescribedGroup().setGroupState("Dead"));
               }
               if (!summary.hasMembers()) {
                 return CompletableFuture.completedFuture(
-                    new DescribedGroup().setGroupState(ConsumerGroup.State.EMPTY.wireName).setProtocolType(summary.protocolType()));
+                    new DescribedGroup()
+                        .setGroupState(ConsumerGroup.State.EMPTY.wireName)
+                        .setProtocolType(summary.protocolType()));
               }
               if (!restoreGroup(summary)) {
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
@@ -283,7 +289,9 @@ public final class GroupCoordinator {
         .thenAccept(
             groups -> {
               unrestoredGroups.clear();
-              groups.values().stream().filter(GroupSummary::hasMembers).forEach(unrestoredGroups::add);
+              groups.values().stream()
+                  .filter(GroupSummary::hasMembers)
+                  .forEach(unrestoredGroups::add);
               restoredLogIds = logIds;
               restoreQueuedGroups(view);
             });

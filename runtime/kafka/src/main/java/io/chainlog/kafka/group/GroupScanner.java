@@ -1,23 +1,21 @@
 package io.chainlog.kafka.group;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Optional;
-import io.chainlog.client.checkpoint.RegisterScan;
 import io.chainlog.client.NewEntry;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.client.checkpoint.RegisterScan;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.protocol.TopicNames;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads the whole checkpoint topic once for all waiting requests. Confined to the gateway's loop.
@@ -45,7 +43,8 @@ final class GroupScanner {
 
   private final ClusterAccess cluster;
   private final SharedScan<GroupSummary> groupScan = new SharedScan<>();
-  private final SharedScan<Map<CheckpointId, Optional<CheckpointRecord>>> offsetScan = new SharedScan<>();
+  private final SharedScan<Map<CheckpointId, Optional<CheckpointRecord>>> offsetScan =
+      new SharedScan<>();
 
   /** The checkpoint names for which the next scan of offsets was requested. */
   private final Set<String> requestedNames = new HashSet<>();
@@ -54,7 +53,10 @@ final class GroupScanner {
     this.cluster = cluster;
   }
 
-  /** Returns the stored groups by checkpoint name. A native reader, or a lost membership, is an empty group. */
+  /**
+   * Returns the stored groups by checkpoint name. A native reader, or a lost membership, is an
+   * empty group.
+   */
   CompletableFuture<Map<String, GroupSummary>> scanGroups() {
     return groupScan.requestScan(
         () ->
@@ -76,7 +78,8 @@ final class GroupScanner {
               Set<String> names = Set.copyOf(requestedNames);
               requestedNames.clear();
               return new CheckpointStore(cluster.getClient())
-                  .listOptionalRecords(id -> names.contains(id.name()), /* includesMetadata= */ true)
+                  .listOptionalRecords(
+                      id -> names.contains(id.name()), /* includesMetadata= */ true)
                   .thenApply(GroupScanner::groupByName);
             })
         .thenApply(offsets -> offsets.getOrDefault(name, Map.of()));
@@ -97,13 +100,17 @@ final class GroupScanner {
         .map(name -> GroupSummary.decodeSummary(name, value.payload()));
   }
 
-  private static Map<String, GroupSummary> collectGroups(Map<String, Optional<Optional<GroupSummary>>> registers) {
+  private static Map<String, GroupSummary> collectGroups(
+      Map<String, Optional<Optional<GroupSummary>>> registers) {
     var groups = new HashMap<String, GroupSummary>();
     registers.forEach(
         (clientId, stored) -> {
           String name = CheckpointId.findName(clientId).orElseThrow();
-          stored.orElse(Optional.empty()).ifPresentOrElse(
-              summary -> groups.put(name, summary), () -> groups.computeIfAbsent(name, GroupSummary::createEmpty));
+          stored
+              .orElse(Optional.empty())
+              .ifPresentOrElse(
+                  summary -> groups.put(name, summary),
+                  () -> groups.computeIfAbsent(name, GroupSummary::createEmpty));
         });
     return groups;
   }

@@ -226,7 +226,8 @@ final class GroupStore {
 
   /**
    * In Kafka the last commit wins, but only a coordinator that proves its role may undo another. A
-   * consumer that has moved back after a data loss also replaces the abandoned position, and any commit replaces a lost one.
+   * consumer that has moved back after a data loss also replaces the abandoned position, and any
+   * commit replaces a lost one.
    *
    * @param maxEpoch 0 if the log is readable
    */
@@ -243,7 +244,9 @@ final class GroupStore {
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
-              return code == ErrorCode.STALE_CHECKPOINT || code == ErrorCode.HISTORY_CHANGED || CheckpointTopic.isValueLost(failure)
+              return code == ErrorCode.STALE_CHECKPOINT
+                      || code == ErrorCode.HISTORY_CHANGED
+                      || CheckpointTopic.isValueLost(failure)
                   ? offsets.checkpoints.replaceRecord(
                       offsets.id, position, value.metadata(), maxEpoch, guard)
                   : CompletableFuture.failedFuture(failure);
@@ -289,7 +292,11 @@ final class GroupStore {
                   .orElse(lastSnapshot);
             },
             loop)
-        .exceptionallyCompose(failure -> CheckpointTopic.isValueLost(failure) ? substituteLostSnapshot() : CompletableFuture.failedFuture(failure))
+        .exceptionallyCompose(
+            failure ->
+                CheckpointTopic.isValueLost(failure)
+                    ? substituteLostSnapshot()
+                    : CompletableFuture.failedFuture(failure))
         .whenCompleteAsync((_, _) -> {}, loop);
   }
 

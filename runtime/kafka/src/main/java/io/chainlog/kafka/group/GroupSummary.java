@@ -26,7 +26,8 @@ record GroupSummary(String groupId, String protocolType, boolean hasMembers, int
           || snapshot.protocolType().length() > MAX_PROTOCOL_TYPE_LENGTH) {
         throw new IllegalArgumentException("groupId or protocolType is too long");
       }
-      return new GroupSummary(snapshot.groupId(), snapshot.protocolType(), !snapshot.members().isEmpty(), json.length);
+      return new GroupSummary(
+          snapshot.groupId(), snapshot.protocolType(), !snapshot.members().isEmpty(), json.length);
     } catch (RuntimeException _) {
       LOGGER.warn("The stored membership of group {} is malformed", checkpointName);
       return createEmpty(checkpointName);

@@ -1,11 +1,11 @@
 package io.chainlog.kafka.group;
 
-import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
+import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
@@ -249,14 +249,16 @@ public final class OffsetApis {
         .listOffsets(groupId)
         .thenApply(
             records ->
-                records.getOrDefault(id, Optional.empty())
+                records
+                    .getOrDefault(id, Optional.empty())
                     .map(record -> describeOffset(exchange, log, record))
                     .filter(offset -> offset.committedLeaderEpoch() != LeaderEpochs.NO_EPOCH));
   }
 
   private static CompletableFuture<OffsetFetchResponsePartition> describeAbandonedOffset(
       Throwable failure) {
-    if (ChainlogException.findErrorCode(failure) != ErrorCode.HISTORY_CHANGED && !CheckpointTopic.isValueLost(failure)) {
+    if (ChainlogException.findErrorCode(failure) != ErrorCode.HISTORY_CHANGED
+        && !CheckpointTopic.isValueLost(failure)) {
       return CompletableFuture.failedFuture(failure);
     }
     LOGGER.warn(
@@ -296,7 +298,8 @@ public final class OffsetApis {
   private CompletableFuture<OffsetFetchResponsePartition> verifyOffset(
       KafkaExchange exchange, LogName log, Optional<CheckpointRecord> stored) {
     if (stored.isEmpty()) {
-      return CompletableFuture.completedFuture(describeAbsentOffset(Errors.OFFSET_OUT_OF_RANGE.code()).setPartitionIndex(log.index()));
+      return CompletableFuture.completedFuture(
+          describeAbsentOffset(Errors.OFFSET_OUT_OF_RANGE.code()).setPartitionIndex(log.index()));
     }
     CheckpointRecord record = stored.get();
     return new CheckpointStore(cluster.getClient())

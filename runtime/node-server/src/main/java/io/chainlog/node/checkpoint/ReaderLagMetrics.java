@@ -1,7 +1,6 @@
 package io.chainlog.node.checkpoint;
 
 import io.chainlog.client.ChainlogClient;
-import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointLagScanner;
 import io.chainlog.client.checkpoint.CheckpointLagScanner.Reader;
 import io.chainlog.http.monitoring.MetricSet;

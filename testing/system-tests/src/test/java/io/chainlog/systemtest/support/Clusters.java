@@ -1,7 +1,6 @@
 package io.chainlog.systemtest.support;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.io.RandomAccessFile;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.admin.ControllerStatus;
@@ -11,6 +10,7 @@ import io.chainlog.launcher.LocalClusterOptions;
 import io.chainlog.launcher.LocalProcess;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

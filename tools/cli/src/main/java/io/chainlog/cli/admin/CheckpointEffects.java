@@ -94,11 +94,16 @@ final class CheckpointEffects {
     var effects = new ArrayList<String>();
     var trimOffsets = new HashMap<LogName, Long>();
     try {
-      awaitResult(new CheckpointStore(client).listOptionalRecords(id -> isAffected.test(id.log()), /* includesMetadata= */ false))
+      awaitResult(
+              new CheckpointStore(client)
+                  .listOptionalRecords(
+                      id -> isAffected.test(id.log()), /* includesMetadata= */ false))
           .forEach(
               (id, record) -> {
                 if (record.isEmpty()) {
-                  effects.add("Reader %s, whose checkpoint in log %s is lost, may lose unread entries.".formatted(id.name(), id.log()));
+                  effects.add(
+                      "Reader %s, whose checkpoint in log %s is lost, may lose unread entries."
+                          .formatted(id.name(), id.log()));
                   return;
                 }
                 long offset = record.get().position().offset();
