@@ -41,13 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Listings of lost and of large registers, on one node with a heap of 128 MiB. */
 final class CheckpointListingIT {
   private static final LogName LOG = new LogName("default", 0);
-  private static final String SNAPSHOT =
-      """
-      {"groupId":"%s","writerId":1,"generation":1,"protocolType":"test","protocolName":"test",
-      "leaderId":"member","members":[{"memberId":"member","identity":{"clientId":"c","host":"h"},
-      "sessionTimeoutMs":300000,"rebalanceTimeoutMs":300000,"metadata":"%s","assignment":"",
-      "topicIds":{}}]}
-      """;
 
   private LocalCluster cluster;
   private LocalProcess node;
@@ -203,12 +196,19 @@ final class CheckpointListingIT {
   }
 
   private void writeMembership(String groupId, String base64Metadata) {
+    String json =
+      """
+      {"groupId":"%s","writerId":1,"generation":1,"protocolType":"test","protocolName":"test",
+      "leaderId":"member","members":[{"memberId":"member","identity":{"clientId":"c","host":"h"},
+      "sessionTimeoutMs":300000,"rebalanceTimeoutMs":300000,"metadata":"%s","assignment":"",
+      "topicIds":{}}]}
+      """.formatted(groupId, base64Metadata);
     assertThat(
             new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC)
                 .writeRegister(
                     CheckpointId.formatGroupClientId(groupId),
                     0,
-                    SNAPSHOT.formatted(groupId, base64Metadata).getBytes(UTF_8),
+                    json.getBytes(UTF_8),
                     List.of())
                 .join())
         .isTrue();
