@@ -197,19 +197,17 @@ final class CheckpointListingIT {
 
   private void writeMembership(String groupId, String base64Metadata) {
     String json =
-      """
+        """
       {"groupId":"%s","writerId":1,"generation":1,"protocolType":"test","protocolName":"test",
       "leaderId":"member","members":[{"memberId":"member","identity":{"clientId":"c","host":"h"},
       "sessionTimeoutMs":300000,"rebalanceTimeoutMs":300000,"metadata":"%s","assignment":"",
       "topicIds":{}}]}
-      """.formatted(groupId, base64Metadata);
+      """
+            .formatted(groupId, base64Metadata);
     assertThat(
             new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC)
                 .writeRegister(
-                    CheckpointId.formatGroupClientId(groupId),
-                    0,
-                    json.getBytes(UTF_8),
-                    List.of())
+                    CheckpointId.formatGroupClientId(groupId), 0, json.getBytes(UTF_8), List.of())
                 .join())
         .isTrue();
   }
