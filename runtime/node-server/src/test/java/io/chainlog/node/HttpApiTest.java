@@ -520,6 +520,30 @@ class HttpApiTest {
   }
 
   @Test
+  void answersEveryRequestOfATlsClientThatHalfCloses() throws Exception {
+    var authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
+    Path member = directory.resolve("member");
+    authority.writeMemberDirectory(member, List.of("127.0.0.1"), Duration.ofDays(1));
+    startCluster(new SecurityConfig(member, false), "a");
+    http.credential =
+        authority.issueCredential(Permissions.UNRESTRICTED, Duration.ofDays(1)).token();
+    assertThat(http.sendPost(APPEND + 1, "x".repeat(1_000_000))).startsWith("200");
+    String headers = " HTTP/1.1\r\nAuthorization: Bearer " + http.credential + "\r\n";
+    String append = "POST " + APPEND + "%d" + headers + "Content-Length: 1\r\n\r\ny";
+    String reads = ("GET " + LOG + "entries?from=0&count=1" + headers + "\r\n").repeat(8);
+
+    try (Socket socket = http.openTlsSocket()) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write((append.formatted(2) + reads + append.formatted(3)).getBytes(UTF_8));
+      socket.shutdownOutput();
+      String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+
+      assertThat(Pattern.compile("x{1000000}").matcher(responses).results().count()).isEqualTo(8);
+      assertThat(responses.replace("x", "")).containsSubsequence("\"offset\":1", "\"offset\":2");
+    }
+  }
+
+  @Test
   void refusesABatchWhoseRepeatedKeyExceedsTheLimit() throws Exception {
     startCluster(SecurityConfig.LOOPBACK_ONLY, "a");
     String body =

@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import java.net.Socket;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
 import java.net.URI;
@@ -30,6 +31,11 @@ final class HttpTestClient implements AutoCloseable {
     baseUrl =
         (security.getConfig().isEnabled() ? "https://" : "http://")
             + cluster.configs.get(nodeId).httpAddress().bind();
+  }
+
+  Socket openTlsSocket() throws IOException {
+    URI address = URI.create(baseUrl);
+    return client.sslContext().getSocketFactory().createSocket(address.getHost(), address.getPort());
   }
 
   /** Returns the status code, a space and the body without its last line feed. */

@@ -89,6 +89,19 @@ public final class Sockets {
         initializer);
   }
 
+  /** Listens for HTTP clients, which may close their sending side and still get responses. */
+  public Channel listenForHttp(
+      ListenAddress address, EventLoopGroup group, Consumer<Channel> initializer)
+      throws IOException {
+    return bindListener(
+        address,
+        group,
+        group,
+        shortenRetransmissions(RetransmissionTimeouts.CLIENT_LINK_MINIMUM_MS)
+            .andThen(security::addHttpServerTls),
+        initializer);
+  }
+
   /** Connects to a node or controller. It never blocks {@code loop}, even to resolve a name. */
   public ChannelFuture connectToMember(
       HostPort address, EventLoop loop, Consumer<Channel> initializer) {

@@ -1,5 +1,6 @@
 package io.chainlog.http.server;
 
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.InputBudget;
 import io.netty.buffer.ByteBuf;
@@ -151,7 +152,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       closeChannel();
-    } else if (event instanceof ChannelInputShutdownEvent) {
+    } else if (event instanceof ChannelInputShutdownEvent
+ || event.equals(SslCloseCompletionEvent.SUCCESS)) {
       isInputClosed = true;
       if (state == State.DISCARDING) {
         closeChannel();

@@ -70,7 +70,7 @@ public final class HttpListener implements AutoCloseable {
     try {
       var _ =
           new Sockets(security)
-              .listenForClients(address, listener.group, listener.group, listener::acceptChannel);
+              .listenForHttp(address, listener.group, listener::acceptChannel);
       return listener;
     } catch (IOException | RuntimeException exception) {
       listener.close();

@@ -89,6 +89,10 @@ public final class SecurityContext implements AutoCloseable {
     addTls(channel, current -> current.publicServerTls);
   }
 
+  public void addHttpServerTls(Channel channel) {
+    addTls(channel, current -> current.httpServerTls);
+  }
+
   public void addMemberServerTls(Channel channel) {
     addTls(channel, current -> current.memberServerTls);
   }

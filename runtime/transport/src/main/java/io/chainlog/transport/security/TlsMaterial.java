@@ -1,5 +1,6 @@
 package io.chainlog.transport.security;
 
+import io.netty.handler.ssl.SslProvider;
 import io.chainlog.platform.SecurityFileReader;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -23,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class TlsMaterial {
   private static final String TLS_VERSION = "TLSv1.3";
 
+  /** The JDK keeps the sessions of clients without tickets on the heap. */
+  private static final int MAX_HTTP_SESSION_COUNT = 256;
+
   final PrivateKey privateKey;
   final List<X509Certificate> certificateChain;
   final List<X509Certificate> trustedCertificates;
   final X509TrustManager trustManager;
   final SslContext publicServerTls;
+  final SslContext httpServerTls;
   final SslContext memberServerTls;
   final SslContext memberClientTls;
 
@@ -41,10 +46,12 @@ final class TlsMaterial {
         SecurityFileReader.readCertificates(directory.resolve(SecurityFiles.CA_CERTIFICATE));
     trustManager = new MemberTrustManager(trustedCertificates, clock);
     var memberTrust = new ReloadingTrustManager(() -> trustManager);
-    publicServerTls =
-        SslContextBuilder.forServer(privateKey, certificateChain)
-            .protocols(TLS_VERSION, "TLSv1.2")
-            .build();
+    SslContextBuilder publicServer =
+        SslContextBuilder.forServer(privateKey, certificateChain).protocols(TLS_VERSION, "TLSv1.2");
+    publicServerTls = publicServer.build();
+    // Netty's BoringSSL engine closes its output at the peer's close_notify, even in TLS 1.3.
+    httpServerTls =
+        publicServer.sslProvider(SslProvider.JDK).sessionCacheSize(MAX_HTTP_SESSION_COUNT).build();
     memberServerTls =
         SslContextBuilder.forServer(privateKey, certificateChain)
             .protocols(TLS_VERSION)
