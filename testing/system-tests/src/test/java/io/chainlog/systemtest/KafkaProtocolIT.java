@@ -1,5 +1,8 @@
 package io.chainlog.systemtest;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +12,6 @@ import io.chainlog.launcher.Ports;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -190,6 +192,18 @@ final class KafkaProtocolIT {
         .until(() -> produceValue(0, 0, "first") == Errors.DUPLICATE_SEQUENCE_NUMBER);
 
     assertThat(produceBatch(0, 0, "first").baseOffset() + 1_000_000).isNegative();
+    // librdkafka before 1.4 sends version 0, and Java's client before 2.4 sends version 1 or 2.
+    for (int version = 0; version <= 2; version++) {
+      socket.callApi(new ApiVersionsRequestData(), version, new ApiVersionsResponseData());
+      assertThat(produceBatch(0, 0, "first").baseOffset())
+          .isEqualTo(version == 0 ? Integer.MIN_VALUE : -1);
+    }
+    for (String name : List.of("librdkafka", "kafka-python", "apache-kafka-java")) {
+      socket.callApi(
+          new ApiVersionsRequestData().setClientSoftwareName(name), 3, new ApiVersionsResponseData());
+      assertThat(produceBatch(0, 0, "first").baseOffset())
+          .isEqualTo(name.equals("librdkafka") ? Integer.MIN_VALUE : -1);
+    }
   }
 
   @Test
@@ -317,7 +331,22 @@ final class KafkaProtocolIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "kafka-1", message = "records after a new epoch")
+  void refusesRenumberedBatchesThatMayBeTrimmed() throws Exception {
+    startCluster(1, 1);
+    assertThat(sendBatch(createRequest(0, 0, "a", "b")).errorCode()).isZero();
+    produceUntilStored(0, 2, "c");
+    runCommand("log trim --log 0 --before 2 --yes");
+    Clusters.createWait("the trim")
+        .until(() -> sendBatch(createRequest(0, 0, "a", "b")).errorCode() == Errors.DUPLICATE_SEQUENCE_NUMBER.code());
+    socket = openSocket(0);
+
+    assertThat(produceValue(1, 0, "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(2, 0, "c")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(3, 0, "d")).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("c", "d");
+  }
+
+  @Test
   void storesNoDelayedOriginalOfARenumberedBatch() throws Exception {
     startCluster(1, 1);
     produceUntilStored(0, 0, "first");

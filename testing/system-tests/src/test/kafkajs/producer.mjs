@@ -1,0 +1,37 @@
+// Usage: node producer.mjs BOOTSTRAP_ADDRESS...
+// Prints the address of partition 0's leader. Then sends each input line to all partitions of the
+// topic `default` in one call, and prints `sent` and `acknowledged`.
+import { createInterface } from 'node:readline';
+import { setImmediate } from 'node:timers/promises';
+import kafkajs from 'kafkajs';
+
+const TOPIC = 'default';
+
+/**
+ * @param {import('kafkajs').Admin} admin
+ * @returns {Promise<string[]>} the address of each partition's leader
+ */
+async function listLeaders(admin) {
+  await admin.connect();
+  const { brokers } = await admin.describeCluster();
+  const { topics } = await admin.fetchTopicMetadata({ topics: [TOPIC] });
+  await admin.disconnect();
+  return topics[0].partitions.flatMap(({ leader }) =>
+    brokers.filter(({ nodeId }) => nodeId === leader).map(({ host, port }) => `${host}:${port}`),
+  );
+}
+
+const kafka = new kafkajs.Kafka({ brokers: process.argv.slice(2), logLevel: kafkajs.logLevel.NOTHING });
+const leaders = await listLeaders(kafka.admin());
+const producer = kafka.producer({ idempotent: true });
+await producer.connect();
+console.log(leaders[0]);
+for await (const value of createInterface({ input: process.stdin })) {
+  const result = producer.send({ topic: TOPIC, messages: leaders.map((_, partition) => ({ partition, value })) });
+  // With open connections, the requests are written before the next iteration of the event loop.
+  await setImmediate();
+  console.log('sent');
+  await result;
+  console.log('acknowledged');
+}
+await producer.disconnect();
