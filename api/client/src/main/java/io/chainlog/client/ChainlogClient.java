@@ -1,5 +1,6 @@
 package io.chainlog.client;
 
+import io.chainlog.protocol.Request;
 import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
@@ -157,9 +158,18 @@ public final class ChainlogClient implements AutoCloseable {
    * @param entries see {@link EntryGroups}; the caller must not modify them
    */
   public CompletableFuture<Long> appendGroup(LogName log, long previousRequestId, byte[] entries) {
+    return appendGroup(log, previousRequestId, Request.AppendGroup.NO_LIMIT, entries);
+  }
+
+  /**
+   * Appends a group like {@link #appendGroup(LogName, long, byte[])}. A new one also fails with
+   * {@code PREDECESSOR_MISSING} if its client has appended an id above {@code maxPriorRequestId}
+   * with this method.
+   */
+  public CompletableFuture<Long> appendGroup(LogName log, long previousRequestId, long maxPriorRequestId, byte[] entries) {
     Arguments.checkRange("byte count of entries", entries.length, 1, EntryGroups.MAX_BYTES);
     EntryGroups.checkGroup(entries);
-    return handle.callCore(core -> core.appendGroup(log, previousRequestId, entries));
+    return handle.callCore(core -> core.appendGroup(log, previousRequestId, maxPriorRequestId, entries));
   }
 
   /** Reads up to {@code maxEntries} entries, and at least one unless the log ends there. */

@@ -79,11 +79,19 @@ public sealed interface Request {
    * Append} of the first one. Only {@code previousRequestId} orders it: an earlier refusal does
    * not.
    *
+   * @param maxPriorRequestId a new group gets {@code PREDECESSOR_MISSING} if its client has a
+   *     higher id in a committed entry, or in an uncommitted group that has such a limit too
    * @param entries see {@link EntryGroups}
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record AppendGroup(int correlationId, int logId, long previousRequestId, byte[] entries)
-      implements LogRequest {}
+  record AppendGroup(int correlationId, int logId, long previousRequestId, long maxPriorRequestId, byte[] entries)
+      implements LogRequest {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    public AppendGroup(int correlationId, int logId, long previousRequestId, byte[] entries) {
+      this(correlationId, logId, previousRequestId, NO_LIMIT, entries);
+    }
+  }
 
   /** Answered by one {@link Response.Entries}, which may stop early after {@code maxBytes}. */
   record Read(int correlationId, int logId, long fromOffset, int maxEntries, int maxBytes)

@@ -28,6 +28,9 @@ public final class RequestCodec {
   /** It has the layout of an append, with several entries. */
   public static final int APPEND_GROUP_TYPE = 20;
 
+  /** A group with {@code maxPriorRequestId} before its entries. */
+  public static final int APPEND_CONDITIONAL_GROUP_TYPE = 21;
+
   private static final int HELLO = 1;
   private static final int PING = 2;
   private static final int GET_TOPIC = 3;
@@ -58,9 +61,13 @@ public final class RequestCodec {
           .writeLong(append.previousRequestId())
           .writeBytes(append.entry());
     } else if (request instanceof Request.AppendGroup group) {
-      beginLogFrame(output, APPEND_GROUP_TYPE, group)
-          .writeLong(group.previousRequestId())
-          .writeBytes(group.entries());
+      boolean isConditional = group.maxPriorRequestId() != Request.AppendGroup.NO_LIMIT;
+      beginLogFrame(output, isConditional ? APPEND_CONDITIONAL_GROUP_TYPE : APPEND_GROUP_TYPE, group)
+          .writeLong(group.previousRequestId());
+      if (isConditional) {
+        output.writeLong(group.maxPriorRequestId());
+      }
+      output.writeBytes(group.entries());
     } else if (request instanceof Request.Hello hello) {
       beginFrame(output, HELLO, correlationId)
           .writeShort(hello.options().bits())
@@ -158,6 +165,8 @@ public final class RequestCodec {
           new Request.Append(id, frame.readInt(), frame.readLong(), readEntry(frame));
       case APPEND_GROUP_TYPE ->
           new Request.AppendGroup(id, frame.readInt(), frame.readLong(), readGroup(frame));
+      case APPEND_CONDITIONAL_GROUP_TYPE ->
+          new Request.AppendGroup(id, frame.readInt(), frame.readLong(), frame.readLong(), readGroup(frame));
       case READ ->
           new Request.Read(id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readInt());
       case GET_OFFSET_RANGE -> new Request.GetOffsetRange(id, frame.readInt());

@@ -44,6 +44,7 @@ final class MessageSamples {
         new Request.ReportLateAppend(
             id, logId, createText(), random.nextInt(), random.nextBoolean(), random.nextBoolean()),
         new Request.Append(id, logId, random.nextLong(), createEntry()),
+        new Request.AppendGroup(id, logId, random.nextLong(), random.nextLong(), createEntry()),
         new Request.AppendGroup(id, logId, random.nextLong(), createEntry()),
         new Request.Read(id, logId, random.nextLong(), random.nextInt(), random.nextInt()),
         new Request.GetOffsetRange(id, logId),

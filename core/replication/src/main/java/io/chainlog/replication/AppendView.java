@@ -23,6 +23,8 @@ public final class AppendView {
   /** The entries of a {@link Request.AppendGroup}, or none. The other fields describe the first. */
   private List<AppendView> groupEntries = List.of();
 
+  private long maxPriorRequestId = Request.AppendGroup.NO_LIMIT;
+
   private @Nullable String violation;
 
   /** The driver has checked the entry's structure, size, checksum and authorization. */
@@ -63,7 +65,16 @@ public final class AppendView {
                     index);
     AppendView view = wrapper.apply(0);
     view.groupEntries = EntryGroups.streamEntryIndexes(group.entries()).mapToObj(wrapper).toList();
+    view.maxPriorRequestId = group.maxPriorRequestId();
     return view;
+  }
+
+  public boolean isConditional() {
+    return maxPriorRequestId != Request.AppendGroup.NO_LIMIT;
+  }
+
+  public long getMaxPriorRequestId() {
+    return maxPriorRequestId;
   }
 
   public boolean isGroup() {

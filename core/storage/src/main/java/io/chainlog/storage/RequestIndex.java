@@ -45,6 +45,9 @@ public interface RequestIndex {
   /** Returns whether memory proves that {@code requestId} committed as the last of a series. */
   boolean isLatestRequest(byte[] buffer, int clientIdIndex, int clientIdLength, long requestId);
 
+  /** Returns whether memory proves that the client has committed no id above {@code requestId}. */
+  boolean hasNoRequestAbove(byte[] clientId, long requestId);
+
   /** Passes the highest committed id or -1, or nothing without {@link #hasHighestRequestIds}. */
   void findHighestRequestId(byte[] clientId, Consumer<OptionalLong> callback);
 

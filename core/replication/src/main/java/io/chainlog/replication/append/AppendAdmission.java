@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import java.util.OptionalLong;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -21,7 +22,8 @@ final class AppendAdmission {
     /** The append was sequenced, acknowledged or refused. */
     FINISHED,
     NEEDS_OWN_LOOKUP,
-    NEEDS_PREDECESSOR_LOOKUP
+    NEEDS_PREDECESSOR_LOOKUP,
+    NEEDS_HIGHEST_ID
   }
 
   private final LogStore log;
@@ -43,6 +45,7 @@ final class AppendAdmission {
       AppendView append,
       @Nullable AppendLookup ownLookup,
       @Nullable AppendLookup predecessorLookup,
+      OptionalLong highestId,
       boolean diskFull) {
     boolean followsDrop = connection.getDroppedAppends().checkFollowsDrop(Stage.ADMISSION, append);
     UncommittedEntries uncommitted = sequencer.getEntries();
@@ -111,8 +114,40 @@ final class AppendAdmission {
         return Outcome.NEEDS_PREDECESSOR_LOOKUP;
       }
     }
+    if (append.isConditional()) {
+      return admitConditionalGroup(connection, append, highestId);
+    }
     sequencer.addAppend(connection, append);
     return Outcome.FINISHED;
+  }
+
+  /**
+   * Uncommitted groups are checked before {@code highestId} is looked up, and the client's other
+   * appends wait during that lookup, so it misses no id above the limit.
+   */
+  private Outcome admitConditionalGroup(
+      ClientConnection connection, AppendView group, OptionalLong highestId) {
+    long maxPriorId = group.getMaxPriorRequestId();
+    AppendSequencer.GroupEnd uncommitted = sequencer.findHighestGroup(group.getClientId());
+    if (uncommitted != null && uncommitted.requestId() > maxPriorId) {
+      sequencer.addRetry(
+          connection, group, uncommitted.offset(), createConditionRefusal(connection, group));
+    } else if (highestId.isEmpty() && !log.hasNoRequestAbove(group.copyClientIdBytes(), maxPriorId)) {
+      return Outcome.NEEDS_HIGHEST_ID;
+    } else if (highestId.orElse(maxPriorId) > maxPriorId) {
+      connection.sendResponse(createConditionRefusal(connection, group));
+    } else {
+      sequencer.addAppend(connection, group);
+    }
+    return Outcome.FINISHED;
+  }
+
+  private static Response createConditionRefusal(ClientConnection connection, AppendView group) {
+    return createRefusal(
+        connection,
+        group,
+        ErrorCode.PREDECESSOR_MISSING,
+        "the log has an id above maxPriorRequestId=" + group.getMaxPriorRequestId());
   }
 
   private Outcome answerFromLookup(
@@ -149,10 +184,16 @@ final class AppendAdmission {
         append.getEntryCount() > 1
             ? " has a request id of this group, which is not stored there as a whole"
             : " has this request id with another payload";
+    return createRefusal(
+        connection, append, ErrorCode.REQUEST_ID_REUSED, "offset=" + originalOffset + conflict);
+  }
+
+  private static Response createRefusal(
+      ClientConnection connection, AppendView append, ErrorCode code, String cause) {
     return new Response.Refused(
         AppendRefusals.deferRefusal(connection, append, Stage.ADMISSION),
-        ErrorCode.REQUEST_ID_REUSED,
-        formatRefusal(append, "offset=" + originalOffset + conflict),
+        code,
+        formatRefusal(append, cause),
         null);
   }
 

@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import java.util.OptionalLong;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -82,7 +83,7 @@ public final class AppendPipeline {
         waiting.isEmpty() && (!bulk || sequencer.getBulkWindow().hasCapacity()) && canAdmit();
     if (admitting
         && !clientQueues.isClientQueued(append)
-        && admission.admitAppend(connection, append, null, null, isDiskFull())
+        && admission.admitAppend(connection, append, null, null, OptionalLong.empty(), isDiskFull())
             == AppendAdmission.Outcome.FINISHED) {
       timer.recordAdmission(sequencer.getEntries().getEndOffset(), timer.readArrivalNanos());
       return;
@@ -209,7 +210,7 @@ public final class AppendPipeline {
   private AppendAdmission.Outcome admitHeldAppend(HeldAppend held) {
     AppendAdmission.Outcome outcome =
         admission.admitAppend(
-            held.connection, held.append, held.ownLookup, held.predecessorLookup, isDiskFull());
+            held.connection, held.append, held.ownLookup, held.predecessorLookup, held.highestId, isDiskFull());
     if (outcome == AppendAdmission.Outcome.FINISHED) {
       timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
       releaseAppend(held);

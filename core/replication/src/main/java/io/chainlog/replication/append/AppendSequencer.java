@@ -1,5 +1,9 @@
 package io.chainlog.replication.append;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BinaryOperator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
@@ -22,6 +26,12 @@ final class AppendSequencer {
   /** A retry that arrived while its original was uncommitted. */
   private record WaitingRetry(
       ClientConnection connection, String clientId, long offset, Response answer) {}
+
+  /** The last entry of a conditional group. */
+  record GroupEnd(long requestId, long offset) {}
+
+  /** By client id, the uncommitted conditional group with the highest request id. */
+  private final Map<String, GroupEnd> highestGroups = new LinkedHashMap<>();
 
   private final AppendServices services;
   private final LogStore log;
@@ -46,6 +56,10 @@ final class AppendSequencer {
     return entries;
   }
 
+  @Nullable GroupEnd findHighestGroup(String clientId) {
+    return highestGroups.get(clientId);
+  }
+
   BulkWindow getBulkWindow() {
     return bulkWindow;
   }
@@ -64,6 +78,12 @@ final class AppendSequencer {
     for (int index = 1; index < append.getEntryCount(); index++) {
       addEntry(connection, append.getEntry(index));
       entries.continueGroup();
+    }
+    if (append.isConditional()) {
+      highestGroups.merge(
+          append.getClientId(),
+          new GroupEnd(append.getRequestId() + append.getEntryCount() - 1, entries.getEndOffset() - 1),
+          BinaryOperator.maxBy(Comparator.comparingLong(GroupEnd::requestId)));
     }
     if (openByteCount >= RecordBatch.TARGET_BYTES) {
       sealBatch();
@@ -138,6 +158,9 @@ final class AppendSequencer {
         entries.countBulkBytes(commitOffset),
         services.scheduler().getMonotonicNanos());
     long entryBytes = entries.acknowledgeEntries(commitOffset);
+    if (!highestGroups.isEmpty()) {
+      highestGroups.values().removeIf(group -> group.offset() < commitOffset);
+    }
     for (WaitingRetry retry = retries.peek();
         retry != null && retry.offset() < commitOffset;
         retry = retries.peek()) {

@@ -128,6 +128,7 @@ final class ClientQueues {
               first,
               first.append.getPreviousRequestId(),
               result -> first.predecessorLookup = result);
+      case NEEDS_HIGHEST_ID -> startHighestIdLookup(first);
     }
   }
 
@@ -183,12 +184,27 @@ final class ClientQueues {
             requestId == held.append.getRequestId() ? held.append.getEntryLength() : 0,
             result -> {
               resultSetter.accept(AppendLookup.convertResult(result, held.append));
-              if (result instanceof LookupResult.Undetermined) {
-                services.scheduler().schedule(Ticks.TICK_NANOS, () -> finishLookup(held));
-              } else {
-                finishLookup(held);
-              }
+              scheduleAdmission(held, !(result instanceof LookupResult.Undetermined));
             });
+  }
+
+  private void startHighestIdLookup(HeldAppend held) {
+    held.lookupPending = true;
+    log.findHighestRequestId(
+        held.append.copyClientIdBytes(),
+        highestId -> {
+          held.highestId = highestId;
+          scheduleAdmission(held, highestId.isPresent());
+        });
+  }
+
+  /** A lookup without a result is repeated after a tick. */
+  private void scheduleAdmission(HeldAppend held, boolean hasResult) {
+    if (hasResult) {
+      finishLookup(held);
+    } else {
+      services.scheduler().schedule(Ticks.TICK_NANOS, () -> finishLookup(held));
+    }
   }
 
   private void finishLookup(HeldAppend held) {

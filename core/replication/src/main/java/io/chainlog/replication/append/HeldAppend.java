@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import java.util.OptionalLong;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class HeldAppend {
   final AppendView append;
   @Nullable AppendLookup ownLookup;
   @Nullable AppendLookup predecessorLookup;
+  OptionalLong highestId = OptionalLong.empty();
   boolean lookupPending;
 
   /** Set when it enters its first queue. */

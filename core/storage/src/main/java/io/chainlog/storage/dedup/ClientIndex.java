@@ -100,6 +100,15 @@ public final class ClientIndex {
     return row != ClientCache.NO_ROW && previousCache.isLatestId(row, requestId);
   }
 
+  /** Returns whether the current cache generation proves that no higher id is committed. */
+  public boolean hasNoIdAbove(LogClients clients, byte[] clientId, long requestId) {
+    int hash = hashRow(clients, hashClientId(clientId, 0, clientId.length));
+    int row = cache.findRow(hash, clients.indexId, clientId, 0, clientId.length);
+    return row != ClientCache.NO_ROW
+        && cache.getVersion(row) == clients.cacheVersion
+        && cache.getHighestId(row) <= requestId;
+  }
+
   /** Returns the client's row, for {@link #addId}. It is valid until the next checkpoint starts. */
   public int openRow(LogClients clients, long clientHash, byte[] buffer, int index, int length) {
     int hash = hashRow(clients, clientHash);

@@ -312,6 +312,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public boolean hasNoRequestAbove(byte[] clientId, long requestId) {
+    return services.storeState().clients.hasNoIdAbove(state.clients, clientId, requestId);
+  }
+
+  @Override
   public void findHighestRequestId(byte[] clientId, Consumer<OptionalLong> callback) {
     var query = new ClientQuery(state.clients, clientId, Long.MAX_VALUE);
     Runnable answer =

@@ -1,5 +1,8 @@
 package io.chainlog.kafka.admin;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.Comparator;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
@@ -28,6 +31,9 @@ import org.apache.kafka.common.protocol.Errors;
 public final class MetadataApi {
   /** Without topic ids, a client would ignore a re-created topic whose epochs are lower. */
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 10;
+
+  /** The highest version that kafkajs has. */
+  private static final int KAFKA_JS_VERSION = 6;
 
   private static final long CONFIRMATION_TIMEOUT_MS = 1000;
   private static final int MAX_CONFIRMED_LOG_COUNT = 16;
@@ -115,7 +121,31 @@ public final class MetadataApi {
     if (exchange.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS) {
       response.topics().forEach(topic -> addLeaderEpochs(view, topic));
     }
+    if (exchange.getVersion() == KAFKA_JS_VERSION && exchange.getSoftware().mayBeKafkaJs()) {
+      assignSingleLeader(response, exchange.getClientId());
+    }
     return response;
+  }
+
+  /**
+   * When kafkajs retries a call, it omits each broker that has answered, and so the records of a
+   * partition that has moved to such a broker. With one leader, it repeats the whole call. Every
+   * node makes the same choice, or a consumer would fetch from two. A longest chain is the most
+   * likely to replace a failed leader.
+   */
+  private static void assignSingleLeader(MetadataResponseData response, String clientId) {
+    List<MetadataResponsePartition> partitions =
+        response.topics().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .filter(partition -> !partition.replicaNodes().isEmpty())
+            .toList();
+    partitions.stream()
+        .max(
+            Comparator.<MetadataResponsePartition>comparingInt(partition -> partition.replicaNodes().size())
+                .thenComparing(
+                    partition -> UUID.nameUUIDFromBytes((clientId + partition.leaderId()).getBytes(StandardCharsets.UTF_8))))
+        .map(MetadataResponsePartition::leaderId)
+        .ifPresent(leaderId -> partitions.forEach(partition -> partition.setLeaderId(leaderId)));
   }
 
   private static void addLeaderEpochs(ClusterView view, MetadataResponseTopic topic) {

@@ -106,29 +106,15 @@ final class PendingAppends {
   }
 
   /**
-   * Returns whether {@code requestId} is used, once it is committed or certainly absent. The probe
-   * is an entry that is its own predecessor, and so is never stored.
+   * The head answers once {@code requestId} is committed or certainly absent. The probe is an entry
+   * that is its own predecessor, and so is never stored.
    */
-  static CompletableFuture<Boolean> resolveRequest(
-      ClusterAccess cluster, LogName log, String clientId, long requestId) {
-    return cluster
-        .getClient()
-        .appendGroup(
-            log,
-            requestId,
-            EntryFormat.encodeEntry(clientId.getBytes(UTF_8), requestId, new byte[0]))
-        .thenApply(_ -> true)
-        .exceptionallyCompose(
-            failure ->
-                isUnanswered(failure)
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(
-                        ChainlogException.findErrorCode(failure) == ErrorCode.REQUEST_ID_REUSED));
-  }
-
   private void probeHead(LogName log, LogState state, String clientId, long requestId) {
+    byte[] probe = EntryFormat.encodeEntry(clientId.getBytes(UTF_8), requestId, new byte[0]);
     var _ =
-        resolveRequest(cluster, log, clientId, requestId)
+        cluster
+            .getClient()
+            .appendGroup(log, requestId, probe)
             .whenCompleteAsync(
                 (_, failure) -> {
                   state.answerCount++;

@@ -50,8 +50,7 @@ public final class ProduceApi {
   private static final int PARTITION_OVERHEAD_BYTES = 512;
 
   /**
-   * Stays negative when a client adds a record's index to it, as librdkafka does even to -1. Java's
-   * client recognizes only -1.
+   * Stays negative when a client adds a record's index to it, as librdkafka does even to -1.
    */
   private static final long UNKNOWN_BASE_OFFSET = Integer.MIN_VALUE;
 
@@ -136,7 +135,7 @@ public final class ProduceApi {
                 // Such a producer learns of a failure only from a closed connection.
                 throw error.exception();
               }
-              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && !exchange.getSoftware().isJava()) {
+              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && !exchange.getSoftware().recognizesUnknownOffset()) {
                 response.setBaseOffset(UNKNOWN_BASE_OFFSET);
               }
               return response

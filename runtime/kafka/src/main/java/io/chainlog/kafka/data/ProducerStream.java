@@ -95,19 +95,21 @@ final class ProducerStream {
                       && epoch > 0
                       && previousId == Request.NO_REQUEST_ID
                       && SequenceNumbers.precedesEpoch(highestId, epoch);
+              // The head refuses a delayed batch once a later epoch may have repeated its records.
+              long epochEndId = SequenceNumbers.computeLastId(epoch);
               return (mayRepeatRecords
                       ? guard.checkBatch(epoch, entries)
-                      : CompletableFuture.allOf())
-                  .thenCompose(_ -> appendGroup(requestId, previousId, entries, previousResult));
+                      : CompletableFuture.completedFuture(epochEndId))
+                  .thenCompose(maxPriorId -> appendGroup(requestId, previousId, Math.min(maxPriorId, epochEndId), entries, previousResult));
             });
     return pendingAppends.trackBatch(log, entries, lastResult);
   }
 
   private CompletableFuture<Long> appendGroup(
-      long requestId, long previousId, byte[] entries, CompletableFuture<Long> previousResult) {
+      long requestId, long previousId, long maxPriorId, byte[] entries, CompletableFuture<Long> previousResult) {
     EntryGroups.assignRequestIds(entries, requestId);
     Supplier<CompletableFuture<Long>> attempt =
-        () -> cluster.getClient().appendGroup(log, previousId, entries);
+        () -> cluster.getClient().appendGroup(log, previousId, maxPriorId, entries);
     return attempt
         .get()
         // After a failover, this batch may have reached the new head before the previous one.

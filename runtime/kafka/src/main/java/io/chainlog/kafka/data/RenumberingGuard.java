@@ -12,7 +12,6 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -26,12 +25,15 @@ final class RenumberingGuard {
   /** An idempotent producer has at most this many batches of a partition without a response. */
   private static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
 
-  /** The number of the producer's last records that were read, and whether one was equal. */
-  private record Comparison(long recordCount, boolean hasMatch) {
-    static final Comparison EMPTY = new Comparison(0, false);
+  /**
+   * The number of the producer's last records that were read, whether one was equal, and how many
+   * trimmed or lost batches before them may be unresolved.
+   */
+  private record Comparison(long recordCount, boolean hasMatch, long unreadableBatchCount) {
+    static final Comparison EMPTY = new Comparison(0, false, 0);
 
-    Comparison addComparison(Comparison other) {
-      return new Comparison(recordCount + other.recordCount, hasMatch || other.hasMatch);
+    Comparison addRecords(long count, boolean includesMatch) {
+      return new Comparison(recordCount + count, hasMatch || includesMatch, unreadableBatchCount);
     }
   }
 
@@ -42,8 +44,14 @@ final class RenumberingGuard {
   /** The last id that this connection has acknowledged. The producer has seen that response. */
   private long acknowledgedId = Request.NO_REQUEST_ID;
 
+  /** The producer's highest stored id during the refusals that the next two fields count. */
+  private long comparedId = Request.NO_REQUEST_ID;
+
   /** Once it reaches the number of unresolved records, an equal record must be a new one. */
   private long refusedCount;
+
+  /** The refusals for unreadable batches. Each ends at least the rest of one former batch. */
+  private long refusedBatchCount;
 
   RenumberingGuard(ClusterAccess cluster, LogName log, String clientId) {
     this.cluster = cluster;
@@ -53,48 +61,44 @@ final class RenumberingGuard {
 
   void recordAcknowledgement(long firstRequestId, byte[] entries) {
     acknowledgedId = firstRequestId + EntryGroups.streamEntryIndexes(entries).count() - 1;
-    refusedCount = 0;
   }
 
-  /** {@code entries} have no request ids yet, and {@code epoch} is positive. */
-  CompletableFuture<Void> checkBatch(short epoch, byte[] entries) {
-    long previousEpochStartId =
-        SequenceNumbers.computeRequestId((short) (epoch - 1), 0, Request.NO_REQUEST_ID);
-    return PendingAppends.resolveRequest(cluster, log, clientId, previousEpochStartId)
-        .thenCompose(_ -> findSettledHighestId(epoch))
-        .thenComposeAsync(
-            highestId ->
-                highestId == acknowledgedId || !SequenceNumbers.precedesEpoch(highestId, epoch)
-                    ? CompletableFuture.completedFuture(Comparison.EMPTY)
-                    : compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT),
-            cluster.loop())
-        .thenAcceptAsync(
-            comparison -> {
-              if (comparison.hasMatch() && refusedCount < comparison.recordCount()) {
-                refusedCount += EntryGroups.streamEntryIndexes(entries).count();
-                throw Errors.UNKNOWN_SERVER_ERROR.exception(
-                    "the batch may repeat records that the producer has stored before epoch="
-                        + epoch);
-              }
-            },
-            cluster.loop());
-  }
-
-  /** Returns the producer's highest id, once the head holds no uncommitted successor of it. */
-  private CompletableFuture<Long> findSettledHighestId(short epoch) {
+  /**
+   * Returns the highest id that was compared. The batch must not be stored after a higher one.
+   * {@code entries} have no request ids yet, and {@code epoch} is positive.
+   */
+  CompletableFuture<Long> checkBatch(short epoch, byte[] entries) {
     return cluster
         .getClient()
         .getHighestRequestId(log, clientId)
-        .thenCompose(
+        .thenComposeAsync(
             highestId ->
-                SequenceNumbers.precedesEpoch(highestId, epoch)
-                    ? PendingAppends.resolveRequest(cluster, log, clientId, highestId + 1)
-                        .thenCompose(
-                            isStored ->
-                                isStored
-                                    ? findSettledHighestId(epoch)
-                                    : CompletableFuture.completedFuture(highestId))
-                    : CompletableFuture.completedFuture(highestId));
+                highestId == acknowledgedId || !SequenceNumbers.precedesEpoch(highestId, epoch)
+                    ? CompletableFuture.completedFuture(highestId)
+                    : compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT)
+                        .thenAcceptAsync(
+                            comparison -> checkComparison(comparison, highestId, entries),
+                            cluster.loop())
+                        .thenApply(_ -> highestId),
+            cluster.loop());
+  }
+
+  private void checkComparison(Comparison comparison, long highestId, byte[] entries) {
+    if (highestId != comparedId) {
+      comparedId = highestId;
+      refusedCount = 0;
+      refusedBatchCount = 0;
+    }
+    // A record of an unreadable batch may equal a readable one, so these refusals come first.
+    if (refusedBatchCount < comparison.unreadableBatchCount()) {
+      refusedBatchCount++;
+    } else if (comparison.hasMatch() && refusedCount < comparison.recordCount()) {
+      refusedCount += EntryGroups.streamEntryIndexes(entries).count();
+    } else {
+      return;
+    }
+    throw Errors.UNKNOWN_SERVER_ERROR.exception(
+        "the batch may repeat records of an earlier epoch, up to requestId=" + highestId);
   }
 
   /** Walks back from {@code lastId}. A stored batch holds one or more whole Kafka batches. */
@@ -103,45 +107,40 @@ final class RenumberingGuard {
     if (batchCount == 0 || lastId == Request.NO_REQUEST_ID) {
       return CompletableFuture.completedFuture(Comparison.EMPTY);
     }
-    return readOwnEntries(lastId)
-        .thenCompose(
-            stored -> {
-              if (stored.isEmpty()) {
-                return CompletableFuture.completedFuture(Comparison.EMPTY);
-              }
-              var comparison =
-                  new Comparison(
-                      stored.size(),
-                      stored.stream().anyMatch(entry -> isFirstEntry(entry, entries)));
-              long previousId = SequenceNumbers.findPreviousId(stored.getFirst().getRequestId());
-              return compareBatches(previousId, entries, batchCount - 1)
-                  .thenApply(comparison::addComparison);
-            });
-  }
-
-  /** Returns the producer's entries in the stored batch of {@code requestId}, if that remains. */
-  private CompletableFuture<List<LogEntry>> readOwnEntries(long requestId) {
+    var unreadable =
+        CompletableFuture.completedFuture(
+            new Comparison(0, false, Math.min(batchCount, SequenceNumbers.countEpochIds(lastId))));
     return cluster
         .getClient()
-        .findRequest(log, clientId, requestId)
+        .findRequest(log, clientId, lastId)
         .thenCompose(
             offset ->
                 offset < 0
-                    ? CompletableFuture.completedFuture(Optional.<LogEntry>empty())
-                    : cluster.getClient().findEntry(log, offset))
+                    ? CompletableFuture.completedFuture(Comparison.EMPTY)
+                    : cluster
+                        .getClient()
+                        .findEntry(log, offset)
+                        .thenCompose(
+                            last ->
+                                last.map(entry -> compareFromEntry(entry, entries, batchCount))
+                                    .orElse(unreadable)))
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
               return code != null && code.isRequestIdRetired()
-                  ? CompletableFuture.completedFuture(Optional.empty())
+                  ? unreadable
                   : CompletableFuture.failedFuture(failure);
-            })
-        .thenApply(
-            last ->
-                last.stream()
-                    .flatMap(entry -> entry.listBatchEntries().stream())
-                    .filter(entry -> entry.getClientId().equals(clientId))
-                    .toList());
+            });
+  }
+
+  private CompletableFuture<Comparison> compareFromEntry(LogEntry last, byte[] entries, int batchCount) {
+    List<LogEntry> stored =
+        last.listBatchEntries().stream().filter(entry -> entry.getClientId().equals(clientId)).toList();
+    long recordCount = stored.size();
+    boolean hasMatch = stored.stream().anyMatch(entry -> isFirstEntry(entry, entries));
+    long previousId = SequenceNumbers.findPreviousId(stored.getFirst().getRequestId());
+    return compareBatches(previousId, entries, batchCount - 1)
+        .thenApply(earlier -> earlier.addRecords(recordCount, hasMatch));
   }
 
   private boolean isFirstEntry(LogEntry stored, byte[] entries) {

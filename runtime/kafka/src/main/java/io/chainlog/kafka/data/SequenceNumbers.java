@@ -33,6 +33,15 @@ final class SequenceNumbers {
     return requestId >> EPOCH_SHIFT < epoch;
   }
 
+  static long computeLastId(short epoch) {
+    return ((long) epoch << EPOCH_SHIFT) | COUNTER_MASK;
+  }
+
+  /** Returns the number of ids in the epoch of {@code requestId}, up to and including it. */
+  static long countEpochIds(long requestId) {
+    return (requestId & COUNTER_MASK) + 1;
+  }
+
   /** Returns the id that must be in the log before {@code requestId}, or -1 at an epoch's start. */
   static long findPreviousId(long requestId) {
     return (requestId & COUNTER_MASK) == 0 ? Request.NO_REQUEST_ID : requestId - 1;

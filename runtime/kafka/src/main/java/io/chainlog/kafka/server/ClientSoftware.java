@@ -1,7 +1,27 @@
 package io.chainlog.kafka.server;
 
-/** What a connection's ApiVersions request has named. Both are empty before its version 3. */
-public record ClientSoftware(String name, String version) {
+/**
+ * What a connection's ApiVersions request shows of its client.
+ *
+ * @param name empty before version 3 of that request, as is {@code version}
+ * @param requestVersion the version of that request, or -1 if there was none
+ */
+public record ClientSoftware(String name, String version, int requestVersion) {
+  static final ClientSoftware UNKNOWN = new ClientSoftware("", "", -1);
+
+  /** kafkajs sends version 2 on its first connection, and no request on later ones. */
+  public boolean mayBeKafkaJs() {
+    return requestVersion == 2 || equals(UNKNOWN);
+  }
+
+  /**
+   * Returns whether the client takes a base offset of -1, and only that, as unknown. Java's
+   * releases before 2.4 send version 1 or 2, which librdkafka skips.
+   */
+  public boolean recognizesUnknownOffset() {
+    return isJava() || name.equals("kafka-python") || requestVersion == 1 || requestVersion == 2;
+  }
+
   public boolean isJava() {
     return name.equals("apache-kafka-java");
   }

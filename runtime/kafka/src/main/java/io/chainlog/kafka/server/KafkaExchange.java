@@ -71,8 +71,14 @@ public final class KafkaExchange {
     return view;
   }
 
-  /** Returns the topic of a partition that this node leads, or throws {@link ApiException}. */
+  /**
+   * Returns the topic of a partition that this node leads, or throws {@link ApiException}. Any node
+   * serves kafkajs, whose Metadata names one leader for all partitions.
+   */
   public TopicDescriptor checkLeadership(LogName log) {
+    if (getSoftware().mayBeKafkaJs()) {
+      return view.checkPartition(log);
+    }
     TopicDescriptor topic = view.checkLeadership(log);
     ledLogs.add(log);
     return topic;
@@ -103,7 +109,7 @@ public final class KafkaExchange {
   }
 
   public ClientSoftware getSoftware() {
-    return Objects.requireNonNullElse(channel.attr(SOFTWARE).get(), new ClientSoftware("", ""));
+    return Objects.requireNonNullElse(channel.attr(SOFTWARE).get(), ClientSoftware.UNKNOWN);
   }
 
   /** Returns the size to which a response should be limited now. */

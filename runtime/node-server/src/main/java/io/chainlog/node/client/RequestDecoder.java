@@ -110,12 +110,12 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     if (input.readableBytes() <= FrameFormat.TYPE_INDEX) {
       return false;
     }
-    if (input.getByte(input.readerIndex() + FrameFormat.TYPE_INDEX) == RequestCodec.APPEND_TYPE) {
+    byte type = input.getByte(input.readerIndex() + FrameFormat.TYPE_INDEX);
+    if (type == RequestCodec.APPEND_TYPE) {
       return decodeAppend(input);
     }
-    if (input.getByte(input.readerIndex() + FrameFormat.TYPE_INDEX)
-        == RequestCodec.APPEND_GROUP_TYPE) {
-      return decodeGroup(input);
+    if (type == RequestCodec.APPEND_GROUP_TYPE || type == RequestCodec.APPEND_CONDITIONAL_GROUP_TYPE) {
+      return decodeGroup(input, type == RequestCodec.APPEND_GROUP_TYPE ? 0 : Long.BYTES);
     }
     int frameBytes = FrameFormat.findFrameBytes(input, MAX_REQUEST_BYTES);
     if (frameBytes < 0) {
@@ -168,9 +168,9 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     return true;
   }
 
-  private boolean decodeGroup(ByteBuf input) {
+  private boolean decodeGroup(ByteBuf input, int conditionBytes) {
     int frameBytes =
-        FrameFormat.findFrameBytes(input, RequestCodec.APPEND_ENTRY_INDEX + EntryGroups.MAX_BYTES);
+        FrameFormat.findFrameBytes(input, RequestCodec.APPEND_ENTRY_INDEX + conditionBytes + EntryGroups.MAX_BYTES);
     if (frameBytes < 0) {
       inputAccount.recordInput(
           input.readableBytes(), input.getInt(input.readerIndex()), System.nanoTime());

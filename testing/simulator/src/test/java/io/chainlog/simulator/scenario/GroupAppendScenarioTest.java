@@ -61,6 +61,40 @@ class GroupAppendScenarioTest extends Scenario {
     assertThat(waitForOffset(sendGroup(nodeA, -1, 7, 3))).isEqualTo(6);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void refusesAConditionalGroupAfterAHigherIdOfItsClient() {
+    startChain(3);
+    waitForOffset(sendConditionalGroup(nodeA, -1, 0));
+
+    // Whichever arrives second finds the other, normally while that is uncommitted.
+    List<Response> first = sendConditionalGroup(nodeA, 1, 100);
+    List<Response> second = sendConditionalGroup(nodeA, 1, 200);
+    assertThat(List.of(waitForResponse(first), waitForResponse(second)))
+        .filteredOn(Response.Acknowledged.class::isInstance)
+        .hasSize(1);
+    assertThat(waitForErrorCode(sendConditionalGroup(nodeA, 99, 2)))
+        .isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+
+    // A restarted head has no cached ids.
+    List<SimulatedNode> members = getMembers();
+    members.forEach(SimulatedNode::crashProcess);
+    members.forEach(SimulatedNode::startProcess);
+    waitUntil(
+        "a restarted node is the head",
+        () -> !getMembers().isEmpty() && getMembers().getFirst().isRunning() && getMembers().getFirst().getProcess().isActingHead(LOG_ID));
+    SimulatedNode head = getMembers().getFirst();
+    assertThat(waitForErrorCode(sendConditionalGroup(head, 99, 2)))
+        .isEqualTo(ErrorCode.PREDECESSOR_MISSING);
+    assertThat(waitForOffset(sendConditionalGroup(head, -1, 0))).as("a retry").isEqualTo(3);
+    assertThat(waitForOffset(sendConditionalGroup(head, 201, 300))).isEqualTo(7);
+  }
+
+  private List<Response> sendConditionalGroup(SimulatedNode node, long maxPriorRequestId, long firstRequestId) {
+    byte[] entries = Payloads.encodeGroup(new RequestKey(PRODUCER, firstRequestId), 2);
+    return client.sendRequest(
+        node, id -> new Request.AppendGroup(id, LOG_ID, Request.NO_REQUEST_ID, maxPriorRequestId, entries));
+  }
+
   private List<Response> sendGroup(
       SimulatedNode node, long previousRequestId, long firstRequestId, int entryCount) {
     byte[] entries = Payloads.encodeGroup(new RequestKey(PRODUCER, firstRequestId), entryCount);
