@@ -284,46 +284,11 @@ final class AppendStream extends PendingOperation {
     if (waitedNanos < dueNanos) {
       return dueNanos - waitedNanos;
     }
-    if (head.isRejected() && isRejectedByMajority()) {
-      return lateNanos;
+    if (!routeWatch.reportHead(head, waitedNanos - propagationNanos)) {
+      return lateNanos / 2;
     }
-    EndpointSession follower = routeWatch.findWatchingFollower();
-    if (follower != null) {
-      reportedNanos = waitedNanos;
-      int waitedMs =
-          (int) Math.min((waitedNanos - propagationNanos) / 1_000_000, Integer.MAX_VALUE);
-      follower.sendRequest(
-          new Request.ReportLateAppend(
-              follower.allocateCorrelationId(),
-              log.getLogId(),
-              head.getAddress(),
-              waitedMs,
-              head.isReady(),
-              head.isRejected()));
-    }
-    return follower == null ? lateNanos / 2 : lateNanos;
-  }
-
-  /**
-   * Returns whether more nodes reject the credential than accept it. The accepting ones then have
-   * the outdated keys, and must not become head. A node outside the chain breaks a tie.
-   */
-  private boolean isRejectedByMajority() {
-    var addresses = new ArrayList<>(log.getAddresses());
-    if (addresses.size() % 2 == 0) {
-      log.listOutsideAddresses().stream().findFirst().ifPresent(addresses::add);
-    }
-    int rejectionMargin = 0;
-    for (String address : addresses) {
-      EndpointSession node = producer.getPool().getSession(address);
-      if (node.ensureReady(null, context.getNowNanos())) {
-        rejectionMargin--;
-      } else if (node.isRejected() || node.getLastFailure() == null) {
-        // A first handshake may still end as a rejection.
-        rejectionMargin++;
-      }
-    }
-    return rejectionMargin > 0;
+    reportedNanos = waitedNanos;
+    return lateNanos;
   }
 
   private void followRoute(long nowNanos) {

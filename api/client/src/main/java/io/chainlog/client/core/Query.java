@@ -28,7 +28,9 @@ final class Query<T extends Response> extends PendingOperation {
     CONNECTED,
     UNCONNECTED,
     /** Any address but the first, and a connected one if possible. */
-    FOLLOWER
+    FOLLOWER,
+    /** The only address is that of the log's head. */
+    HEAD
   }
 
   /**
@@ -217,6 +219,16 @@ final class Query<T extends Response> extends PendingOperation {
   /** One node's certificate or credential keys may be wrong, so others are asked first. */
   private void handleConnectFailure(
       EndpointSession session, ChainlogException failure, long nowNanos) {
+    CachedRoute log = target.log();
+    if (log != null && target.preference() == Preference.HEAD && session.isRejected()) {
+      if (pool.confirmFatalFailure(session, log, this, nowNanos) != null) {
+        failQuery(failure);
+      } else {
+        pool.getWatch(log).reportHead(session, nowNanos - startNanos);
+        scheduleRetry(failure, nowNanos);
+      }
+      return;
+    }
     if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
       authenticationFailure = failure;
     } else if (!failure.getErrorCode().isRetryable()) {

@@ -152,6 +152,47 @@ final class RouteWatch {
     return null;
   }
 
+  /** Tells a follower that {@code head} is late, and returns whether it did. */
+  boolean reportHead(EndpointSession head, long waitedNanos) {
+    if (head.isRejected() && isRejectedByMajority()) {
+      return false;
+    }
+    EndpointSession follower = findWatchingFollower();
+    if (follower != null) {
+      follower.sendRequest(
+          new Request.ReportLateAppend(
+              follower.allocateCorrelationId(),
+              log.getLogId(),
+              head.getAddress(),
+              (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
+              head.isReady(),
+              head.isRejected()));
+    }
+    return follower != null;
+  }
+
+  /**
+   * Returns whether more nodes reject the credential than accept it. The accepting ones then have
+   * the outdated keys, and must not become head. A node outside the chain breaks a tie.
+   */
+  private boolean isRejectedByMajority() {
+    var addresses = new ArrayList<>(log.getAddresses());
+    if (addresses.size() % 2 == 0) {
+      log.listOutsideAddresses().stream().findFirst().ifPresent(addresses::add);
+    }
+    int rejectionMargin = 0;
+    for (String address : addresses) {
+      EndpointSession node = pool.getSession(address);
+      if (node.ensureReady(null, context.getNowNanos())) {
+        rejectionMargin--;
+      } else if (node.isRejected() || node.getLastFailure() == null) {
+        // A first handshake may still end as a rejection.
+        rejectionMargin++;
+      }
+    }
+    return rejectionMargin > 0;
+  }
+
   Request createRequest(int correlationId) {
     return new Request.WatchRoute(
         correlationId, log.getLogId(), log.getEpoch(), log.getAddresses().size(), isForReads);

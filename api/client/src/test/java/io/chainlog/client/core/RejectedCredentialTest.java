@@ -1,5 +1,6 @@
 package io.chainlog.client.core;
 
+import io.chainlog.protocol.EntryFormat;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -61,6 +62,35 @@ class RejectedCredentialTest {
 
     assertThat(result).isNotDone();
     assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
+  }
+
+  @Test
+  void reportsTheHeadThatRejectsTheSenderOfAGroup() {
+    rejectCredentialAt(Set.of(HEAD));
+    var offset = appendGroup(createClient(TAIL), 1);
+    network.scheduler.schedule(
+        2_000_000_000L, () -> cluster.startEpoch(List.of(MIDDLE, TAIL), true));
+
+    assertThat(network.awaitResult(offset)).isZero();
+    assertThat(cluster.received)
+        .filteredOn(received -> received.request() instanceof Request.ReportLateAppend report && report.isRejected())
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void failsAGroupWhoseSenderEveryMemberRejects() {
+    ClientCore client = createClient(TAIL);
+    network.awaitResult(appendGroup(client, 1));
+    rejectCredentialAt(Set.of(HEAD, MIDDLE, TAIL));
+    List.of(HEAD, MIDDLE, TAIL).forEach(network::resetConnections);
+
+    var code = appendGroup(client, 2).handle((offset, failure) -> ChainlogException.findErrorCode(failure));
+    assertThat(network.awaitResult(code)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  private static CompletableFuture<Long> appendGroup(ClientCore client, long requestId) {
+    byte[] entry = EntryFormat.encodeEntry(new byte[] {'a'}, requestId, new byte[1]);
+    return client.appendGroup(LOG, Request.NO_REQUEST_ID, Request.AppendGroup.NO_LIMIT, entry);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.cluster.ChainMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.ErrorCode;
@@ -80,8 +81,8 @@ class GroupAppendScenarioTest extends Scenario {
     members.forEach(SimulatedNode::crashProcess);
     members.forEach(SimulatedNode::startProcess);
     waitUntil(
-        "a restarted node is the head",
-        () -> !getMembers().isEmpty() && getMembers().getFirst().isRunning() && getMembers().getFirst().getProcess().isActingHead(LOG_ID));
+        "the restarted nodes serve",
+        () -> members.stream().allMatch(node -> isListedAs(node, ChainMember.State.SERVING)) && operator.areChainsWhole());
     SimulatedNode head = getMembers().getFirst();
     assertThat(waitForErrorCode(sendConditionalGroup(head, 99, 2)))
         .isEqualTo(ErrorCode.PREDECESSOR_MISSING);
