@@ -198,12 +198,15 @@ final class KafkaProtocolIT {
       assertThat(produceBatch(0, 0, "first").baseOffset())
           .isEqualTo(version == 0 ? Integer.MIN_VALUE : -1);
     }
-    for (String name : List.of("librdkafka", "kafka-python", "apache-kafka-java")) {
+    for (String name : List.of("librdkafka", "apache-kafka-java")) {
       socket.callApi(
           new ApiVersionsRequestData().setClientSoftwareName(name), 3, new ApiVersionsResponseData());
       assertThat(produceBatch(0, 0, "first").baseOffset())
           .isEqualTo(name.equals("librdkafka") ? Integer.MIN_VALUE : -1);
     }
+    socket.callApi(
+        new ApiVersionsRequestData().setClientSoftwareName("kafka-python"), 3, new ApiVersionsResponseData());
+    assertThat(produceValue(0, 0, "first")).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
   @Test

@@ -135,6 +135,10 @@ public final class ProduceApi {
                 // Such a producer learns of a failure only from a closed connection.
                 throw error.exception();
               }
+              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && exchange.getSoftware().isKafkaPython()) {
+                // It fails the batch after either code, and would reuse its sequence for ever.
+                error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+              }
               if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && !exchange.getSoftware().recognizesUnknownOffset()) {
                 response.setBaseOffset(UNKNOWN_BASE_OFFSET);
               }

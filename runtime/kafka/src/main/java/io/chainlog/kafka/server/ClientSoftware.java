@@ -19,7 +19,11 @@ public record ClientSoftware(String name, String version, int requestVersion) {
    * releases before 2.4 send version 1 or 2, which librdkafka skips.
    */
   public boolean recognizesUnknownOffset() {
-    return isJava() || name.equals("kafka-python") || requestVersion == 1 || requestVersion == 2;
+    return isJava() || requestVersion == 1 || requestVersion == 2;
+  }
+
+  public boolean isKafkaPython() {
+    return name.equals("kafka-python");
   }
 
   public boolean isJava() {
