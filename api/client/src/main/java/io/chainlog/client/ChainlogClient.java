@@ -1,6 +1,5 @@
 package io.chainlog.client;
 
-import io.chainlog.protocol.Request;
 import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
@@ -9,6 +8,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -166,10 +166,12 @@ public final class ChainlogClient implements AutoCloseable {
    * {@code PREDECESSOR_MISSING} if its client has appended an id above {@code maxPriorRequestId}
    * with this method.
    */
-  public CompletableFuture<Long> appendGroup(LogName log, long previousRequestId, long maxPriorRequestId, byte[] entries) {
+  public CompletableFuture<Long> appendGroup(
+      LogName log, long previousRequestId, long maxPriorRequestId, byte[] entries) {
     Arguments.checkRange("byte count of entries", entries.length, 1, EntryGroups.MAX_BYTES);
     EntryGroups.checkGroup(entries);
-    return handle.callCore(core -> core.appendGroup(log, previousRequestId, maxPriorRequestId, entries));
+    return handle.callCore(
+        core -> core.appendGroup(log, previousRequestId, maxPriorRequestId, entries));
   }
 
   /** Reads up to {@code maxEntries} entries, and at least one unless the log ends there. */

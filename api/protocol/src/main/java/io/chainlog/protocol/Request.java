@@ -84,7 +84,8 @@ public sealed interface Request {
    * @param entries see {@link EntryGroups}
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record AppendGroup(int correlationId, int logId, long previousRequestId, long maxPriorRequestId, byte[] entries)
+  record AppendGroup(
+      int correlationId, int logId, long previousRequestId, long maxPriorRequestId, byte[] entries)
       implements LogRequest {
     public static final long NO_LIMIT = Long.MAX_VALUE;
 

@@ -62,7 +62,8 @@ public final class RequestCodec {
           .writeBytes(append.entry());
     } else if (request instanceof Request.AppendGroup group) {
       boolean isConditional = group.maxPriorRequestId() != Request.AppendGroup.NO_LIMIT;
-      beginLogFrame(output, isConditional ? APPEND_CONDITIONAL_GROUP_TYPE : APPEND_GROUP_TYPE, group)
+      beginLogFrame(
+              output, isConditional ? APPEND_CONDITIONAL_GROUP_TYPE : APPEND_GROUP_TYPE, group)
           .writeLong(group.previousRequestId());
       if (isConditional) {
         output.writeLong(group.maxPriorRequestId());
@@ -166,7 +167,8 @@ public final class RequestCodec {
       case APPEND_GROUP_TYPE ->
           new Request.AppendGroup(id, frame.readInt(), frame.readLong(), readGroup(frame));
       case APPEND_CONDITIONAL_GROUP_TYPE ->
-          new Request.AppendGroup(id, frame.readInt(), frame.readLong(), frame.readLong(), readGroup(frame));
+          new Request.AppendGroup(
+              id, frame.readInt(), frame.readLong(), frame.readLong(), readGroup(frame));
       case READ ->
           new Request.Read(id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readInt());
       case GET_OFFSET_RANGE -> new Request.GetOffsetRange(id, frame.readInt());

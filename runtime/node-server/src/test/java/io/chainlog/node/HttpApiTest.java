@@ -534,7 +534,9 @@ class HttpApiTest {
 
     try (Socket socket = http.openTlsSocket()) {
       socket.setSoTimeout(30_000);
-      socket.getOutputStream().write((append.formatted(2) + reads + append.formatted(3)).getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write((append.formatted(2) + reads + append.formatted(3)).getBytes(UTF_8));
       socket.shutdownOutput();
       String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
 

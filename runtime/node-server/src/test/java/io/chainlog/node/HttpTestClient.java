@@ -1,8 +1,8 @@
 package io.chainlog.node;
 
-import java.net.Socket;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -35,7 +35,10 @@ final class HttpTestClient implements AutoCloseable {
 
   Socket openTlsSocket() throws IOException {
     URI address = URI.create(baseUrl);
-    return client.sslContext().getSocketFactory().createSocket(address.getHost(), address.getPort());
+    return client
+        .sslContext()
+        .getSocketFactory()
+        .createSocket(address.getHost(), address.getPort());
   }
 
   /** Returns the status code, a space and the body without its last line feed. */

@@ -1,7 +1,5 @@
 package io.chainlog.systemtest;
 
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +20,8 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -200,12 +200,16 @@ final class KafkaProtocolIT {
     }
     for (String name : List.of("librdkafka", "apache-kafka-java")) {
       socket.callApi(
-          new ApiVersionsRequestData().setClientSoftwareName(name), 3, new ApiVersionsResponseData());
+          new ApiVersionsRequestData().setClientSoftwareName(name),
+          3,
+          new ApiVersionsResponseData());
       assertThat(produceBatch(0, 0, "first").baseOffset())
           .isEqualTo(name.equals("librdkafka") ? Integer.MIN_VALUE : -1);
     }
     socket.callApi(
-        new ApiVersionsRequestData().setClientSoftwareName("kafka-python"), 3, new ApiVersionsResponseData());
+        new ApiVersionsRequestData().setClientSoftwareName("kafka-python"),
+        3,
+        new ApiVersionsResponseData());
     assertThat(produceValue(0, 0, "first")).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
@@ -340,7 +344,10 @@ final class KafkaProtocolIT {
     produceUntilStored(0, 2, "c");
     runCommand("log trim --log 0 --before 2 --yes");
     Clusters.createWait("the trim")
-        .until(() -> sendBatch(createRequest(0, 0, "a", "b")).errorCode() == Errors.DUPLICATE_SEQUENCE_NUMBER.code());
+        .until(
+            () ->
+                sendBatch(createRequest(0, 0, "a", "b")).errorCode()
+                    == Errors.DUPLICATE_SEQUENCE_NUMBER.code());
     socket = openSocket(0);
 
     assertThat(produceValue(1, 0, "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);

@@ -127,7 +127,9 @@ final class CachedRoute {
 
   Query.Target targetHead() {
     return new Query.Target(
-        () -> getAddresses().subList(0, Math.min(1, getAddresses().size())), this, Query.Preference.HEAD);
+        () -> getAddresses().subList(0, Math.min(1, getAddresses().size())),
+        this,
+        Query.Preference.HEAD);
   }
 
   /** Returns whether {@code candidate} replaced the route. */

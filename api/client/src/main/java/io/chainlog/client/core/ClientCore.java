@@ -126,14 +126,17 @@ public final class ClientCore {
     producer.submitAppend(submission);
   }
 
-  public CompletableFuture<Long> appendGroup(LogName log, long previousRequestId, long maxPriorRequestId, byte[] entries) {
+  public CompletableFuture<Long> appendGroup(
+      LogName log, long previousRequestId, long maxPriorRequestId, byte[] entries) {
     return resolveLog(log)
         .thenCompose(
             state ->
                 Query.startQuery(
                     pool,
                     state.targetHead(),
-                    id -> new Request.AppendGroup(id, state.getLogId(), previousRequestId, maxPriorRequestId, entries),
+                    id ->
+                        new Request.AppendGroup(
+                            id, state.getLogId(), previousRequestId, maxPriorRequestId, entries),
                     Response.Acknowledged.class))
         .thenApply(Response.Acknowledged::offset);
   }

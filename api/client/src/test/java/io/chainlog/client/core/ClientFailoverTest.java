@@ -420,7 +420,8 @@ class ClientFailoverTest {
     byte[] entry =
         NewEntry.of(LOG, new byte[1]).withRequestId(1).encodeEntry("truck".getBytes(UTF_8));
 
-    assertThat(network.awaitResult(client.appendGroup(LOG, 0, Request.AppendGroup.NO_LIMIT, entry))).isEqualTo(1);
+    assertThat(network.awaitResult(client.appendGroup(LOG, 0, Request.AppendGroup.NO_LIMIT, entry)))
+        .isEqualTo(1);
     assertThat(cluster.countRequests(Request.AppendGroup.class)).isEqualTo(2);
   }
 

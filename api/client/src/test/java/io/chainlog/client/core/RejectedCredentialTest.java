@@ -1,6 +1,5 @@
 package io.chainlog.client.core;
 
-import io.chainlog.protocol.EntryFormat;
 import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.HEAD;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
@@ -16,6 +15,7 @@ import io.chainlog.client.StartPosition;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.io.IOException;
@@ -73,7 +73,10 @@ class RejectedCredentialTest {
 
     assertThat(network.awaitResult(offset)).isZero();
     assertThat(cluster.received)
-        .filteredOn(received -> received.request() instanceof Request.ReportLateAppend report && report.isRejected())
+        .filteredOn(
+            received ->
+                received.request() instanceof Request.ReportLateAppend report
+                    && report.isRejected())
         .hasSizeGreaterThan(1);
   }
 
@@ -84,7 +87,9 @@ class RejectedCredentialTest {
     rejectCredentialAt(Set.of(HEAD, MIDDLE, TAIL));
     List.of(HEAD, MIDDLE, TAIL).forEach(network::resetConnections);
 
-    var code = appendGroup(client, 2).handle((offset, failure) -> ChainlogException.findErrorCode(failure));
+    var code =
+        appendGroup(client, 2)
+            .handle((offset, failure) -> ChainlogException.findErrorCode(failure));
     assertThat(network.awaitResult(code)).isEqualTo(ErrorCode.UNAUTHENTICATED);
   }
 

@@ -1,6 +1,5 @@
 package io.chainlog.replication.append;
 
-import java.util.OptionalLong;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -10,6 +9,7 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.storage.LogStore;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +132,8 @@ final class AppendAdmission {
     if (uncommitted != null && uncommitted.requestId() > maxPriorId) {
       sequencer.addRetry(
           connection, group, uncommitted.offset(), createConditionRefusal(connection, group));
-    } else if (highestId.isEmpty() && !log.hasNoRequestAbove(group.copyClientIdBytes(), maxPriorId)) {
+    } else if (highestId.isEmpty()
+        && !log.hasNoRequestAbove(group.copyClientIdBytes(), maxPriorId)) {
       return Outcome.NEEDS_HIGHEST_ID;
     } else if (highestId.orElse(maxPriorId) > maxPriorId) {
       connection.sendResponse(createConditionRefusal(connection, group));

@@ -1,6 +1,5 @@
 package io.chainlog.replication.append;
 
-import java.util.OptionalLong;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -10,6 +9,7 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.Ticks;
 import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.replication.metrics.AppendTimer;
+import java.util.OptionalLong;
 
 /**
  * The head's handling of appends, from arrival to acknowledgement. It lasts while the replica stays
@@ -210,7 +210,12 @@ public final class AppendPipeline {
   private AppendAdmission.Outcome admitHeldAppend(HeldAppend held) {
     AppendAdmission.Outcome outcome =
         admission.admitAppend(
-            held.connection, held.append, held.ownLookup, held.predecessorLookup, held.highestId, isDiskFull());
+            held.connection,
+            held.append,
+            held.ownLookup,
+            held.predecessorLookup,
+            held.highestId,
+            isDiskFull());
     if (outcome == AppendAdmission.Outcome.FINISHED) {
       timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
       releaseAppend(held);

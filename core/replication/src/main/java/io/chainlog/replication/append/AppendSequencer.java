@@ -1,9 +1,5 @@
 package io.chainlog.replication.append;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BinaryOperator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Response;
@@ -13,7 +9,11 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.storage.LogStore;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Gives new appends their offsets, collects them in batches, and acknowledges them on commit. */
 final class AppendSequencer {
@@ -82,7 +82,8 @@ final class AppendSequencer {
     if (append.isConditional()) {
       highestGroups.merge(
           append.getClientId(),
-          new GroupEnd(append.getRequestId() + append.getEntryCount() - 1, entries.getEndOffset() - 1),
+          new GroupEnd(
+              append.getRequestId() + append.getEntryCount() - 1, entries.getEndOffset() - 1),
           BinaryOperator.maxBy(Comparator.comparingLong(GroupEnd::requestId)));
     }
     if (openByteCount >= RecordBatch.TARGET_BYTES) {

@@ -1,8 +1,8 @@
 package io.chainlog.replication.append;
 
-import java.util.OptionalLong;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** An append that waits in the head, and the results of the lookups made for it. */

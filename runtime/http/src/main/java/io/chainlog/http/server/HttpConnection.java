@@ -1,6 +1,5 @@
 package io.chainlog.http.server;
 
-import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.InputBudget;
 import io.netty.buffer.ByteBuf;
@@ -23,6 +22,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -153,7 +153,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (event instanceof IdleStateEvent) {
       closeChannel();
     } else if (event instanceof ChannelInputShutdownEvent
- || event.equals(SslCloseCompletionEvent.SUCCESS)) {
+        || event.equals(SslCloseCompletionEvent.SUCCESS)) {
       isInputClosed = true;
       if (state == State.DISCARDING) {
         closeChannel();

@@ -68,9 +68,7 @@ public final class HttpListener implements AutoCloseable {
       throws IOException {
     var listener = new HttpListener(new Router(routes, security), errorRecorder);
     try {
-      var _ =
-          new Sockets(security)
-              .listenForHttp(address, listener.group, listener::acceptChannel);
+      var _ = new Sockets(security).listenForHttp(address, listener.group, listener::acceptChannel);
       return listener;
     } catch (IOException | RuntimeException exception) {
       listener.close();

@@ -1,8 +1,5 @@
 package io.chainlog.kafka.admin;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-import java.util.Comparator;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
@@ -13,9 +10,12 @@ import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -141,9 +141,12 @@ public final class MetadataApi {
             .toList();
     partitions.stream()
         .max(
-            Comparator.<MetadataResponsePartition>comparingInt(partition -> partition.replicaNodes().size())
+            Comparator.<MetadataResponsePartition>comparingInt(
+                    partition -> partition.replicaNodes().size())
                 .thenComparing(
-                    partition -> UUID.nameUUIDFromBytes((clientId + partition.leaderId()).getBytes(StandardCharsets.UTF_8))))
+                    partition ->
+                        UUID.nameUUIDFromBytes(
+                            (clientId + partition.leaderId()).getBytes(StandardCharsets.UTF_8))))
         .map(MetadataResponsePartition::leaderId)
         .ifPresent(leaderId -> partitions.forEach(partition -> partition.setLeaderId(leaderId)));
   }

@@ -49,9 +49,7 @@ public final class ProduceApi {
   /** What a partition holds until the response is written, even if it is refused. */
   private static final int PARTITION_OVERHEAD_BYTES = 512;
 
-  /**
-   * Stays negative when a client adds a record's index to it, as librdkafka does even to -1.
-   */
+  /** Stays negative when a client adds a record's index to it, as librdkafka does even to -1. */
   private static final long UNKNOWN_BASE_OFFSET = Integer.MIN_VALUE;
 
   private static final AttributeKey<SequencedMap<StreamKey, ProducerStream>> STREAMS =
@@ -135,11 +133,13 @@ public final class ProduceApi {
                 // Such a producer learns of a failure only from a closed connection.
                 throw error.exception();
               }
-              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && exchange.getSoftware().isKafkaPython()) {
+              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
+                  && exchange.getSoftware().isKafkaPython()) {
                 // It fails the batch after either code, and would reuse its sequence for ever.
                 error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
               }
-              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && !exchange.getSoftware().recognizesUnknownOffset()) {
+              if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
+                  && !exchange.getSoftware().recognizesUnknownOffset()) {
                 response.setBaseOffset(UNKNOWN_BASE_OFFSET);
               }
               return response

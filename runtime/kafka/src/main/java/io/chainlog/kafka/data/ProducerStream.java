@@ -100,13 +100,24 @@ final class ProducerStream {
               return (mayRepeatRecords
                       ? guard.checkBatch(epoch, entries)
                       : CompletableFuture.completedFuture(epochEndId))
-                  .thenCompose(maxPriorId -> appendGroup(requestId, previousId, Math.min(maxPriorId, epochEndId), entries, previousResult));
+                  .thenCompose(
+                      maxPriorId ->
+                          appendGroup(
+                              requestId,
+                              previousId,
+                              Math.min(maxPriorId, epochEndId),
+                              entries,
+                              previousResult));
             });
     return pendingAppends.trackBatch(log, entries, lastResult);
   }
 
   private CompletableFuture<Long> appendGroup(
-      long requestId, long previousId, long maxPriorId, byte[] entries, CompletableFuture<Long> previousResult) {
+      long requestId,
+      long previousId,
+      long maxPriorId,
+      byte[] entries,
+      CompletableFuture<Long> previousResult) {
     EntryGroups.assignRequestIds(entries, requestId);
     Supplier<CompletableFuture<Long>> attempt =
         () -> cluster.getClient().appendGroup(log, previousId, maxPriorId, entries);

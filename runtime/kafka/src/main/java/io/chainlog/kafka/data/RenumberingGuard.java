@@ -133,9 +133,12 @@ final class RenumberingGuard {
             });
   }
 
-  private CompletableFuture<Comparison> compareFromEntry(LogEntry last, byte[] entries, int batchCount) {
+  private CompletableFuture<Comparison> compareFromEntry(
+      LogEntry last, byte[] entries, int batchCount) {
     List<LogEntry> stored =
-        last.listBatchEntries().stream().filter(entry -> entry.getClientId().equals(clientId)).toList();
+        last.listBatchEntries().stream()
+            .filter(entry -> entry.getClientId().equals(clientId))
+            .toList();
     long recordCount = stored.size();
     boolean hasMatch = stored.stream().anyMatch(entry -> isFirstEntry(entry, entries));
     long previousId = SequenceNumbers.findPreviousId(stored.getFirst().getRequestId());

@@ -283,7 +283,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     if (request.body() instanceof ApiVersionsRequestData versions) {
       channel
           .attr(KafkaExchange.SOFTWARE)
-          .set(new ClientSoftware(versions.clientSoftwareName(), versions.clientSoftwareVersion(), version));
+          .set(
+              new ClientSoftware(
+                  versions.clientSoftwareName(), versions.clientSoftwareVersion(), version));
     }
     var exchange =
         new KafkaExchange(

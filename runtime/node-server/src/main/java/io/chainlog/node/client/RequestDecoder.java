@@ -114,7 +114,8 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     if (type == RequestCodec.APPEND_TYPE) {
       return decodeAppend(input);
     }
-    if (type == RequestCodec.APPEND_GROUP_TYPE || type == RequestCodec.APPEND_CONDITIONAL_GROUP_TYPE) {
+    if (type == RequestCodec.APPEND_GROUP_TYPE
+        || type == RequestCodec.APPEND_CONDITIONAL_GROUP_TYPE) {
       return decodeGroup(input, type == RequestCodec.APPEND_GROUP_TYPE ? 0 : Long.BYTES);
     }
     int frameBytes = FrameFormat.findFrameBytes(input, MAX_REQUEST_BYTES);
@@ -170,7 +171,8 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
 
   private boolean decodeGroup(ByteBuf input, int conditionBytes) {
     int frameBytes =
-        FrameFormat.findFrameBytes(input, RequestCodec.APPEND_ENTRY_INDEX + conditionBytes + EntryGroups.MAX_BYTES);
+        FrameFormat.findFrameBytes(
+            input, RequestCodec.APPEND_ENTRY_INDEX + conditionBytes + EntryGroups.MAX_BYTES);
     if (frameBytes < 0) {
       inputAccount.recordInput(
           input.readableBytes(), input.getInt(input.readerIndex()), System.nanoTime());

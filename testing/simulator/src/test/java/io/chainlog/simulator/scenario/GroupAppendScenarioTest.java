@@ -1,8 +1,8 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.cluster.ChainMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ChainMember;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -82,7 +82,9 @@ class GroupAppendScenarioTest extends Scenario {
     members.forEach(SimulatedNode::startProcess);
     waitUntil(
         "the restarted nodes serve",
-        () -> members.stream().allMatch(node -> isListedAs(node, ChainMember.State.SERVING)) && operator.areChainsWhole());
+        () ->
+            members.stream().allMatch(node -> isListedAs(node, ChainMember.State.SERVING))
+                && operator.areChainsWhole());
     SimulatedNode head = getMembers().getFirst();
     assertThat(waitForErrorCode(sendConditionalGroup(head, 99, 2)))
         .isEqualTo(ErrorCode.PREDECESSOR_MISSING);
@@ -90,10 +92,13 @@ class GroupAppendScenarioTest extends Scenario {
     assertThat(waitForOffset(sendConditionalGroup(head, 201, 300))).isEqualTo(7);
   }
 
-  private List<Response> sendConditionalGroup(SimulatedNode node, long maxPriorRequestId, long firstRequestId) {
+  private List<Response> sendConditionalGroup(
+      SimulatedNode node, long maxPriorRequestId, long firstRequestId) {
     byte[] entries = Payloads.encodeGroup(new RequestKey(PRODUCER, firstRequestId), 2);
     return client.sendRequest(
-        node, id -> new Request.AppendGroup(id, LOG_ID, Request.NO_REQUEST_ID, maxPriorRequestId, entries));
+        node,
+        id ->
+            new Request.AppendGroup(id, LOG_ID, Request.NO_REQUEST_ID, maxPriorRequestId, entries));
   }
 
   private List<Response> sendGroup(
