@@ -91,10 +91,10 @@ public final class Simulation {
     finishRun(recovery, workload);
     if (PermanentFault.isTolerable(cluster, operator.listDivergedNodes())
         && loop.drawChance(0.15)) {
-      // A planned stop that is still in progress would be a second fault.
+      // A planned stop or a restart of most controllers that is in progress is a second fault.
       recovery.waitUntil(
-          () -> cluster.areAllNodesReady() && operator.areChainsWhole(),
-          () -> "a node is not ready");
+          () -> cluster.areAllNodesReady() && operator.areChainsWhole() && !operator.isHaltPending(),
+          () -> "a node or the controllers are not ready");
       checkAvailability(cluster, operator, workload);
     } else if (loop.drawChance(0.1)) {
       workload.startLoad();

@@ -31,7 +31,7 @@ public final class ConsensusModel {
   private @Nullable SimulatedController leader;
   private @Nullable Snapshot snapshot;
   private boolean delaysCommands;
-  private boolean hasLostCurrentMajority;
+  private int restartElectionCount;
   private long restoreCount;
   private long restoreId;
 
@@ -83,9 +83,18 @@ public final class ConsensusModel {
     controllers.forEach(SimulatedController::startProcess);
   }
 
-  /** Returns whether a leader of a non-empty log was elected without a current majority. */
-  boolean hasLostCurrentMajority() {
-    return hasLostCurrentMajority;
+  /** Returns how many leaders of a non-empty log were elected without a current majority. */
+  int getRestartElectionCount() {
+    return restartElectionCount;
+  }
+
+  /** Returns whether most controllers have followed a leader, and reach {@code candidate}. */
+  boolean hasCurrentMajority(SimulatedController candidate) {
+    long currentCount =
+        controllers.stream()
+            .filter(voter -> areConnected(candidate, voter) && voter.hasFollowedLeader())
+            .count();
+    return 2 * currentCount > controllers.size();
   }
 
   long getRestoreId() {
@@ -200,13 +209,9 @@ public final class ConsensusModel {
   private void installLeader(SimulatedController elected) {
     commitCommands(loop.getRandom().nextInt(uncommittedCommands.size() + 1));
     leader = elected;
-    long currentCount =
-        controllers.stream()
-            .filter(voter -> areConnected(elected, voter) && voter.hasFollowedLeader())
-            .count();
-    boolean isLogCurrent = 2 * currentCount > controllers.size();
+    boolean isLogCurrent = hasCurrentMajority(elected);
     elected.setLogCurrent(isLogCurrent);
-    hasLostCurrentMajority |= !isLogCurrent && !committedCommands.isEmpty();
+    restartElectionCount += isLogCurrent || committedCommands.isEmpty() ? 0 : 1;
     elected.learnLeader(null);
     if (loop.drawChance(0.5)) {
       elected.applyCommittedCommands();

@@ -47,6 +47,9 @@ public final class Operator {
   private boolean expectsDivergence;
   private long drainCount;
 
+  /** {@link ConsensusModel#getRestartElectionCount} at the request of {@code status}. */
+  private int observedElectionCount;
+
   public Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
     cluster.getLoop().schedule(STATUS_INTERVAL_NANOS, this::requestStatus);
@@ -117,6 +120,13 @@ public final class Operator {
         && chains.stream().allMatch(cluster::isFullyReplicated);
   }
 
+  /** Returns whether a restart of most controllers may cause a halt that no status has shown. */
+  public boolean isHaltPending() {
+    ConsensusModel consensus = cluster.getConsensus();
+    return !consensus.hasCurrentMajority(consensus.getLeader())
+        || observedElectionCount != consensus.getRestartElectionCount();
+  }
+
   public void sendRequest(AdminRequest request) {
     cluster.getLoop().writeTrace(() -> "OPERATOR " + request);
     sendRequest(request, response -> cluster.getLoop().writeTrace(() -> "OPERATOR " + response));
@@ -143,10 +153,12 @@ public final class Operator {
 
   private void requestStatus() {
     cluster.getLoop().schedule(STATUS_INTERVAL_NANOS, this::requestStatus);
+    int electionCount = cluster.getConsensus().getRestartElectionCount();
     sendRequest(
         new AdminRequest.GetStatus(Long.MAX_VALUE),
         response -> {
           if (response instanceof AdminResponse.Status(ClusterStatus received)) {
+            observedElectionCount = electionCount;
             handleStatus(received);
           }
         });
@@ -161,7 +173,7 @@ public final class Operator {
     }
     boolean followsRestart =
         received.halt().contains("have restarted together")
-            && cluster.getConsensus().hasLostCurrentMajority();
+            && cluster.getConsensus().getRestartElectionCount() > 0;
     if (followsRestart || (!received.halt().isEmpty() && adoptsNodeState)) {
       declareDownNodesLost(received);
       if (received.halt().contains("adopt-node-state")) {
