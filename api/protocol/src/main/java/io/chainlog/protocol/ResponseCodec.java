@@ -28,6 +28,11 @@ public final class ResponseCodec {
 
   private ResponseCodec() {}
 
+  /** Returns whether a connection's first response can have {@code messageType}. */
+  public static boolean isHandshakeType(int messageType) {
+    return messageType == WELCOME || messageType == REFUSED;
+  }
+
   /** Appends the frame of {@link Response.Acknowledged} without an allocation. */
   public static void encodeAcknowledgement(
       int correlationId, long requestId, long offset, ByteBuf output) {

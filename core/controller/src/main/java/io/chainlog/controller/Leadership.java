@@ -68,7 +68,7 @@ final class Leadership {
    * another history.
    */
   private record PendingRejection(
-      long sequence, PollConnection connection, PollReply.Rejected reply) {}
+      long sequence, PollConnection connection, PollReply.Rejection reply) {}
 
   private final Scheduler scheduler;
   private final ControllerEnvironment environment;
@@ -151,13 +151,13 @@ final class Leadership {
     Poll poll = received.omitReplicas(state::isLogDeleted);
     NodeIdentity identity = poll.node().identity();
     NodeRegistry registry = getReconciler().getRegistry();
-    String rejection = registry.findRejection(poll, nowMs);
+    PollReply.Rejection rejection = registry.findRejection(poll, nowMs);
     PollReply refusal =
         rejection != null
-            ? new PollReply.Rejected(identity.incarnation(), rejection)
+            ? rejection
             : guard.examinePoll(poll, registry.hasOtherLiveOwner(identity, nowMs), nowMs);
     followHalt(nowMs);
-    if (refusal instanceof PollReply.Rejected rejected) {
+    if (refusal instanceof PollReply.Rejection rejected) {
       if (!pendingRejections.containsKey(identity)) {
         pendingRejections.put(
             identity, new PendingRejection(published.getNextSequence(), connection, rejected));
@@ -358,9 +358,6 @@ final class Leadership {
 
   private void becomeReady(long nowMs) {
     reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
-    if (clock.getTimeMs(nowMs) - state.getRecordedTimeMs() >= COLD_START_GAP_MS) {
-      reconciler.getRegistry().expectColdStart();
-    }
     guard.startObservation(environment.getRestoreId(), nowMs);
     followHalt(nowMs);
     LOGGER.info("Leading with table version {}", state.getTableVersion());

@@ -49,10 +49,26 @@ class DataDirectoryTest {
     cluster.runFor(5000);
 
     assertThat(copy.tableVersion).isZero();
-    assertThat(copy.rejection).contains("may be a copy", "declare-lost n0");
+    assertThat(copy.relayOnlyReason).contains("may be a copy", "declare-lost n0");
     original.cutOffFromController = false;
     cluster.waitUntilWhole(2000);
     assertThat(cluster.getLog().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void refusesCopyOfSoleMemberAfterOutageOfRunningControllers() {
+    var cluster = startChain(1, 1);
+    ModelNode original = cluster.getMember(0);
+    original.cutOffFromController = true;
+    cluster.core.handleLeadershipLoss();
+    cluster.runFor(10_000);
+    cluster.core.handleLeadershipGain();
+    ModelNode copy = copyNode(cluster, original);
+
+    restartAtOtherAddress(copy);
+    cluster.runFor(5000);
+
+    assertThat(copy.tableVersion).isZero();
   }
 
   @Test
@@ -69,24 +85,29 @@ class DataDirectoryTest {
     assertThat(copy.tableVersion).as("the table version of the copy").isZero();
   }
 
-  @Test
-  void advisesTemporaryNodeWhenOnlyNodeChangesAddress() {
-    assertThat(moveOnlyNode().rejection).contains("temporary one with a new id", "declare-lost n0");
-  }
-
   /** Only a running node relays {@code declare-lost}. */
   @Test
-  @ExpectedFailure(bug = "t10-3", message = "the rejection of the only node")
   void keepsOnlyNodeRunningAfterAddressChange() {
-    assertThat(moveOnlyNode().rejection).as("the rejection of the only node").isNull();
-  }
-
-  private static ModelNode moveOnlyNode() {
     var cluster = startChain(1, 1);
     ModelNode node = cluster.getMember(0);
+
     restartAtOtherAddress(node);
     cluster.runFor(5000);
-    return node;
+
+    assertThat(node.rejection).isNull();
+    assertThat(node.relayOnlyReason).contains("may be a copy", "declare-lost n0");
+    assertThat(node.tableVersion).isZero();
+  }
+
+  @Test
+  void stopsPossibleCopyIfAnotherNodeCanRelay() {
+    var cluster = startChain(2, 1);
+    ModelNode node = cluster.getMember(0);
+
+    restartAtOtherAddress(node);
+    cluster.runFor(5000);
+
+    assertThat(node.rejection).contains("may be a copy", "declare-lost " + node.id);
   }
 
   @Test
@@ -116,7 +137,7 @@ class DataDirectoryTest {
     ModelNode node = cluster.getMember(0);
     node.killProcess();
     restartAtOtherAddress(node);
-    cluster.waitUntil(5000, () -> node.rejection != null);
+    cluster.waitUntil(5000, () -> node.relayOnlyReason != null);
 
     declareLost(cluster, node);
     node.startProcess();

@@ -92,6 +92,7 @@ final class ModelNode implements PollConnection {
   long sequence;
   long confirmedSequence;
   String rejection;
+  String relayOnlyReason;
   long clockSkewMs;
   boolean clockSteady;
   CatalogRecord.Stored catalog;
@@ -158,6 +159,10 @@ final class ModelNode implements PollConnection {
     if (reply instanceof PollReply.Rejected rejected
         && rejected.incarnation() == identity.incarnation()) {
       rejection = rejected.reason();
+      running = false;
+    } else if (reply instanceof PollReply.RelayOnly rejected
+        && rejected.incarnation() == identity.incarnation()) {
+      relayOnlyReason = rejected.reason();
       running = false;
     } else if (reply instanceof PollReply.Accepted accepted
         && accepted.incarnation() == identity.incarnation()) {

@@ -425,6 +425,32 @@ class RecoveryTest {
   }
 
   @Test
+  void refusesLossWhosePreviewPrecedesAdoption() {
+    loseAllButShortMiddle();
+    var preview = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true);
+    cluster.sendAdmin(preview);
+    cluster.restoreId++;
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(3000);
+    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false)))
+        .isInstanceOf(AdminResponse.Result.class);
+    cluster.endOffset = 2000;
+    cluster.waitUntilWhole(20_000);
+    spare.killProcess();
+    cluster.runFor(20_000);
+    killChain();
+    middle.replicas.get(0).position = new LogPosition(1, 400);
+    middle.startProcess();
+    cluster.runFor(2000);
+
+    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
+    cluster.assertRefusal(cluster.sendAdmin(confirmation), "has run since the last preview");
+    cluster.sendAdmin(preview);
+    assertThat(cluster.sendAdmin(confirmation)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
   void givesUpNoRangeOfRunningHolderThatHeadHasNotReached() {
     List.of(head, middle, tail).forEach(node -> node.copyBlocker = CopyProgress.Blocker.NO_SOURCE);
     cluster.isolateFromNodes(spare);

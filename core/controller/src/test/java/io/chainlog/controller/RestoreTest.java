@@ -665,9 +665,10 @@ class RestoreTest {
     cluster.core.handleLeadershipLoss();
     cluster.nodes.forEach(ModelNode::killProcess);
     cluster.runFor(5000);
-    cluster.replaceLeader(oldSnapshot);
-
-    spare.startProcess();
+    cluster.restartControllers(oldSnapshot);
+    List.of(middle, tail, spare).forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+    declareDownNodesLost();
     cluster.runFor(2000);
     assertThat(spare.knownNodes.get(head.id).clientAddress()).isEmpty();
 

@@ -36,7 +36,19 @@ public sealed interface PollReply {
   @Tag(4)
   record Halted(boolean needsCatalog, long clusterId) implements PollReply {}
 
+  /** The process will never be registered. */
+  sealed interface Rejection extends PollReply {
+    String reason();
+  }
+
   /** The process must exit: it is of another cluster, was removed, or its node id is in use. */
   @Tag(5)
-  record Rejected(long incarnation, String reason) implements PollReply {}
+  record Rejected(long incarnation, String reason) implements Rejection {}
+
+  /**
+   * The process must never poll again, but goes on running: no other node could relay the command
+   * that {@code reason} names.
+   */
+  @Tag(6)
+  record RelayOnly(long incarnation, String reason) implements Rejection {}
 }

@@ -99,6 +99,13 @@ class StatusPageTest {
   }
 
   @Test
+  void reportsNoEmptyClusterDuringHalt() throws Exception {
+    setStatus("most nodes have another history", List.of(), List.of());
+
+    assertThat(openPage("another history")).contains("topics are unknown").doesNotContain("no topic yet");
+  }
+
+  @Test
   void isGreenOnlyWithoutWarnings() throws Exception {
     setStatus(List.of(), List.of());
     openPage("All chains are whole");
@@ -286,13 +293,17 @@ class StatusPageTest {
   }
 
   private void setStatus(List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {
+    setStatus("", logs, changes, warnings);
+  }
+
+  private void setStatus(String halt, List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {
     setResponse(
         new AdminResponse.Status(
             new ClusterStatus(
                 1,
                 9,
                 false,
-                "",
+                halt,
                 0,
                 List.of(
                     createNode("n1", NodeStatus.State.UP, "n1.test:7402"),

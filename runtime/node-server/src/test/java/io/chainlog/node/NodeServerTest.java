@@ -173,6 +173,19 @@ class NodeServerTest {
   }
 
   @Test
+  void relaysAdminRequestsButStaysUnreadyAfterRefusalAsCopy() throws Exception {
+    try (var http = new HttpTestClient(cluster, "head")) {
+      cluster.controller.relayOnlyReason = "may be a copy";
+      await().until(() -> http.sendGet("/ready").contains("may be a copy"));
+      cluster.controller.relayOnlyReason = "";
+
+      await().until(() -> http.sendGet("/metrics").contains("chainlog_node_ready 0.0"));
+    }
+    String json = AdminJson.encodeJson(new AdminRequest.ListTopics());
+    assertThat(client.exchangeRequest(new Request.Admin(3, json))).isEqualTo(new Response.Admin(3, json));
+  }
+
+  @Test
   void refusesDataDirectoryInUse() {
     NodeConfig config = cluster.configs.get("head");
     assertThatIOException()

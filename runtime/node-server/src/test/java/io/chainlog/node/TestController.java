@@ -25,6 +25,7 @@ final class TestController extends ScriptedController {
       request -> new ControlMessage.AdminResponse(request.correlationId(), request.json());
 
   volatile long topicGeneration;
+  volatile String relayOnlyReason = "";
 
   /** How far the cluster time is ahead of this machine's wall clock. */
   volatile long clusterTimeOffsetMs;
@@ -43,6 +44,10 @@ final class TestController extends ScriptedController {
 
   @Override
   protected void sendMessage(Channel channel, ControlMessage message) {
+    if (!relayOnlyReason.isEmpty()
+        && message instanceof ControlMessage.PollResponse(_, PollReply.Accepted accepted)) {
+      message = new ControlMessage.PollResponse(new PollReply.RelayOnly(accepted.incarnation(), relayOnlyReason));
+    }
     if (message
             instanceof
             ControlMessage.PollResponse(

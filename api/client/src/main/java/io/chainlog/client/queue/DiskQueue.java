@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
@@ -67,7 +68,7 @@ public final class DiskQueue implements Closeable {
             clientId);
     QueueDirectory files = null;
     try {
-      var reserve = new SpaceReserve(directory, maxBytes);
+      var reserve = createReserve(directory, maxBytes);
       files = QueueDirectory.openDirectory(directory, clientId);
       var bindings = new TopicBindings(directory, reserve, !files.listSegmentBases().isEmpty());
       var undeliverable = new UndeliverableStore(directory, reserve);
@@ -169,5 +170,13 @@ public final class DiskQueue implements Closeable {
     journal.appendEvent(entry);
     sender.signalChange();
     return entry.requestId();
+  }
+
+  /**
+   * Sending frees space only after some writes of its own, so new events must never take the last
+   * bytes of the file system. The largest such write compacts a segment of 1 MiB.
+   */
+  static SpaceReserve createReserve(Path directory, long maxBytes) {
+    return new SpaceReserve(directory.resolve("reserve"), (64 << 10) + Math.min(1 << 20, maxBytes / 4));
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import io.chainlog.platform.DiskOperation;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;

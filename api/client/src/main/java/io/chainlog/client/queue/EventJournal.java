@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;

@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.platform.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

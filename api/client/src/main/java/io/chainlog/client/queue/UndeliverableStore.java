@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import io.chainlog.platform.SpaceReserve;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.chainlog.client.ChainlogException;

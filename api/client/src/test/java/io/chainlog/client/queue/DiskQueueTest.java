@@ -433,7 +433,7 @@ class DiskQueueTest {
     enqueueOffline("a");
     Path file = directory.resolve("reserve");
     assertThat(Files.size(file)).isGreaterThan(1 << 20);
-    new SpaceReserve(directory, 20 << 20).runWrite(() -> Files.createFile(file));
+    DiskQueue.createReserve(directory, 20 << 20).runWrite(() -> Files.createFile(file));
     assertThat(file).isEmptyFile();
   }
 

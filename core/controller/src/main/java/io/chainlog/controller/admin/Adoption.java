@@ -265,6 +265,10 @@ public final class Adoption {
             .editLog()
             .fenceUnknownEpochs(lastEpoch, listPossibleMembers(witnesses));
     witnesses.keySet().forEach(witness -> editor.addHolder(witness.nodeId()));
+    if (state.hasLog(logId)) {
+      // The new epoch outdates that preview. Without its record, any confirmation would pass.
+      editor.copyLossPreview(state.getLog(logId));
+    }
 
     losses.add(
         new DataLoss(

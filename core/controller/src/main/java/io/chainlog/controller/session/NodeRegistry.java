@@ -1,5 +1,6 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -64,8 +65,35 @@ public final class NodeRegistry {
     observationStartMs = nowMs;
   }
 
-  /** Returns why the process must exit, or null. */
-  public @Nullable String findRejection(Poll poll, long nowMs) {
+  /** Returns the reply to a process that must never register, or null. */
+  public PollReply.@Nullable Rejection findRejection(Poll poll, long nowMs) {
+    NodeIdentity identity = poll.node().identity();
+    String exitReason = findExitReason(poll, nowMs);
+    if (exitReason != null) {
+      return new PollReply.Rejected(identity.incarnation(), exitReason);
+    }
+    NodeRecord node = state.findNode(identity.nodeId());
+    NodeSession unregistered = unregisteredSessions.get(identity);
+    LogRecord soleLog =
+        unregistered != null && nowMs - unregistered.getFirstPollTimeMs() >= DUPLICATE_POLLING_MS && !hasOtherLiveOwner(identity, nowMs)
+            ? findLogOfPossibleOriginal(poll.node())
+            : null;
+    if (soleLog == null || node == null) {
+      return null;
+    }
+    String reason =
+        "this data directory may be a copy: node %1$s is the only member of log %2$s, and its process at %3$s may have acknowledged later entries; start it at that address, or if that process has ended and this directory has all its writes, restart it after this command: chainlog node declare-lost %1$s"
+            .formatted(identity.nodeId(), soleLog.formatName(), node.descriptor().clientAddress());
+    return sessions.values().stream().anyMatch(session -> isLive(session, nowMs))
+        ? new PollReply.Rejected(identity.incarnation(), reason)
+        : new PollReply.RelayOnly(identity.incarnation(), reason);
+  }
+
+  private static boolean isLive(NodeSession session, long nowMs) {
+    return !session.isDisconnected() && session.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS;
+  }
+
+  private @Nullable String findExitReason(Poll poll, long nowMs) {
     NodeIdentity identity = poll.node().identity();
     String nodeId = identity.nodeId();
     NodeRecord node = state.findNode(nodeId);
@@ -104,16 +132,7 @@ public final class NodeRegistry {
       return "node id %s is in use by the running process at %s"
           .formatted(nodeId, owner.getPoll().node().clientAddress());
     }
-    LogRecord soleLog =
-        unregistered != null
-                && nowMs - unregistered.getFirstPollTimeMs() >= DUPLICATE_POLLING_MS
-                && !hasOtherLiveOwner(identity, nowMs)
-            ? findLogOfPossibleOriginal(poll.node())
-            : null;
-    return soleLog == null || node == null
-        ? null
-        : "this data directory may be a copy: node %1$s is the only member of log %2$s, and its process at %3$s may have acknowledged later entries; start it at that address, or if that process has ended and this directory has all its writes, first run this through another node (if there is none, start a temporary one with a new id): chainlog node declare-lost %1$s"
-            .formatted(nodeId, soleLog.formatName(), node.descriptor().clientAddress());
+    return null;
   }
 
   /**
@@ -167,8 +186,7 @@ public final class NodeRegistry {
     NodeSession owner = sessions.get(identity.nodeId());
     return owner != null
         && !owner.getIdentity().equals(identity)
-        && !owner.isDisconnected()
-        && owner.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS;
+        && isLive(owner, nowMs);
   }
 
   /**

@@ -199,6 +199,12 @@ public final class LogEditor {
     return this;
   }
 
+  public LogEditor copyLossPreview(LogRecord source) {
+    lossPreviewPosition = source.lossPreviewPosition();
+    lossPreviewEpoch = source.lossPreviewEpoch();
+    return this;
+  }
+
   public LogEditor clearLostRanges() {
     lostRanges = List.of();
     return this;

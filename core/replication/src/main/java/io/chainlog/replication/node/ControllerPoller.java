@@ -86,6 +86,7 @@ final class ControllerPoller {
   private boolean inIdleInterval;
 
   private boolean urgentPollScheduled;
+  private boolean stopped;
 
   ControllerPoller(
       List<String> controllerAddresses,
@@ -187,6 +188,10 @@ final class ControllerPoller {
         });
   }
 
+  void stopPolling() {
+    stopped = true;
+  }
+
   void handleConfirmation(String address, long sequence) {
     lastReplyNanos = scheduler.getMonotonicNanos();
     if (sequence > confirmedSequence && sendTimes.hasSequence(sequence)) {
@@ -270,6 +275,9 @@ final class ControllerPoller {
   }
 
   private void sendPoll() {
+    if (stopped) {
+      return;
+    }
     long nowNanos = scheduler.getMonotonicNanos();
     if (inIdleInterval) {
       inIdleInterval = false;

@@ -1,5 +1,7 @@
 package io.chainlog.replication.node;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #flushOutput} after each group of them, so that the group shares batches, syncs and sends.
  */
 public final class NodeCore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeCore.class);
+
 
   /**
    * A chain at its minimum length cannot release a member, so a shutdown does not wait for ever.
@@ -67,6 +71,7 @@ public final class NodeCore {
   private boolean warmingUp;
   private boolean catalogRequested;
   private long haltedClusterId;
+  private String relayOnlyReason = "";
   private long shutdownStartNanos;
   private @Nullable Runnable shutdownCallback;
 
@@ -179,12 +184,20 @@ public final class NodeCore {
   }
 
   public void handlePollReply(String controllerAddress, PollReply reply) {
+    if (!relayOnlyReason.isEmpty()) {
+      return;
+    }
     long incarnation = descriptor.identity().incarnation();
     switch (reply) {
       case PollReply.Accepted accepted when accepted.incarnation() == incarnation ->
           handleAcceptedPoll(controllerAddress, accepted);
       case PollReply.Rejected rejected when rejected.incarnation() == incarnation ->
           environment.stopWithError("the controller rejected this node: " + rejected.reason());
+      case PollReply.RelayOnly rejected when rejected.incarnation() == incarnation -> {
+        relayOnlyReason = "this node only relays admin commands: " + rejected.reason();
+        LOGGER.error("{}", relayOnlyReason);
+        poller.stopPolling();
+      }
       case PollReply.Elected _ -> poller.handleElection(controllerAddress);
       case PollReply.Halted halted -> {
         catalogRequested = halted.needsCatalog();
@@ -272,6 +285,9 @@ public final class NodeCore {
 
   /** Returns why an orchestrator must not stop the next node yet, or empty. */
   public String findWaitReason() {
+    if (!relayOnlyReason.isEmpty()) {
+      return relayOnlyReason;
+    }
     if (!isReady()) {
       return "the node is stopping, or has no contact with a majority of the controllers";
     }

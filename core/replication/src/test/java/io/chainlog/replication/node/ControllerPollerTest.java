@@ -68,6 +68,16 @@ class ControllerPollerTest {
   }
 
   @Test
+  void sendsNoPollAfterStop() {
+    runTicks(1000, confirmAt("b"));
+
+    poller.stopPolling();
+    poller.requestUrgentPoll();
+
+    assertThat(runTicks(5000, _ -> {})).isEmpty();
+  }
+
+  @Test
   void pollsOnlyAConfirmedLeader() {
     runTicks(1000, confirmAt("b"));
 

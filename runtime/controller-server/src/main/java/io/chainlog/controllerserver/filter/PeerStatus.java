@@ -9,6 +9,8 @@ package io.chainlog.controllerserver.filter;
  * @param refilling whether it started with an empty or damaged log and has not caught up since
  * @param restored whether an operator declared its log to be the whole history, and it has no
  *     command of a later term
+ * @param current whether its process has followed a leader and has caught up, so that its log is
+ *     not that of a snapshot or a backup
  */
 public record PeerStatus(
     String id,
@@ -18,4 +20,5 @@ public record PeerStatus(
     boolean leader,
     boolean refilling,
     boolean restored,
-    Membership membership) {}
+    Membership membership,
+    boolean current) {}

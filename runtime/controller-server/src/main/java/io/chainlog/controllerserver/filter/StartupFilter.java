@@ -34,6 +34,7 @@ public final class StartupFilter {
   private long startupTerm = UNKNOWN_TERM;
 
   private boolean open;
+  private boolean hasCurrentBound;
   private long minimumTerm;
   private EntryId minimumEntry = EntryId.NONE;
 
@@ -108,8 +109,18 @@ public final class StartupFilter {
       minimumEntry = longest.lastEntry();
     } else if (longest.lastEntry().isBefore(minimumEntry)) {
       minimumEntry = longest.lastEntry();
+      hasCurrentBound = false;
     }
+    hasCurrentBound |= minimumEntry.equals(longest.lastEntry()) && round.hasCurrentMajority();
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether each candidate that this filter allows has the logs of a majority of {@link
+   * PeerStatus#current} voters, as of a time after the start of this process.
+   */
+  public boolean hasCurrentBound() {
+    return hasCurrentBound;
   }
 
   /** Returns the term to which a queried peer advances if it follows no leader, or 0. */
@@ -186,6 +197,10 @@ public final class StartupFilter {
               .count();
       return streamStatuses(voters).count() == voters.size()
           || witnessCount > voters.size() - Membership.getMajoritySize(voters);
+    }
+
+    boolean hasCurrentMajority() {
+      return membership.hasMajority(statuses.stream().filter(PeerStatus::current).map(PeerStatus::id).toList());
     }
 
     boolean hasLostMajority() {

@@ -13,7 +13,7 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the votes of current controllers: those whose process has followed a leader.
+ * Counts the votes of current controllers; see {@link LocalVoter#isCurrent}.
  *
  * <p>A leader without a majority of them halts until every node has polled, and Ratis ends an
  * election at the first majority of any voters. A granted vote is therefore withheld from Ratis
@@ -128,7 +128,7 @@ final class CurrentVotes {
             .filter(
                 id ->
                     id.equals(ownId)
-                        ? voter.getStateMachine().hasFollowedLeader()
+                        ? voter.isCurrent()
                         : countedVotes.contains(
                             round.votesByPeerId().getOrDefault(id, Vote.PENDING)))
             .toList());

@@ -135,6 +135,11 @@ final class LocalVoter {
         && getStateMachine().getLastCommandTerm() == division.getInfo().getCurrentTerm();
   }
 
+  /** Returns whether a rollback of this controller's disk cannot have changed its votes. */
+  boolean isCurrent() {
+    return getStateMachine().hasFollowedLeader() || testFilter(StartupFilter::hasCurrentBound);
+  }
+
   boolean isCaughtUp() {
     EntryId lastEntry = getLastEntry();
     return testFilter(rules -> rules.isCaughtUp(lastEntry));
@@ -151,6 +156,7 @@ final class LocalVoter {
       leader = division.getInfo().isLeader();
     }
     syncTerm();
+    boolean hasFollowedLeader = getStateMachine().hasFollowedLeader();
     EntryId lastEntry = getLastEntry();
     DirectoryIdentity identity = directory.getIdentity();
     return new PeerStatus(
@@ -161,7 +167,8 @@ final class LocalVoter {
         leader,
         testFilter(rules -> rules.isRefilling(lastEntry)),
         isRestorePending(identity.restoredTerm(), lastEntry),
-        getMembership());
+        getMembership(),
+        hasFollowedLeader && testFilter(rules -> rules.isCaughtUp(lastEntry)));
   }
 
   /**
@@ -206,6 +213,9 @@ final class LocalVoter {
 
   /** Campaigns at once, as if the leader of the term of {@code lastEntry} had handed over. */
   void startElection(EntryId lastEntry) throws IOException {
+    if (!isMember()) {
+      return;
+    }
     RaftPeerId leaderId =
         Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
     var request =
@@ -227,6 +237,10 @@ final class LocalVoter {
             null,
             RaftSettings.REQUEST_TIMEOUT_MS);
     var _ = division.getRaftServer().transferLeadershipAsync(request);
+  }
+
+  boolean isMember() {
+    return division.getRaftConf().getPeer(division.getId()) != null;
   }
 
   Membership getMembership() {

@@ -186,18 +186,19 @@ public final class RaftReplica implements Closeable {
   public void joinGroup() {
     filter.attachVoter(voter);
     monitor.startThread();
+    // The monitor's queries can block for longer than an election timeout.
+    Thread.ofPlatform().name("raft-join").daemon().start(() -> JoinWatch.deferElections(voter));
     historyFile.startWrites();
   }
 
   /**
-   * Returns whether a majority voted for this leader after following another one in the same
-   * process. Otherwise every log of the election may be from a snapshot or a backup.
+   * Returns whether a majority of {@link LocalVoter#isCurrent current} voters elected this leader. Otherwise every log of the election may be from a snapshot or a backup.
    */
   public boolean isMajorityCurrent() {
     return filter.isMajorityCurrent(voter);
   }
 
-  /** Returns whether this replica's vote counts for {@link #isMajorityCurrent}. */
+  /** Returns whether this process has applied a command during the term of that command. */
   public boolean hasFollowedLeader() {
     return voter.getStateMachine().hasFollowedLeader();
   }

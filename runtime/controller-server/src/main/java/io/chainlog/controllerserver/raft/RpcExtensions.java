@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import tools.jackson.databind.DeserializationFeature;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -28,7 +29,9 @@ final class RpcExtensions {
   private static final int CURRENT_FIELD = 1006;
   private static final int HISTORY_FIELD = 1007;
   private static final int CLUSTER_TIME_FIELD = 1008;
-  private static final JsonMapper MAPPER = new JsonMapper();
+
+  /** A peer that omits {@link PeerStatus#current} is not current. */
+  private static final JsonMapper MAPPER = JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   /**
    * A request for the receiver's {@link PeerStatus}.
@@ -51,11 +54,11 @@ final class RpcExtensions {
     return getLongField(header, VERSION_FIELD) == PROTOCOL_VERSION;
   }
 
-  static UnknownFieldSet encodeCurrent(boolean hasFollowedLeader) {
-    return encodeLongField(CURRENT_FIELD, hasFollowedLeader ? 1 : 0);
+  static UnknownFieldSet encodeCurrent(boolean isCurrent) {
+    return encodeLongField(CURRENT_FIELD, isCurrent ? 1 : 0);
   }
 
-  /** See {@link RatisStateMachine#hasFollowedLeader}. */
+  /** See {@link LocalVoter#isCurrent}. */
   static boolean isFromCurrentVoter(Message reply) {
     return getLongField(reply, CURRENT_FIELD) != 0;
   }

@@ -165,9 +165,10 @@ final class RpcFilter {
 
   RequestVoteReplyProto handleVoteRequest(RequestVoteRequestProto request) throws IOException {
     // Read before the vote, so that the candidate has the command that made this voter current.
-    boolean isCurrent = getVoter().getStateMachine().hasFollowedLeader();
+    // Read again after it, because a startup round may have lowered the filter's bound.
+    boolean isCurrent = getVoter().isCurrent();
     return answerVoteRequest(request).toBuilder()
-        .mergeUnknownFields(RpcExtensions.encodeCurrent(isCurrent))
+        .mergeUnknownFields(RpcExtensions.encodeCurrent(isCurrent && getVoter().isCurrent()))
         .build();
   }
 
@@ -194,12 +195,17 @@ final class RpcFilter {
     if (!voter.testFilter(allowsSender(header).and(allowsVote(request)))) {
       return createRefusal(request);
     }
+    boolean isCandidateAhead = voter.getLastEntry().isBefore(getCandidateLastEntry(request));
     if (!request.getPreVote()) {
       voter.awaitTermWrite(request.getCandidateTerm());
+    } else if (isCandidateAhead && !voter.isMember()) {
+      // To Ratis, the resets of the JoinWatch look like a working leader.
+      var grant = createRefusal(request).toBuilder();
+      grant.getServerReplyBuilder().setSuccess(true);
+      return grant.build();
     }
     boolean isFromNewMember =
-        !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8())
-            && voter.getLastEntry().isBefore(getCandidateLastEntry(request));
+        !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8()) && isCandidateAhead;
     RequestVoteReplyProto reply =
         isFromNewMember
             ? nonMemberVotes.requestVote(voter.getDivision(), request)
@@ -372,7 +378,7 @@ final class RpcFilter {
   /**
    * Ratis adopts the term of any vote request. This one names an empty log and has no candidate.
    */
-  private static void advanceTerm(LocalVoter voter, RaftPeerId senderId, long term)
+  static void advanceTerm(LocalVoter voter, RaftPeerId senderId, long term)
       throws IOException {
     voter.awaitTermWrite(term);
     var _ =

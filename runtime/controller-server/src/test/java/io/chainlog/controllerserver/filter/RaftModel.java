@@ -242,7 +242,8 @@ final class RaftModel {
           leader || omission == Omission.FENCE_TERM,
           filter.isRefilling(getLastEntry()) && omission != Omission.DISTRUST_OF_EMPTY_PEERS,
           false,
-          membership);
+          membership,
+          false);
     }
 
     void startElection() {

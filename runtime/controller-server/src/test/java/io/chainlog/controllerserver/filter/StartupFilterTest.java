@@ -64,6 +64,23 @@ class StartupFilterTest {
   }
 
   @Test
+  void hasCurrentBoundOnlyFromRoundWithCurrentMajority() {
+    var old = new EntryId(1, 5);
+    var latest = new EntryId(1, 9);
+    var filter = new StartupFilter(7, old, false);
+    PeerStatus self = createStatus("a", 7, old, THREE_VOTERS);
+    var leader = new PeerStatus("b", 7, 1, latest, true, false, false, THREE_VOTERS, true);
+    var lagging = new PeerStatus("c", 7, 1, old, false, false, false, THREE_VOTERS, true);
+    assertThat(filter.completeRound(self, List.of(leader, lagging))).isEmpty();
+    assertThat(filter.hasCurrentBound()).isTrue();
+
+    PeerStatus rolledBack = createStatus("b", 7, old, THREE_VOTERS);
+    assertThat(filter.completeRound(self, List.of(rolledBack, lagging))).isEmpty();
+
+    assertThat(filter.hasCurrentBound()).isFalse();
+  }
+
+  @Test
   void usesMemberListOfLongestLog() {
     var own = new EntryId(1, 5);
     var filter = new StartupFilter(7, own, false);
@@ -143,6 +160,6 @@ class StartupFilterTest {
 
   private static PeerStatus createStatus(
       String id, long groupId, EntryId lastEntry, Membership membership) {
-    return new PeerStatus(id, groupId, 1, lastEntry, false, false, false, membership);
+    return new PeerStatus(id, groupId, 1, lastEntry, false, false, false, membership, false);
   }
 }

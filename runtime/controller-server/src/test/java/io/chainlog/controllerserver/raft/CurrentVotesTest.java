@@ -2,7 +2,7 @@ package io.chainlog.controllerserver.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.testkit.ExpectedFailure;
+import java.util.List;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -11,26 +11,46 @@ import org.junit.jupiter.api.io.TempDir;
 class CurrentVotesTest {
   @TempDir Path root;
 
-  /** Returns a restarted follower. It applies no command of the new term, so it is not current. */
+  /** Returns a restarted follower that has applied no command of the present term. */
   private static String restartLeader(TestGroup group) throws Exception {
-    group.startAll();
-    group.assertNothingLost();
     String restartedId = group.waitForLeader();
     group.stopReplica(restartedId);
     group.waitForLeader();
     group.startReplica(restartedId);
     TestGroup.waitUntil(() -> group.getReplica(restartedId).replica.getStatus().caughtUp());
-    assertThat(group.getReplica(restartedId).replica.hasFollowedLeader()).isFalse();
     return restartedId;
+  }
+
+  /** Returns a follower that has started before the first command, and missed that one's term. */
+  private static String startWithNonCurrentFollower(TestGroup group) throws Exception {
+    group.startAll();
+    String followerId = group.findFollowers().getFirst();
+    List<TestReplica> replicas = group.peers.stream().map(peer -> group.getReplica(peer.id())).toList();
+    TestGroup.waitUntil(() -> replicas.stream().allMatch(each -> each.replica.getStatus().caughtUp()));
+    TestReplica follower = group.getReplica(followerId);
+    follower.isolated = true;
+    TestGroup.waitUntil(
+        () -> {
+          group.commitCommands(1);
+          return replicas.stream().allMatch(each -> each.isolated || each.replica.getVoter().isCurrent());
+        });
+    RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
+    long term = leader.getStatus().term();
+    leader.getVoter().stepDown();
+    TestGroup.waitUntil(() -> leader.getVoter().getLastEntry().term() > term);
+    follower.isolated = false;
+    TestGroup.waitUntil(() -> follower.replica.getVoter().getLastEntry().term() > term);
+    assertThat(follower.replica.getVoter().isCurrent()).isFalse();
+    return followerId;
   }
 
   @Test
   void countsCurrentVoterThatAnswersAfterRestartedOne() throws Exception {
     try (var group = new TestGroup(root, 5)) {
-      String restartedId = restartLeader(group);
+      String nonCurrentId = startWithNonCurrentFollower(group);
       String slowId =
           group.findFollowers().stream()
-              .filter(id -> !id.equals(restartedId))
+              .filter(id -> !id.equals(nonCurrentId))
               .findFirst()
               .orElseThrow();
       String leaderId = group.waitForLeader();
@@ -44,7 +64,7 @@ class CurrentVotesTest {
   @Test
   void electsLeaderWithRestartedVoterIfCurrentOneNeverAnswers() throws Exception {
     try (var group = new TestGroup(root, 3)) {
-      restartLeader(group);
+      startWithNonCurrentFollower(group);
       TestReplica silent = group.getReplica(group.waitForLeader());
       silent.isolated = true;
       silent.requestDelay = Duration.ofSeconds(3);
@@ -55,15 +75,31 @@ class CurrentVotesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t7-1", message = "a current majority of three")
   void countsRestartedVoterThatHasHeardFromTheLeader() throws Exception {
     try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
       restartLeader(group);
+
       group.stopReplica(group.waitForLeader());
 
-      assertThat(group.getReplica(group.waitForLeader()).replica.isMajorityCurrent())
-          .as("a current majority of three")
-          .isTrue();
+      assertThat(group.getReplica(group.waitForLeader()).replica.isMajorityCurrent()).isTrue();
+    }
+  }
+
+  @Test
+  void countsNoVotersThatHaveRestartedTogether() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      String followerId = group.findFollowers().getFirst();
+      String leaderId = group.waitForLeader();
+      group.stopReplica(followerId);
+      group.stopReplica(leaderId);
+
+      group.startAll();
+
+      assertThat(group.getReplica(group.waitForLeader()).replica.isMajorityCurrent()).isFalse();
     }
   }
 }

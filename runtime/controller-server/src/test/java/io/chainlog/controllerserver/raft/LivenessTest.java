@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.function.LongSupplier;
+import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -277,6 +279,32 @@ class LivenessTest {
       leader.changeMembers(leader.getMembers(), group.peers, Duration.ofSeconds(30)).get();
 
       group.assertNothingLost();
+    }
+  }
+
+  /** The test holds the lock under which the voter syncs its vote, as two syncs of 2.5 s would. */
+  @Test
+  @ExpectedFailure(bug = "t6-4", message = "the term of the next leader")
+  void completesElectionWhoseSyncsExceedRequestTimeout() throws Exception {
+    try (var group = new TestGroup(root, 3)) {
+      group.startAll();
+      group.assertNothingLost();
+      List<LocalVoter> voters =
+          group.findFollowers().stream().map(id -> group.getReplica(id).replica.getVoter()).toList();
+      LongSupplier highestTerm =
+          () -> voters.stream().mapToLong(voter -> voter.getDivision().getInfo().getCurrentTerm()).max().orElseThrow();
+      long electionTerm = highestTerm.getAsLong() + 1;
+
+      synchronized (voters.getFirst().getFiles().getTermFile()) {
+        synchronized (voters.getLast().getFiles().getTermFile()) {
+          group.stopReplica(group.waitForLeader());
+          TestGroup.createWait().during(Duration.ofSeconds(5)).until(() -> highestTerm.getAsLong() >= electionTerm);
+        }
+      }
+
+      assertThat(group.getReplica(group.waitForLeader()).replica.getStatus().term())
+          .as("the term of the next leader")
+          .isEqualTo(electionTerm);
     }
   }
 }

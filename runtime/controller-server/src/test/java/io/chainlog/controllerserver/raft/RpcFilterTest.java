@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.testkit.ExpectedFailure;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,7 +84,7 @@ class RpcFilterTest {
             .map(
                 id ->
                     new PeerStatus(
-                        id, 0, 0, EntryId.NONE, false, true, false, voter.getMembership()))
+                        id, 0, 0, EntryId.NONE, false, true, false, voter.getMembership(), false))
             .toList();
     assertThat(voter.completeRound(replies)).isEmpty();
     filter.attachVoter(voter);
@@ -228,6 +230,26 @@ class RpcFilterTest {
     assertThat(voter.getMembership().listIds()).containsExactly("c0", "c1");
   }
 
+  @Test
+  void keepsRunningAndVotesWhileItsLogPredatesItsAddition() throws Exception {
+    replica.replica.joinGroup();
+    var members = createMemberEntry(0, 4).toBuilder();
+    members.getConfigurationEntryBuilder().removePeers(0);
+    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1).toBuilder().addEntries(members).build()).get();
+
+    TestGroup.createWait()
+        .during(Duration.ofMillis(2 * RaftSettings.REQUEST_TIMEOUT_MS))
+        .failFast(() -> !voter.getDivision().getInfo().isAlive())
+        .until(() -> true);
+
+    var preVote =
+        createVoteRequest(RaftPeerId.valueOf("c2"), LOCAL_ID, 1).toBuilder()
+            .setPreVote(true)
+            .setCandidateLastEntry(TermIndex.valueOf(1, 5).toProto());
+    assertThat(filter.handleVoteRequest(preVote.build()).getServerReply().getSuccess()).isTrue();
+    assertThat(requestVoteWithLongerLog("c2", 2)).isTrue();
+  }
+
   private AppendEntriesRequestProto createAppendWithMemberChange(int changeIndex) {
     return createAppend(1, changeIndex).toBuilder()
         .addEntries(createMemberEntry(changeIndex, 2))
@@ -297,6 +319,25 @@ class RpcFilterTest {
         temporaryFile, temporaryFile.resolveSibling("raft-meta"), StandardCopyOption.ATOMIC_MOVE);
     request.get();
     assertThat(voter.getFiles().getTermFile().readTerm(3)).isEqualTo(3);
+  }
+
+  /** A candidate starts its write of term 2 after the filter has admitted a request of term 3. */
+  @Test
+  @ExpectedFailure(bug = "raft-term-write", message = "the candidate's temporary file")
+  void preservesTermWriteThatStartsAfterAdmissionOfRequest() throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
+    Path candidateFile = Files.writeString(root.resolve("candidate"), "term=2\nvotedFor=c0\n");
+
+    filter
+        .handleAppend(
+            request -> {
+              Files.createLink(getLogDirectory().resolve("raft-meta.tmp"), candidateFile);
+              return server.appendEntriesAsync(request);
+            },
+            createHeartbeat(3))
+        .get();
+
+    assertThat(Files.readString(candidateFile)).as("the candidate's temporary file").contains("term=2");
   }
 
   @Test

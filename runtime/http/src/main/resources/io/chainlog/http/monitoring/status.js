@@ -143,7 +143,7 @@ function createLogRows(log, failedNodes) {
 }
 
 /** Lists the logs that need attention first. @type {(status: Json) => void} */
-function renderLogs({ logs, changes }) {
+function renderLogs({ logs, changes, halt }) {
   const changesByLog = Map.groupBy(changes, formatLogName);
   const listFailedNodes = (log) => findFailedNodes(log, changesByLog.get(formatLogName(log)) ?? []);
   const filter = getElement("filter").value.trim();
@@ -154,7 +154,8 @@ function renderLogs({ logs, changes }) {
         .some((name) => name.includes(filter)))
     .toSorted((first, second) => getUrgency(first) - getUrgency(second))
     .flatMap((log) => createLogRows(log, listFailedNodes(log)));
-  const message = logs.length === 0 ? "The cluster has no topic yet." : "No log matches the filter.";
+  const noLogMessage = halt ? "The topics are unknown until the halt ends." : "The cluster has no topic yet.";
+  const message = logs.length === 0 ? noLogMessage : "No log matches the filter.";
   const emptyCell = Object.assign(createElement("td", "muted", message), { colSpan: 7 });
   renderChildren("logs", ...(rows.length > 0 ? rows : [createElement("tr", "", emptyCell)]));
 }

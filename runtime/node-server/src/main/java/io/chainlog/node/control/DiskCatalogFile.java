@@ -1,5 +1,6 @@
 package io.chainlog.node.control;
 
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.replication.CatalogFile;
@@ -22,8 +23,13 @@ import org.slf4j.LoggerFactory;
 public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCatalogFile.class);
   private static final long RETRY_INTERVAL_MS = 1_000;
+  private static final long RESERVE_BYTES = 1 << 20;
 
   private final Path path;
+
+  /** Added nodes are the remedy for full disks, and join only once the catalog lists them. */
+  private final SpaceReserve reserve;
+
   private final CountDownLatch closed = new CountDownLatch(1);
 
   /** One thread that exists only while it writes. A queued write is replaced by a later one. */
@@ -42,6 +48,7 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
 
   public DiskCatalogFile(Path dataDirectory) {
     path = dataDirectory.resolve(CatalogRecord.FILE_NAME);
+    reserve = new SpaceReserve(dataDirectory.resolve("catalog-reserve"), RESERVE_BYTES);
   }
 
   @Override
@@ -76,13 +83,22 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
     writer.close();
   }
 
+  private void allocateReserve() {
+    try {
+      reserve.allocateSpace();
+    } catch (IOException exception) {
+      LOGGER.debug("cannot reserve byteCount={} for file={}", RESERVE_BYTES, path, exception);
+    }
+  }
+
   /** Retries until newer content is queued, and once more after this file is closed. */
   private void writeUntilStored(byte[] content, long sequence) {
     boolean lastAttempt = false;
     for (boolean firstAttempt = true; ; firstAttempt = false) {
       try {
-        DurableFiles.writeFile(path, content);
+        reserve.runWrite(() -> DurableFiles.writeFile(path, content));
         writtenCount = sequence;
+        allocateReserve();
         if (!firstAttempt) {
           LOGGER.info("wrote file={} after earlier failures", path);
         }

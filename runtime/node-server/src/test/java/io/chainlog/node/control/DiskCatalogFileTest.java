@@ -1,5 +1,6 @@
 package io.chainlog.node.control;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -77,6 +78,27 @@ class DiskCatalogFileTest {
       Files.delete(catalogPath);
       assertArrayEquals(new byte[0], file.getInitialContent());
     }
+  }
+
+  @Test
+  void releasesReservedSpaceForFailedWrite() throws IOException {
+    Path reservePath = dataDirectory.resolve("catalog-reserve");
+    Files.delete(catalogPath);
+    try (var file = new DiskCatalogFile(dataDirectory)) {
+      file.replaceContent(OLD_CONTENT);
+    }
+    assertEquals(1 << 20, Files.size(reservePath));
+
+    Files.delete(catalogPath);
+    blockWrites();
+    try (var file = new DiskCatalogFile(dataDirectory)) {
+      file.replaceContent(NEW_CONTENT);
+      await().until(() -> Files.notExists(reservePath));
+      Files.delete(catalogPath);
+    }
+
+    assertArrayEquals(NEW_CONTENT, Files.readAllBytes(catalogPath));
+    assertEquals(1 << 20, Files.size(reservePath));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.chainlog.cli.admin;
 
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import javax.net.SocketFactory;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -17,7 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.security.NoSuchAlgorithmException;
+import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +34,16 @@ import javax.net.ssl.SSLException;
  * Guards the commands that give up a node's data. The controllers cannot tell a dead node from one
  * that only fails to reach them, for example after their addresses have changed.
  *
- * <p>The client library reports a node that refuses it like one that is absent. Here any answer
+ * <p>The client library reports a node that refuses it like one that is absent. Here any answer of a node
  * counts, also that of another release, of a node at its connection limit, or with an expired
  * certificate. No credential is sent.
  */
 final class SilentNodeProbe {
   private static final int TIMEOUT_MS = 2000;
   private static final int MAX_ANSWER_BYTES = 4096;
+
+  /** An alert and a handshake message. */
+  private static final Set<Integer> TLS_RECORD_TYPES = Set.of(21, 22);
 
   private SilentNodeProbe() {}
 
@@ -68,10 +75,37 @@ final class SilentNodeProbe {
   static boolean isNodeRunning(String nodeId, String address) {
     ByteBuf hello = Unpooled.buffer();
     RequestCodec.encodeRequest(new Request.Hello(0, FrameFormat.PROTOCOL_VERSION, ""), hello);
-    ByteBuf answer = exchangeBytes(address, hello);
+    ByteBuf answer = exchangeBytes(SocketFactory.getDefault(), address, hello.copy());
+    if (!mayBeNodeFrame(answer)) {
+      SSLContext tls = createTlsContext();
+      answer = exchangeBytes(SocketFactory.getDefault(), address, createTlsHello(tls));
+      if (answer.isReadable() && TLS_RECORD_TYPES.contains((int) answer.getByte(0))) {
+        // A server of a text protocol answers only after the end of a line.
+        hello.writeCharSequence("\r\n\r\n", StandardCharsets.US_ASCII);
+        answer = exchangeBytes(tls.getSocketFactory(), address, hello);
+        return !answer.isReadable() || mayBeNodeFrame(answer);
+      }
+    }
+    return mayBeNodeFrame(answer) && !isWelcomeOfOtherNode(answer, nodeId);
+  }
+
+  /** Checks only the header, because another release may send other fields. */
+  private static boolean mayBeNodeFrame(ByteBuf answer) {
     return answer.isReadable()
-        ? !isWelcomeOfOtherNode(answer, nodeId)
-        : exchangeBytes(address, createTlsHello()).isReadable();
+        && answer.getByte(0) == 0
+        && (answer.readableBytes() <= FrameFormat.TYPE_INDEX
+            || ResponseCodec.isHandshakeType(answer.getUnsignedByte(FrameFormat.TYPE_INDEX)));
+  }
+
+  /** Accepts any certificate, because the probe sends no secret and only classifies the answer. */
+  private static SSLContext createTlsContext() {
+    try {
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+      return tls;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("cannot create a TLS context", exception);
+    }
   }
 
   private static boolean isWelcomeOfOtherNode(ByteBuf answer, String nodeId) {
@@ -84,22 +118,22 @@ final class SilentNodeProbe {
     }
   }
 
-  private static ByteBuf createTlsHello() {
+  private static ByteBuf createTlsHello(SSLContext tls) {
     try {
-      SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+      SSLEngine engine = tls.createSSLEngine();
       engine.setUseClientMode(true);
       ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
       engine.wrap(ByteBuffer.allocate(0), hello);
       return Unpooled.wrappedBuffer(hello.flip());
-    } catch (NoSuchAlgorithmException | SSLException exception) {
+    } catch (SSLException exception) {
       throw new IllegalStateException("cannot create a TLS ClientHello", exception);
     }
   }
 
   /** Returns the first bytes of the answer, or an empty buffer if there is none. */
-  private static ByteBuf exchangeBytes(String address, ByteBuf request) {
+  private static ByteBuf exchangeBytes(SocketFactory sockets, String address, ByteBuf request) {
     HostPort target = HostPort.parseAddress(address);
-    try (var socket = new Socket()) {
+    try (Socket socket = sockets.createSocket()) {
       socket.connect(new InetSocketAddress(target.host(), target.port()), TIMEOUT_MS);
       socket.setSoTimeout(TIMEOUT_MS);
       request.readBytes(socket.getOutputStream(), request.readableBytes());

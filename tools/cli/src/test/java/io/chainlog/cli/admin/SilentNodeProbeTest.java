@@ -1,5 +1,18 @@
 package io.chainlog.cli.admin;
 
+import org.junit.jupiter.api.io.TempDir;
+import io.netty.buffer.ByteBufUtil;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import java.time.Duration;
+import java.util.List;
+import java.nio.file.Path;
+import io.chainlog.transport.security.SecurityConfig;
+import io.chainlog.transport.security.SecurityContext;
+import io.chainlog.transport.security.ClusterAuthority;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.ErrorCode;
@@ -37,6 +50,54 @@ class SilentNodeProbeTest {
         .isTrue();
     assertThat(probeServer(new Response.Refused(0, ErrorCode.UNSUPPORTED_VERSION, "", null)))
         .isTrue();
+  }
+
+  /** Answers the first bytes of each connection with {@code answer}, and closes {@code server}. */
+  private static boolean probeService(ServerSocket server, byte[] answer) throws IOException {
+    try (server) {
+      Thread.startVirtualThread(
+          () -> {
+            while (!server.isClosed()) {
+              try (Socket socket = server.accept()) {
+                var _ = socket.getInputStream().read(new byte[4096]);
+                socket.getOutputStream().write(answer);
+              } catch (IOException _) {
+                // A TLS server fails the plain connection.
+              }
+            }
+          });
+      return SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + server.getLocalPort());
+    }
+  }
+
+  /** The last answer is the SETTINGS frame of HTTP/2. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SSH-2.0-test\r\n", "HTTP/1.1 400 Bad Request\r\n", "\0\0\0\4\0\0\0\0\0"})
+  void countsOtherProtocolAsStoppedNode(String answer) throws IOException {
+    var server = new ServerSocket(0, 4, InetAddress.getLoopbackAddress());
+
+    assertThat(probeService(server, answer.getBytes(UTF_8))).isFalse();
+  }
+
+  @Test
+  void countsTlsServerAsStoppedNodeOnlyAfterAnswerInOtherProtocol(@TempDir Path root) throws Exception {
+    Path member = root.resolve("member");
+    ClusterAuthority.createOrOpenAuthority(root.resolve("authority"))
+        .writeMemberDirectory(member, List.of("127.0.0.1"), Duration.ofDays(1));
+    ByteBuf refusal = Unpooled.buffer();
+    ResponseCodec.encodeResponse(new Response.Refused(0, ErrorCode.UNAUTHENTICATED, "", null), refusal);
+    try (var security = SecurityContext.loadContext(new SecurityConfig(member, false))) {
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(new KeyManager[] {security.createKeyManager()}, null, null);
+
+      assertThat(probeTlsService(tls, "HTTP/1.1 400 Bad Request\r\n".getBytes(UTF_8))).isFalse();
+      assertThat(probeTlsService(tls, ByteBufUtil.getBytes(refusal))).isTrue();
+      assertThat(probeTlsService(tls, new byte[0])).isTrue();
+    }
+  }
+
+  private static boolean probeTlsService(SSLContext tls, byte[] answer) throws IOException {
+    return probeService(tls.getServerSocketFactory().createServerSocket(0, 4, InetAddress.getLoopbackAddress()), answer);
   }
 
   @Test

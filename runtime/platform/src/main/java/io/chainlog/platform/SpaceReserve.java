@@ -1,4 +1,4 @@
-package io.chainlog.client.queue;
+package io.chainlog.platform;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -7,26 +7,20 @@ import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The queue's file {@code reserve}. Sending frees space only after some writes of its own, so new
- * events must never take the last bytes of the file system. Thread-safe.
+ * A file that holds space for the small writes which lead out of a full file system. Thread-safe.
  */
-final class SpaceReserve {
-  private static final long MIN_BYTES = 64 << 10;
-
-  /** Enough to compact one segment. */
-  private static final long MAX_BYTES = (1 << 20) + MIN_BYTES;
-
+public final class SpaceReserve {
   private final Path file;
   private final long byteCount;
   private boolean isAllocated;
 
-  SpaceReserve(Path queueDirectory, long maxQueueBytes) {
-    file = queueDirectory.resolve("reserve");
-    byteCount = Math.min(MAX_BYTES, MIN_BYTES + maxQueueBytes / 4);
+  public SpaceReserve(Path file, long byteCount) {
+    this.file = file;
+    this.byteCount = byteCount;
   }
 
-  /** Must succeed before an event is stored. A failure keeps the bytes that it has allocated. */
-  synchronized void allocateSpace() throws IOException {
+  /** A failure keeps the bytes that it has allocated. */
+  public synchronized void allocateSpace() throws IOException {
     if (isAllocated) {
       return;
     }
@@ -41,7 +35,7 @@ final class SpaceReserve {
   }
 
   /** Runs a repeatable write, and after a failure runs it again in the reserved space. */
-  void runWrite(DiskOperation write) throws IOException {
+  public void runWrite(DiskOperation write) throws IOException {
     try {
       write.runOperation();
     } catch (IOException e) {
