@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import java.util.function.BooleanSupplier;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.PublishedState;
@@ -47,6 +48,7 @@ final class CommandSubmitter {
   private final ControllerEnvironment environment;
   private final ClusterState state;
   private final ClockEstimator clock;
+  private final BooleanSupplier isHalted;
   private final long leadershipId;
   private final PublishedState published;
   private final List<PendingDecision> pendingDecisions = new ArrayList<>();
@@ -59,7 +61,9 @@ final class CommandSubmitter {
       ControllerEnvironment environment,
       ClusterState state,
       PublishedState published,
-      ClockEstimator clock) {
+      ClockEstimator clock,
+      BooleanSupplier isHalted) {
+    this.isHalted = isHalted;
     this.environment = environment;
     this.state = state;
     this.published = published;
@@ -98,8 +102,9 @@ final class CommandSubmitter {
       Consumer<Boolean> callback) {
     long sequence = published.allocateSequence();
     long timeMs = clock.getTimeMs(nowMs);
-    // The recorded time stays behind until the suspensions that its gap calls for have committed.
-    boolean recordsTime =
+    // The recorded time stays behind during a halt, in which restarted nodes serve no reads, and
+    // until the suspensions that its gap calls for have committed.
+    boolean recordsTime = !isHalted.getAsBoolean() &&
         clock.isSettled(nowMs) && RetentionRules.planSuspensions(state, timeMs).isEmpty();
     var partScope =
         finalScope == Command.Scope.LAST_PART

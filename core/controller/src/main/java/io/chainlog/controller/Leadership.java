@@ -114,7 +114,7 @@ final class Leadership {
                 state.getNodes().stream()
                     .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED)
                     .map(NodeRecord::descriptor));
-    submitter = new CommandSubmitter(environment, state, published, clock);
+    submitter = new CommandSubmitter(environment, state, published, clock, guard::isHalted);
     adminQueue = new AdminQueue(submitter, this::planCall);
   }
 
@@ -404,7 +404,7 @@ final class Leadership {
       published.publishClock(clock.getEstimate());
       reconciler.handleTick(nowMs);
       submitIfIdle(
-          guard.isHalted() ? guard.planChanges(nowMs) : planSettings(state.getSettings()), nowMs);
+          guard.isHalted() ? guard.planChanges(nowMs, clock.getTimeMs(nowMs)) : planSettings(state.getSettings()), nowMs);
       if (!guard.isHalted()) {
         submitIfIdle(viewPropagation().planChanges(), nowMs);
       }

@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -145,6 +146,28 @@ class AdminConditionTest {
             new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false),
             new AdminCondition(0, base.revision(), 0)),
         "is based on revision");
+  }
+
+  @Test
+  void issuesNoRevisionAgainAfterRollbackWithoutAdoption() {
+    byte[] snapshot = cluster.core.createSnapshot();
+    // A maintenance causes no write of the catalog file.
+    var catalogs = cluster.nodes.stream().collect(Collectors.toMap(node -> node.id, node -> node.catalog));
+    cluster.sendAdmin(new AdminRequest.BeginMaintenance("n2", "", 60_000));
+    cluster.sendAdmin(new AdminRequest.EndMaintenance("n2", ""));
+    var lostCondition = new AdminCondition(0, base.revision() + 2, 0);
+    cluster.restartControllers(snapshot);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.nodes.forEach(node -> node.catalog = catalogs.get(node.id));
+    cluster.runFor(3000);
+    cluster.waitUntilWhole(10_000);
+    var deletion = new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false);
+    cluster.sendAdmin(deletion);
+    cluster.createTopic(1);
+
+    cluster.assertRefusal(cluster.sendAdmin(deletion, lostCondition), "is based on revision");
+    assertThat(cluster.sendAdmin(new AdminRequest.SetCopyLimit(1000), new AdminCondition(0, base.revision(), 0)))
+        .isInstanceOf(AdminResponse.Result.class);
   }
 
   @Test

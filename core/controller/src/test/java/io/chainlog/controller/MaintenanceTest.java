@@ -176,4 +176,18 @@ class MaintenanceTest {
         .allMatch(change -> change.members().contains(tail.id));
     assertThat(cluster.getMemberIds()).containsExactly(tail.id);
   }
+
+  @Test
+  void refusesMinimumChainLengthThatNeedsNodeInMaintenance() {
+    var smallCluster = ModelCluster.startCluster(3, 1, 0);
+    var request = new AdminRequest.SetChainLength(ModelCluster.TOPIC, 3, 3, false);
+    smallCluster.sendAdmin(new AdminRequest.BeginMaintenance("n2", "", 60_000));
+
+    smallCluster.assertRefusal(smallCluster.sendAdmin(request), "maintenance");
+    smallCluster.assertRefusal(
+        smallCluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 3, 3, 0, 0)), "only 2 nodes");
+
+    smallCluster.sendAdmin(new AdminRequest.EndMaintenance("n2", ""));
+    assertThat(smallCluster.sendAdmin(request)).isInstanceOf(AdminResponse.Result.class);
+  }
 }

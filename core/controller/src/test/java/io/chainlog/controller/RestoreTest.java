@@ -661,6 +661,22 @@ class RestoreTest {
   }
 
   @Test
+  void suspendsAgeLimitAfterLongHalt() {
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
+    spare.killProcess();
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(25_000);
+    head.replicas.get(0).retentionOffset = 1000;
+
+    spare.startProcess();
+    cluster.runFor(5000);
+
+    assertThat(cluster.getStatus().halt()).isEmpty();
+    assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).isFalse();
+    assertThat(head.chains.get(0).trimOffset()).isZero();
+  }
+
+  @Test
   void withholdsAddressOfNodeThatHasNotPolledSinceColdStart() {
     cluster.core.handleLeadershipLoss();
     cluster.nodes.forEach(ModelNode::killProcess);

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class AdminHistory {
   private static final int MAX_RECORDED_EFFECTS = 8;
 
+  /** An adoption can change every other subject. */
+  private static final String ADOPTION_SUBJECT =
+      AdminJson.formatSubject(new AdminRequest.AdoptNodeState(List.of(), false));
+
   private final ClusterState state;
 
   public AdminHistory(ClusterState state) {
@@ -68,7 +72,7 @@ public final class AdminHistory {
     // The lost decisions have used revisions too, but fewer than one for each millisecond.
     long revision =
         Math.max(
-            state.getAdminRevision() + 1,
+            state.getNextAdminRevision(),
             call.request() instanceof AdminRequest.AdoptNodeState ? timeMs : 0);
     var changes = new ArrayList<>(outcome.changes());
     changes.add(
@@ -89,14 +93,13 @@ public final class AdminHistory {
     if (baseRevision == 0) {
       return null;
     }
-    long laterCount = state.getAdminRevision() - baseRevision;
-    if (baseRevision < 0 || laterCount < 0 || laterCount > history.size()) {
+    if (!state.hasAdminRevision(baseRevision)) {
       return "the cluster is at revision " + state.getAdminRevision();
     }
     return history.stream()
         .filter(change -> change.revision() > baseRevision && !change.request().equals(json))
         .filter(
-            change -> change.subject().startsWith(subject) || subject.startsWith(change.subject()))
+            change -> change.subject().startsWith(subject) || subject.startsWith(change.subject()) || change.subject().equals(ADOPTION_SUBJECT))
         .map(change -> "revision %d has applied %s".formatted(change.revision(), change.request()))
         .findFirst()
         .orElse(null);

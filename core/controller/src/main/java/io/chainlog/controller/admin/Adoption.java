@@ -177,7 +177,8 @@ public final class Adoption {
             knownEpoch + SKIPPED_NUMBER_COUNT,
             minLogId,
             /* awaitsNodes= */ false,
-            List.of());
+            List.of(),
+            clusterTimeMs);
     changes.add(new Change.PutSettings(settings.withClusterId(clusterId).withRestore(restore)));
   }
 

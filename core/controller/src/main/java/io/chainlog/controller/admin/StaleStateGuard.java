@@ -167,7 +167,7 @@ public final class StaleStateGuard {
   }
 
   /** Returns the change that records the halt or ends it without an operator, if one is due. */
-  public List<Change> planChanges(long nowMs) {
+  public List<Change> planChanges(long nowMs, long clusterTimeMs) {
     var next = restore;
     if (!newerState.isEmpty()) {
       next = restore.withNewerState(newerState);
@@ -177,7 +177,7 @@ public final class StaleStateGuard {
       next =
           restore.confirmTable(
               isRestored() ? restoreId : restore.restoreId(),
-              observations.computeMinLogId(state.getNextLogId()));
+              observations.computeMinLogId(state.getNextLogId()), clusterTimeMs);
     }
     return next.equals(restore)
         ? List.of()

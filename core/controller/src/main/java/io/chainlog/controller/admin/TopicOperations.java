@@ -109,11 +109,15 @@ public final class TopicOperations {
       checkNodeCount(request.chainLength(), placement);
     }
     for (ChainView view : views) {
-      if (request.minChainLength() > Math.max(topic.minChainLength(), view.countLiveMembers())) {
+      long memberCount =
+          view.getRegisteredMembers().stream()
+              .filter(member -> member.node().isLive() && !member.node().isInMaintenance())
+              .count();
+      if (request.minChainLength() > Math.max(topic.minChainLength(), memberCount)) {
         throw AdminException.rejectState(
-            "log %s has %d members; raise min_chain_length to %d once it has as many"
+            "log %s has %d members that are up and not in maintenance; raise min_chain_length to %d once it has as many"
                 .formatted(
-                    view.log().formatName(), view.countLiveMembers(), request.minChainLength()));
+                    view.log().formatName(), memberCount, request.minChainLength()));
       }
     }
     TopicDescriptor next = topic.withChainLength(request.chainLength(), request.minChainLength());

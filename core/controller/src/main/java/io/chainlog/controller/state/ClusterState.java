@@ -223,7 +223,7 @@ public final class ClusterState {
     var preview = new AdminRequest.AcceptDataLoss(log.topic(), log.index(), 0, 0, true);
     addAdminChange(
         new AdminChange(
-            getAdminRevision() + 1,
+            getNextAdminRevision(),
             timeMs,
             0,
             "",
@@ -337,6 +337,16 @@ public final class ClusterState {
   /** Returns the revision of the last change by an operator, or 1 before the first. */
   public long getAdminRevision() {
     return adminChanges.isEmpty() ? 1 : adminChanges.getLast().revision();
+  }
+
+  public long getNextAdminRevision() {
+    return Math.max(getAdminRevision() + 1, settings.restore().minAdminRevision());
+  }
+
+  /** Returns whether this table has had {@code revision}, and retains all later changes. */
+  public boolean hasAdminRevision(long revision) {
+    return (revision == 1 && adminChanges.size() < MAX_ADMIN_CHANGES)
+        || adminChanges.stream().anyMatch(change -> change.revision() == revision);
   }
 
   public long getRevision() {

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  *     compared with all nodes since
  * @param lostNodeIds the nodes that were declared lost during the present halt. Any other may have
  *     returned in a lost decision.
+ * @param minAdminRevision the cluster time at the end of the last halt. Later admin changes get no
+ *     lower revision: lost decisions have used fewer than one for each millisecond.
  */
 public record RestoreRecord(
     long restoreId,
@@ -26,22 +28,23 @@ public record RestoreRecord(
     long baseEpoch,
     @JsonProperty(defaultValue = "0") int minLogId,
     @JsonProperty(defaultValue = "false") boolean awaitsNodes,
-    @JsonProperty(defaultValue = "[]") List<String> lostNodeIds) {
-  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of());
+    @JsonProperty(defaultValue = "[]") List<String> lostNodeIds,
+    @JsonProperty(defaultValue = "0") long minAdminRevision) {
+  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0);
 
-  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId) {
+  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long clusterTimeMs) {
     return new RestoreRecord(
-        confirmedRestoreId, newerState, topicGeneration, baseEpoch, nextLogId, false, List.of());
+        confirmedRestoreId, newerState, topicGeneration, baseEpoch, nextLogId, false, List.of(), clusterTimeMs);
   }
 
   public RestoreRecord withBaseEpoch(long value) {
     return new RestoreRecord(
-        restoreId, newerState, topicGeneration, value, minLogId, awaitsNodes, lostNodeIds);
+        restoreId, newerState, topicGeneration, value, minLogId, awaitsNodes, lostNodeIds, minAdminRevision);
   }
 
   RestoreRecord awaitNodes() {
     return new RestoreRecord(
-        restoreId, newerState, topicGeneration, baseEpoch, minLogId, true, List.of());
+        restoreId, newerState, topicGeneration, baseEpoch, minLogId, true, List.of(), minAdminRevision);
   }
 
   public RestoreRecord addLostNode(String nodeId) {
@@ -52,11 +55,11 @@ public record RestoreRecord(
         baseEpoch,
         minLogId,
         awaitsNodes,
-        Stream.concat(lostNodeIds.stream(), Stream.of(nodeId)).distinct().toList());
+        Stream.concat(lostNodeIds.stream(), Stream.of(nodeId)).distinct().toList(), minAdminRevision);
   }
 
   public RestoreRecord withNewerState(String value) {
     return new RestoreRecord(
-        restoreId, value, topicGeneration, baseEpoch, minLogId, awaitsNodes, lostNodeIds);
+        restoreId, value, topicGeneration, baseEpoch, minLogId, awaitsNodes, lostNodeIds, minAdminRevision);
   }
 }

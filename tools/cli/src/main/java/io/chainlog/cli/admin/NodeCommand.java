@@ -116,6 +116,9 @@ public final class NodeCommand {
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    // A node that misses its removal would go on serving deleted topics under reused names.
+    connection.recordBaseRevision();
+    SilentNodeProbe.checkNodesStopped(connection, status -> status.id().equals(node));
     connection.sendChange(new AdminRequest.RemoveNode(node, change.isPreview()), output);
   }
 
