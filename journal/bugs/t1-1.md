@@ -9,6 +9,9 @@
 - **Test:** `DataDirectoryTest.refusesCopyOfSoleMemberWhileOriginalIsCutOff` failed without the fix.
 - **Rerun:** A new script failed before the fix and passed after it. Moves after SIGTERM, and after SIGKILL and `declare-lost`, passed too.
 - **Cost:** A sole member that crashes and changes its address needs `node declare-lost`. So does one that was shut down under an earlier controller leader.
-- **Open:** A copy that advertises the original's address looks like a restart after a power loss, and so does a copy that is the first node to poll
-  after an outage of the controllers. A block-level copy has no local difference either. It is the only disk left and lacks synced writes.
+- **Second fix:** Any 3 s without a controller leader counted as a start of the whole cluster. After a pause of two controllers, a copy was admitted and
+  acknowledged offset 10 again. Since [K1](K1.md), restarted controllers always halt first, so only the end of a halt counts now.
+  `DataDirectoryTest.refusesCopyOfSoleMemberAfterOutageOfRunningControllers` failed without that, and a new script failed before it and passed after it.
+- **Open:** A copy that advertises the original's address looks like a restart after a power loss. One that polls after a restart of the controllers, while
+  no registered process does, looks like a moved cluster. A block-level copy has no local difference either. It is the only disk left and lacks synced writes.
   `DataDirectoryTest.refusesCopyOfSoleMemberThatAdvertisesSameAddress` is expected to fail.

@@ -8,7 +8,9 @@
 - **Test:** `CurrentVotesTest.countsCurrentVoterThatAnswersAfterRestartedOne` failed without the fix.
 - **Rerun:** Its script passed in one run of 40 failovers. With `--three` it still fails.
 - **Cost:** An election that needs a restarted voter waits up to 2 s for a silent controller.
-- **Still open:** With three controllers, the leader crashes before a restarted one is ready. Only one is then current, and the
-  entries of the other two may have been rolled back, so the leader waits for all nodes. A voter that has heard from the former
-  leader at its start could count too; that was not attempted.
-  `CurrentVotesTest.countsRestartedVoterThatHasHeardFromTheLeader` is an expected failure.
+- **With three controllers:** The leader crashed before a restarted one had applied a command, so only one voter was current. A restarted
+  voter now counts if a majority of current, caught-up controllers answered the startup round that set its bound. It supports only candidates with
+  the longest log of that majority, so its own disk does not matter. A later round that lowers the bound without such a majority ends this.
+  `CurrentVotesTest.countsRestartedVoterThatHasHeardFromTheLeader` failed without the fix; `countsNoVotersThatHaveRestartedTogether` and
+  `StartupFilterTest.hasCurrentBoundOnlyFromRoundWithCurrentMajority` guard K1.
+- **Limit:** If the leader crashes before that round, two of three have been down together. That is the wait of K1: both disks may be snapshots.
