@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import java.util.function.BooleanSupplier;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.PublishedState;
@@ -10,6 +9,7 @@ import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.StateCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -104,8 +104,10 @@ final class CommandSubmitter {
     long timeMs = clock.getTimeMs(nowMs);
     // The recorded time stays behind during a halt, in which restarted nodes serve no reads, and
     // until the suspensions that its gap calls for have committed.
-    boolean recordsTime = !isHalted.getAsBoolean() &&
-        clock.isSettled(nowMs) && RetentionRules.planSuspensions(state, timeMs).isEmpty();
+    boolean recordsTime =
+        !isHalted.getAsBoolean()
+            && clock.isSettled(nowMs)
+            && RetentionRules.planSuspensions(state, timeMs).isEmpty();
     var partScope =
         finalScope == Command.Scope.LAST_PART
             ? Command.Scope.MIDDLE_PART

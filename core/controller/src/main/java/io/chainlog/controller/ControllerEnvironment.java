@@ -37,8 +37,8 @@ public interface ControllerEnvironment {
 
   /**
    * Returns whether most voters of the election that this controller has won had applied a running
-   * leader's command since their processes started, or had queried a majority that had. Otherwise the consensus log may be an old
-   * snapshot or backup.
+   * leader's command since their processes started, or had queried a majority that had. Otherwise
+   * the consensus log may be an old snapshot or backup.
    */
   default boolean isLogCurrent() {
     return true;

@@ -404,7 +404,10 @@ final class Leadership {
       published.publishClock(clock.getEstimate());
       reconciler.handleTick(nowMs);
       submitIfIdle(
-          guard.isHalted() ? guard.planChanges(nowMs, clock.getTimeMs(nowMs)) : planSettings(state.getSettings()), nowMs);
+          guard.isHalted()
+              ? guard.planChanges(nowMs, clock.getTimeMs(nowMs))
+              : planSettings(state.getSettings()),
+          nowMs);
       if (!guard.isHalted()) {
         submitIfIdle(viewPropagation().planChanges(), nowMs);
       }

@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Delayed, repeated and concurrent admin requests, and their record. */
@@ -152,7 +152,8 @@ class AdminConditionTest {
   void issuesNoRevisionAgainAfterRollbackWithoutAdoption() {
     byte[] snapshot = cluster.core.createSnapshot();
     // A maintenance causes no write of the catalog file.
-    var catalogs = cluster.nodes.stream().collect(Collectors.toMap(node -> node.id, node -> node.catalog));
+    var catalogs =
+        cluster.nodes.stream().collect(Collectors.toMap(node -> node.id, node -> node.catalog));
     cluster.sendAdmin(new AdminRequest.BeginMaintenance("n2", "", 60_000));
     cluster.sendAdmin(new AdminRequest.EndMaintenance("n2", ""));
     var lostCondition = new AdminCondition(0, base.revision() + 2, 0);
@@ -166,7 +167,9 @@ class AdminConditionTest {
     cluster.createTopic(1);
 
     cluster.assertRefusal(cluster.sendAdmin(deletion, lostCondition), "is based on revision");
-    assertThat(cluster.sendAdmin(new AdminRequest.SetCopyLimit(1000), new AdminCondition(0, base.revision(), 0)))
+    assertThat(
+            cluster.sendAdmin(
+                new AdminRequest.SetCopyLimit(1000), new AdminCondition(0, base.revision(), 0)))
         .isInstanceOf(AdminResponse.Result.class);
   }
 

@@ -185,7 +185,8 @@ class MaintenanceTest {
 
     smallCluster.assertRefusal(smallCluster.sendAdmin(request), "maintenance");
     smallCluster.assertRefusal(
-        smallCluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 3, 3, 0, 0)), "only 2 nodes");
+        smallCluster.sendAdmin(new AdminRequest.CreateTopic("other", 1, 3, 3, 0, 0)),
+        "only 2 nodes");
 
     smallCluster.sendAdmin(new AdminRequest.EndMaintenance("n2", ""));
     assertThat(smallCluster.sendAdmin(request)).isInstanceOf(AdminResponse.Result.class);

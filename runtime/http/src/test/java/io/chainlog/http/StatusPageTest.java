@@ -102,7 +102,9 @@ class StatusPageTest {
   void reportsNoEmptyClusterDuringHalt() throws Exception {
     setStatus("most nodes have another history", List.of(), List.of());
 
-    assertThat(openPage("another history")).contains("topics are unknown").doesNotContain("no topic yet");
+    assertThat(openPage("another history"))
+        .contains("topics are unknown")
+        .doesNotContain("no topic yet");
   }
 
   @Test
@@ -296,7 +298,8 @@ class StatusPageTest {
     setStatus("", logs, changes, warnings);
   }
 
-  private void setStatus(String halt, List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {
+  private void setStatus(
+      String halt, List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {
     setResponse(
         new AdminResponse.Status(
             new ClusterStatus(

@@ -182,7 +182,8 @@ class NodeServerTest {
       await().until(() -> http.sendGet("/metrics").contains("chainlog_node_ready 0.0"));
     }
     String json = AdminJson.encodeJson(new AdminRequest.ListTopics());
-    assertThat(client.exchangeRequest(new Request.Admin(3, json))).isEqualTo(new Response.Admin(3, json));
+    assertThat(client.exchangeRequest(new Request.Admin(3, json)))
+        .isEqualTo(new Response.Admin(3, json));
   }
 
   @Test

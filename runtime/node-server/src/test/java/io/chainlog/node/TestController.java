@@ -46,7 +46,9 @@ final class TestController extends ScriptedController {
   protected void sendMessage(Channel channel, ControlMessage message) {
     if (!relayOnlyReason.isEmpty()
         && message instanceof ControlMessage.PollResponse(_, PollReply.Accepted accepted)) {
-      message = new ControlMessage.PollResponse(new PollReply.RelayOnly(accepted.incarnation(), relayOnlyReason));
+      message =
+          new ControlMessage.PollResponse(
+              new PollReply.RelayOnly(accepted.incarnation(), relayOnlyReason));
     }
     if (message
             instanceof

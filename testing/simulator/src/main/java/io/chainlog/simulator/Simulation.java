@@ -93,7 +93,8 @@ public final class Simulation {
         && loop.drawChance(0.15)) {
       // A planned stop or a restart of most controllers that is in progress is a second fault.
       recovery.waitUntil(
-          () -> cluster.areAllNodesReady() && operator.areChainsWhole() && !operator.isHaltPending(),
+          () ->
+              cluster.areAllNodesReady() && operator.areChainsWhole() && !operator.isHaltPending(),
           () -> "a node or the controllers are not ready");
       checkAvailability(cluster, operator, workload);
     } else if (loop.drawChance(0.1)) {

@@ -1,12 +1,12 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.platform.SpaceReserve;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.Destination;
 import io.chainlog.client.NewEntry;
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.protocol.Request;
 import java.io.Closeable;
 import java.io.IOException;
@@ -177,6 +177,7 @@ public final class DiskQueue implements Closeable {
    * bytes of the file system. The largest such write compacts a segment of 1 MiB.
    */
   static SpaceReserve createReserve(Path directory, long maxBytes) {
-    return new SpaceReserve(directory.resolve("reserve"), (64 << 10) + Math.min(1 << 20, maxBytes / 4));
+    return new SpaceReserve(
+        directory.resolve("reserve"), (64 << 10) + Math.min(1 << 20, maxBytes / 4));
   }
 }

@@ -1,10 +1,10 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.platform.DiskOperation;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.TopicLayout;
+import io.chainlog.platform.DiskOperation;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,9 +1,9 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.platform.SpaceReserve;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.protocol.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;

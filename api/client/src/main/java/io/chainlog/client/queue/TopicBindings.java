@@ -1,7 +1,7 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.platform.SpaceReserve;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.SpaceReserve;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.chainlog.client.queue;
 
-import io.chainlog.platform.SpaceReserve;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.chainlog.client.ChainlogException;
@@ -8,6 +7,7 @@ import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.ErrorCode;

@@ -99,7 +99,10 @@ public final class AdminHistory {
     return history.stream()
         .filter(change -> change.revision() > baseRevision && !change.request().equals(json))
         .filter(
-            change -> change.subject().startsWith(subject) || subject.startsWith(change.subject()) || change.subject().equals(ADOPTION_SUBJECT))
+            change ->
+                change.subject().startsWith(subject)
+                    || subject.startsWith(change.subject())
+                    || change.subject().equals(ADOPTION_SUBJECT))
         .map(change -> "revision %d has applied %s".formatted(change.revision(), change.request()))
         .findFirst()
         .orElse(null);

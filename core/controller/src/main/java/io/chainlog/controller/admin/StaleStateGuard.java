@@ -177,7 +177,8 @@ public final class StaleStateGuard {
       next =
           restore.confirmTable(
               isRestored() ? restoreId : restore.restoreId(),
-              observations.computeMinLogId(state.getNextLogId()), clusterTimeMs);
+              observations.computeMinLogId(state.getNextLogId()),
+              clusterTimeMs);
     }
     return next.equals(restore)
         ? List.of()

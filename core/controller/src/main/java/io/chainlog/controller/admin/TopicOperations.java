@@ -116,8 +116,7 @@ public final class TopicOperations {
       if (request.minChainLength() > Math.max(topic.minChainLength(), memberCount)) {
         throw AdminException.rejectState(
             "log %s has %d members that are up and not in maintenance; raise min_chain_length to %d once it has as many"
-                .formatted(
-                    view.log().formatName(), memberCount, request.minChainLength()));
+                .formatted(view.log().formatName(), memberCount, request.minChainLength()));
       }
     }
     TopicDescriptor next = topic.withChainLength(request.chainLength(), request.minChainLength());

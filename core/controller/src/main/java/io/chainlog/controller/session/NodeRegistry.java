@@ -1,10 +1,10 @@
 package io.chainlog.controller.session;
 
-import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
@@ -75,7 +75,9 @@ public final class NodeRegistry {
     NodeRecord node = state.findNode(identity.nodeId());
     NodeSession unregistered = unregisteredSessions.get(identity);
     LogRecord soleLog =
-        unregistered != null && nowMs - unregistered.getFirstPollTimeMs() >= DUPLICATE_POLLING_MS && !hasOtherLiveOwner(identity, nowMs)
+        unregistered != null
+                && nowMs - unregistered.getFirstPollTimeMs() >= DUPLICATE_POLLING_MS
+                && !hasOtherLiveOwner(identity, nowMs)
             ? findLogOfPossibleOriginal(poll.node())
             : null;
     if (soleLog == null || node == null) {
@@ -90,7 +92,8 @@ public final class NodeRegistry {
   }
 
   private static boolean isLive(NodeSession session, long nowMs) {
-    return !session.isDisconnected() && session.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS;
+    return !session.isDisconnected()
+        && session.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS;
   }
 
   private @Nullable String findExitReason(Poll poll, long nowMs) {
@@ -184,9 +187,7 @@ public final class NodeRegistry {
   /** Returns whether another process is registered under the node id, and polls. */
   public boolean hasOtherLiveOwner(NodeIdentity identity, long nowMs) {
     NodeSession owner = sessions.get(identity.nodeId());
-    return owner != null
-        && !owner.getIdentity().equals(identity)
-        && isLive(owner, nowMs);
+    return owner != null && !owner.getIdentity().equals(identity) && isLive(owner, nowMs);
   }
 
   /**

@@ -34,17 +34,38 @@ public record RestoreRecord(
 
   public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long clusterTimeMs) {
     return new RestoreRecord(
-        confirmedRestoreId, newerState, topicGeneration, baseEpoch, nextLogId, false, List.of(), clusterTimeMs);
+        confirmedRestoreId,
+        newerState,
+        topicGeneration,
+        baseEpoch,
+        nextLogId,
+        false,
+        List.of(),
+        clusterTimeMs);
   }
 
   public RestoreRecord withBaseEpoch(long value) {
     return new RestoreRecord(
-        restoreId, newerState, topicGeneration, value, minLogId, awaitsNodes, lostNodeIds, minAdminRevision);
+        restoreId,
+        newerState,
+        topicGeneration,
+        value,
+        minLogId,
+        awaitsNodes,
+        lostNodeIds,
+        minAdminRevision);
   }
 
   RestoreRecord awaitNodes() {
     return new RestoreRecord(
-        restoreId, newerState, topicGeneration, baseEpoch, minLogId, true, List.of(), minAdminRevision);
+        restoreId,
+        newerState,
+        topicGeneration,
+        baseEpoch,
+        minLogId,
+        true,
+        List.of(),
+        minAdminRevision);
   }
 
   public RestoreRecord addLostNode(String nodeId) {
@@ -55,11 +76,19 @@ public record RestoreRecord(
         baseEpoch,
         minLogId,
         awaitsNodes,
-        Stream.concat(lostNodeIds.stream(), Stream.of(nodeId)).distinct().toList(), minAdminRevision);
+        Stream.concat(lostNodeIds.stream(), Stream.of(nodeId)).distinct().toList(),
+        minAdminRevision);
   }
 
   public RestoreRecord withNewerState(String value) {
     return new RestoreRecord(
-        restoreId, value, topicGeneration, baseEpoch, minLogId, awaitsNodes, lostNodeIds, minAdminRevision);
+        restoreId,
+        value,
+        topicGeneration,
+        baseEpoch,
+        minLogId,
+        awaitsNodes,
+        lostNodeIds,
+        minAdminRevision);
   }
 }

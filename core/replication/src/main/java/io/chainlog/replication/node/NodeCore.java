@@ -1,7 +1,5 @@
 package io.chainlog.replication.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
@@ -36,6 +34,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All replicas of a node as one single-threaded state machine without I/O, run by the server and by
@@ -44,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeCore {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCore.class);
-
 
   /**
    * A chain at its minimum length cannot release a member, so a shutdown does not wait for ever.

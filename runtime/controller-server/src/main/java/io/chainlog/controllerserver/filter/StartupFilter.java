@@ -200,7 +200,8 @@ public final class StartupFilter {
     }
 
     boolean hasCurrentMajority() {
-      return membership.hasMajority(statuses.stream().filter(PeerStatus::current).map(PeerStatus::id).toList());
+      return membership.hasMajority(
+          statuses.stream().filter(PeerStatus::current).map(PeerStatus::id).toList());
     }
 
     boolean hasLostMajority() {

@@ -192,7 +192,8 @@ public final class RaftReplica implements Closeable {
   }
 
   /**
-   * Returns whether a majority of {@link LocalVoter#isCurrent current} voters elected this leader. Otherwise every log of the election may be from a snapshot or a backup.
+   * Returns whether a majority of {@link LocalVoter#isCurrent current} voters elected this leader.
+   * Otherwise every log of the election may be from a snapshot or a backup.
    */
   public boolean isMajorityCurrent() {
     return filter.isMajorityCurrent(voter);

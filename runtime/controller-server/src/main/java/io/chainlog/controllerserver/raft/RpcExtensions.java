@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import tools.jackson.databind.DeserializationFeature;
 import io.chainlog.controllerserver.filter.PeerStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -31,7 +31,8 @@ final class RpcExtensions {
   private static final int CLUSTER_TIME_FIELD = 1008;
 
   /** A peer that omits {@link PeerStatus#current} is not current. */
-  private static final JsonMapper MAPPER = JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   /**
    * A request for the receiver's {@link PeerStatus}.

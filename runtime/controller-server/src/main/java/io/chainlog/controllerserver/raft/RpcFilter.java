@@ -205,7 +205,8 @@ final class RpcFilter {
       return grant.build();
     }
     boolean isFromNewMember =
-        !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8()) && isCandidateAhead;
+        !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8())
+            && isCandidateAhead;
     RequestVoteReplyProto reply =
         isFromNewMember
             ? nonMemberVotes.requestVote(voter.getDivision(), request)
@@ -378,8 +379,7 @@ final class RpcFilter {
   /**
    * Ratis adopts the term of any vote request. This one names an empty log and has no candidate.
    */
-  static void advanceTerm(LocalVoter voter, RaftPeerId senderId, long term)
-      throws IOException {
+  static void advanceTerm(LocalVoter voter, RaftPeerId senderId, long term) throws IOException {
     voter.awaitTermWrite(term);
     var _ =
         getServer(voter)

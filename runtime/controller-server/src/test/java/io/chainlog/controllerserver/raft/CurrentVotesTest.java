@@ -2,9 +2,9 @@ package io.chainlog.controllerserver.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,14 +25,17 @@ class CurrentVotesTest {
   private static String startWithNonCurrentFollower(TestGroup group) throws Exception {
     group.startAll();
     String followerId = group.findFollowers().getFirst();
-    List<TestReplica> replicas = group.peers.stream().map(peer -> group.getReplica(peer.id())).toList();
-    TestGroup.waitUntil(() -> replicas.stream().allMatch(each -> each.replica.getStatus().caughtUp()));
+    List<TestReplica> replicas =
+        group.peers.stream().map(peer -> group.getReplica(peer.id())).toList();
+    TestGroup.waitUntil(
+        () -> replicas.stream().allMatch(each -> each.replica.getStatus().caughtUp()));
     TestReplica follower = group.getReplica(followerId);
     follower.isolated = true;
     TestGroup.waitUntil(
         () -> {
           group.commitCommands(1);
-          return replicas.stream().allMatch(each -> each.isolated || each.replica.getVoter().isCurrent());
+          return replicas.stream()
+              .allMatch(each -> each.isolated || each.replica.getVoter().isCurrent());
         });
     RaftReplica leader = group.getReplica(group.waitForLeader()).replica;
     long term = leader.getStatus().term();

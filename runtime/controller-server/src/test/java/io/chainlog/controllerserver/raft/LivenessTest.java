@@ -1,13 +1,12 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.function.LongSupplier;
-import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.controllerserver.FreePorts;
 import io.chainlog.controllerserver.config.ControllerPeer;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -290,15 +290,23 @@ class LivenessTest {
       group.startAll();
       group.assertNothingLost();
       List<LocalVoter> voters =
-          group.findFollowers().stream().map(id -> group.getReplica(id).replica.getVoter()).toList();
+          group.findFollowers().stream()
+              .map(id -> group.getReplica(id).replica.getVoter())
+              .toList();
       LongSupplier highestTerm =
-          () -> voters.stream().mapToLong(voter -> voter.getDivision().getInfo().getCurrentTerm()).max().orElseThrow();
+          () ->
+              voters.stream()
+                  .mapToLong(voter -> voter.getDivision().getInfo().getCurrentTerm())
+                  .max()
+                  .orElseThrow();
       long electionTerm = highestTerm.getAsLong() + 1;
 
       synchronized (voters.getFirst().getFiles().getTermFile()) {
         synchronized (voters.getLast().getFiles().getTermFile()) {
           group.stopReplica(group.waitForLeader());
-          TestGroup.createWait().during(Duration.ofSeconds(5)).until(() -> highestTerm.getAsLong() >= electionTerm);
+          TestGroup.createWait()
+              .during(Duration.ofSeconds(5))
+              .until(() -> highestTerm.getAsLong() >= electionTerm);
         }
       }
 

@@ -1,7 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.testkit.ExpectedFailure;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
+import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.security.CredentialClock;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -235,7 +235,10 @@ class RpcFilterTest {
     replica.replica.joinGroup();
     var members = createMemberEntry(0, 4).toBuilder();
     members.getConfigurationEntryBuilder().removePeers(0);
-    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1).toBuilder().addEntries(members).build()).get();
+    filter
+        .handleAppend(
+            server::appendEntriesAsync, createHeartbeat(1).toBuilder().addEntries(members).build())
+        .get();
 
     TestGroup.createWait()
         .during(Duration.ofMillis(2 * RaftSettings.REQUEST_TIMEOUT_MS))
@@ -337,7 +340,9 @@ class RpcFilterTest {
             createHeartbeat(3))
         .get();
 
-    assertThat(Files.readString(candidateFile)).as("the candidate's temporary file").contains("term=2");
+    assertThat(Files.readString(candidateFile))
+        .as("the candidate's temporary file")
+        .contains("term=2");
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.chainlog.node.control;
 
-import io.chainlog.platform.SpaceReserve;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.replication.CatalogFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;

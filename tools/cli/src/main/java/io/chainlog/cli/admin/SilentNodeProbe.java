@@ -1,9 +1,5 @@
 package io.chainlog.cli.admin;
 
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.nio.charset.StandardCharsets;
-import java.util.Set;
-import javax.net.SocketFactory;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -17,15 +13,19 @@ import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.transport.HostPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -34,9 +34,9 @@ import javax.net.ssl.SSLException;
  * Guards the commands that give up a node's data. The controllers cannot tell a dead node from one
  * that only fails to reach them, for example after their addresses have changed.
  *
- * <p>The client library reports a node that refuses it like one that is absent. Here any answer of a node
- * counts, also that of another release, of a node at its connection limit, or with an expired
- * certificate. No credential is sent.
+ * <p>The client library reports a node that refuses it like one that is absent. Here any answer of
+ * a node counts, also that of another release, of a node at its connection limit, or with an
+ * expired certificate. No credential is sent.
  */
 final class SilentNodeProbe {
   private static final int TIMEOUT_MS = 2000;

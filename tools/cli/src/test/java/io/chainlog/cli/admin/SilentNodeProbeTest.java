@@ -1,32 +1,32 @@
 package io.chainlog.cli.admin;
 
-import org.junit.jupiter.api.io.TempDir;
-import io.netty.buffer.ByteBufUtil;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import java.time.Duration;
-import java.util.List;
-import java.nio.file.Path;
-import io.chainlog.transport.security.SecurityConfig;
-import io.chainlog.transport.security.SecurityContext;
-import io.chainlog.transport.security.ClusterAuthority;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
+import io.chainlog.transport.security.ClusterAuthority;
+import io.chainlog.transport.security.SecurityConfig;
+import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SilentNodeProbeTest {
   /** Probes for node n1 at a server that answers with {@code response}. */
@@ -80,12 +80,14 @@ class SilentNodeProbeTest {
   }
 
   @Test
-  void countsTlsServerAsStoppedNodeOnlyAfterAnswerInOtherProtocol(@TempDir Path root) throws Exception {
+  void countsTlsServerAsStoppedNodeOnlyAfterAnswerInOtherProtocol(@TempDir Path root)
+      throws Exception {
     Path member = root.resolve("member");
     ClusterAuthority.createOrOpenAuthority(root.resolve("authority"))
         .writeMemberDirectory(member, List.of("127.0.0.1"), Duration.ofDays(1));
     ByteBuf refusal = Unpooled.buffer();
-    ResponseCodec.encodeResponse(new Response.Refused(0, ErrorCode.UNAUTHENTICATED, "", null), refusal);
+    ResponseCodec.encodeResponse(
+        new Response.Refused(0, ErrorCode.UNAUTHENTICATED, "", null), refusal);
     try (var security = SecurityContext.loadContext(new SecurityConfig(member, false))) {
       SSLContext tls = SSLContext.getInstance("TLS");
       tls.init(new KeyManager[] {security.createKeyManager()}, null, null);
@@ -97,7 +99,9 @@ class SilentNodeProbeTest {
   }
 
   private static boolean probeTlsService(SSLContext tls, byte[] answer) throws IOException {
-    return probeService(tls.getServerSocketFactory().createServerSocket(0, 4, InetAddress.getLoopbackAddress()), answer);
+    return probeService(
+        tls.getServerSocketFactory().createServerSocket(0, 4, InetAddress.getLoopbackAddress()),
+        answer);
   }
 
   @Test
