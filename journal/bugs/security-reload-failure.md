@@ -3,7 +3,7 @@
 - **Found by:** a model that read the code.
 - **Symptom:** In the test, a file that did not fit in memory ended the reload with an `OutOfMemoryError`.
 - **Cause:** An executor silently cancels a periodic task that throws.
-- **Fix:** That error is a failed reload of its file, and any other exception ends the server.
+- **Fix:** A file that is too large is a failed reload (see t15-3), and any other exception ends the server.
 - **Test:** `CredentialTest.reloadsTheOtherFilesIfOneDoesNotFitInMemory`. No input is known that reaches the
   second case.
 - **Rerun:** It has no script.

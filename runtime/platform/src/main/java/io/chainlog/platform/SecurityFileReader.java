@@ -1,5 +1,7 @@
 package io.chainlog.platform;
 
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -25,6 +27,11 @@ public final class SecurityFileReader {
       Pattern.compile(
           "(?:^(?:\\xEF\\xBB\\xBF)?|\\G)\\h*-----BEGIN CERTIFICATE-----([^-]*)(?:-----END CERTIFICATE-----)?",
           Pattern.MULTILINE | Pattern.UNIX_LINES);
+
+  /** A server exits when its heap is full, so a wrong file must be refused before it is parsed. */
+  private static final int MAX_BYTES = (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 16);
+
+  private static final int MAX_LINE_COUNT = MAX_BYTES / 64;
 
   private SecurityFileReader() {}
 
@@ -56,18 +63,32 @@ public final class SecurityFileReader {
   /** Returns the non-blank lines of {@code file}, stripped and without byte-order marks. */
   public static List<String> readLines(Path file) throws IOException {
     String text = readString(file, StandardCharsets.UTF_8).replace("\uFEFF", "");
+    if (text.lines().count() > MAX_LINE_COUNT) {
+      throw new IOException("security file %s exceeds maxLineCount=%d, which depends on the heap".formatted(file, MAX_LINE_COUNT));
+    }
     return text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
   }
 
-  private static String readString(Path file, Charset charset) throws IOException {
-    try {
-      return Files.readString(file, charset);
+  /** Returns the text of {@code file}, and fails if that is too large for the heap. */
+  public static String readString(Path file, Charset charset) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      checkSize(file, Files.size(file));
+      // The file may still be growing.
+      byte[] bytes = input.readNBytes(MAX_BYTES + 1);
+      checkSize(file, bytes.length);
+      return charset.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (NoSuchFileException exception) {
       throw new IOException("security file " + file + " does not exist", exception);
     } catch (AccessDeniedException exception) {
       throw new IOException("cannot read security file " + file + ": permission denied", exception);
     } catch (CharacterCodingException exception) {
       throw new IOException("security file " + file + " is not " + charset + " text", exception);
+    }
+  }
+
+  private static void checkSize(Path file, long byteCount) throws IOException {
+    if (byteCount > MAX_BYTES) {
+      throw new IOException("security file %s exceeds maxBytes=%d, which depends on the heap".formatted(file, MAX_BYTES));
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.chainlog.transport.security;
 
+import java.util.UUID;
+import java.nio.file.attribute.FileTime;
+import io.chainlog.platform.SecurityFileReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -60,7 +63,7 @@ final class ReloadableValue<T> {
       lastFailure = null;
       LOGGER.info("Reloaded {}", files);
       return true;
-    } catch (IOException | RuntimeException | OutOfMemoryError exception) {
+    } catch (IOException | RuntimeException exception) {
       String failure = String.valueOf(exception.getMessage());
       if (changed || !failure.equals(lastFailure)) {
         LOGGER.warn("Keeping the previous contents of {}: {}", files, failure);
@@ -80,10 +83,11 @@ final class ReloadableValue<T> {
    */
   private static String readVersion(Path file) {
     try {
-      return Files.getLastModifiedTime(file)
-          + "/"
-          + Files.readString(file, StandardCharsets.ISO_8859_1);
-    } catch (IOException | OutOfMemoryError exception) {
+      FileTime time = Files.getLastModifiedTime(file);
+      String text = SecurityFileReader.readString(file, StandardCharsets.ISO_8859_1);
+      // A digest, so that the heap holds only one large file at a time.
+      return time + "/" + UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.ISO_8859_1));
+    } catch (IOException exception) {
       return exception.toString();
     }
   }

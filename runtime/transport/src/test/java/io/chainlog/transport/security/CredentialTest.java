@@ -309,6 +309,20 @@ class CredentialTest {
     assertThat(security.findStatus().orElseThrow().hasReloadFailure()).isTrue();
   }
 
+  /** A server exits at an {@link OutOfMemoryError}, even if that is caught. */
+  @Test
+  void refusesLargeFilesBeforeTheyFillTheHeap() throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    Path file = directory.resolve("ids");
+    Files.writeString(file, "\n".repeat((int) (heapBytes / 1024) + 1));
+    assertThatThrownBy(() -> SecurityFiles.readRevokedIds(file)).hasMessageContaining("maxLineCount");
+
+    try (var sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
+      sparseFile.setLength(heapBytes / 16 + 1);
+    }
+    assertThatThrownBy(() -> SecurityFiles.readRevokedIds(file)).hasMessageContaining("maxBytes");
+  }
+
   @Test
   void ignoresIdsInATrailingComment() throws IOException {
     Path file =
