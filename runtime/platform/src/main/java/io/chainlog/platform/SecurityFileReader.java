@@ -1,9 +1,9 @@
 package io.chainlog.platform;
 
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +29,8 @@ public final class SecurityFileReader {
           Pattern.MULTILINE | Pattern.UNIX_LINES);
 
   /** A server exits when its heap is full, so a wrong file must be refused before it is parsed. */
-  private static final int MAX_BYTES = (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 16);
+  private static final int MAX_BYTES =
+      (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 16);
 
   private static final int MAX_LINE_COUNT = MAX_BYTES / 64;
 
@@ -64,7 +65,9 @@ public final class SecurityFileReader {
   public static List<String> readLines(Path file) throws IOException {
     String text = readString(file, StandardCharsets.UTF_8).replace("\uFEFF", "");
     if (text.lines().count() > MAX_LINE_COUNT) {
-      throw new IOException("security file %s exceeds maxLineCount=%d, which depends on the heap".formatted(file, MAX_LINE_COUNT));
+      throw new IOException(
+          "security file %s exceeds maxLineCount=%d, which depends on the heap"
+              .formatted(file, MAX_LINE_COUNT));
     }
     return text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
   }
@@ -88,7 +91,9 @@ public final class SecurityFileReader {
 
   private static void checkSize(Path file, long byteCount) throws IOException {
     if (byteCount > MAX_BYTES) {
-      throw new IOException("security file %s exceeds maxBytes=%d, which depends on the heap".formatted(file, MAX_BYTES));
+      throw new IOException(
+          "security file %s exceeds maxBytes=%d, which depends on the heap"
+              .formatted(file, MAX_BYTES));
     }
   }
 }

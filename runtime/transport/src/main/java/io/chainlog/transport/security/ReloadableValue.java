@@ -1,13 +1,13 @@
 package io.chainlog.transport.security;
 
-import java.util.UUID;
-import java.nio.file.attribute.FileTime;
 import io.chainlog.platform.SecurityFileReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -315,7 +315,8 @@ class CredentialTest {
     long heapBytes = Runtime.getRuntime().maxMemory();
     Path file = directory.resolve("ids");
     Files.writeString(file, "\n".repeat((int) (heapBytes / 1024) + 1));
-    assertThatThrownBy(() -> SecurityFiles.readRevokedIds(file)).hasMessageContaining("maxLineCount");
+    assertThatThrownBy(() -> SecurityFiles.readRevokedIds(file))
+        .hasMessageContaining("maxLineCount");
 
     try (var sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
       sparseFile.setLength(heapBytes / 16 + 1);
