@@ -108,23 +108,20 @@ final class CheckpointLister {
                         id, new LogPosition(id.log(), record.position(), record.epoch()))));
     return queryDistinct(
             positions.values().stream(),
-            saved -> logs.hasHistoryChanged(saved.log(), saved.position(), saved.epoch()))
+            saved -> logs.findRefusalCode(saved.log(), saved.position(), saved.epoch()))
         .thenCombine(
             queryDistinct(records.keySet().stream().map(CheckpointId::log), logs::getOffsetRange),
-            (changes, ranges) -> {
+            (refusalCodes, ranges) -> {
               Map<CheckpointId, CheckpointStatus> statuses = new LinkedHashMap<>();
               for (CheckpointId id : records.keySet()) {
                 LogPosition saved = positions.get(id);
                 LogRange range = requireNonNull(ranges.get(id.log()));
-                statuses.put(
-                    id,
-                    saved == null
-                        ? new CheckpointStatus(
-                            OptionalLong.empty(), range, false, /* isLost= */ true)
-                        : new CheckpointStatus(
-                            OptionalLong.of(saved.position().offset()),
-                            range,
-                            requireNonNull(changes.get(saved))));
+                ErrorCode code = saved == null ? null : requireNonNull(refusalCodes.get(saved)).orElse(null);
+                statuses.put(id, new CheckpointStatus(
+                    saved == null ? OptionalLong.empty() : OptionalLong.of(saved.position().offset()), range,
+                    /* hasHistoryChanged= */ code != null && code != ErrorCode.OFFSET_TRIMMED,
+                    /* isLost= */ saved == null,
+                    /* isUnverifiable= */ code == ErrorCode.OFFSET_TRIMMED));
               }
               return statuses;
             });

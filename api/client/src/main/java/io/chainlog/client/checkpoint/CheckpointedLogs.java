@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Optional;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
@@ -132,15 +133,15 @@ final class CheckpointedLogs {
             });
   }
 
-  /** Returns whether the entry before {@code position} was replaced or given up. */
-  CompletableFuture<Boolean> hasHistoryChanged(LogName log, ReadPosition position, long epoch) {
+  /** Returns the code with which a reader at {@code position} is refused, or empty if it matches the log. */
+  CompletableFuture<Optional<ErrorCode>> findRefusalCode(LogName log, ReadPosition position, long epoch) {
     return compareWithLog(log, position, epoch)
-        .thenApply(unused -> false)
+        .thenApply(unused -> Optional.<ErrorCode>empty())
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
               return code == ErrorCode.HISTORY_CHANGED || (code != null && code.isEntryRemoved())
-                  ? CompletableFuture.completedFuture(code != ErrorCode.OFFSET_TRIMMED)
+                  ? CompletableFuture.completedFuture(Optional.of(code))
                   : CompletableFuture.failedFuture(failure);
             });
   }

@@ -392,6 +392,22 @@ class CheckpointStoreTest {
         .containsExactly(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsPositionAtTrimmedStartAsUnverifiableWithoutItsFingerprint(boolean hasFingerprint) throws Exception {
+    store.saveOffset("reader", LOG, 5).get();
+    server.changeCluster(
+        fake -> {
+          fake.getLog(LOG.topic(), 0).startOffset = 5;
+          fake.getLog(LOG.topic(), 0).hasTrimFingerprint = hasFingerprint;
+        });
+
+    CheckpointStatus status = store.listStatuses().get().get(new CheckpointId("reader", LOG));
+
+    assertThat(status.isUnverifiable()).isEqualTo(!hasFingerprint);
+    assertThat(status.hasHistoryChanged()).isFalse();
+  }
+
   @Test
   void listsNoFormerOffsetOfLostValue() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));

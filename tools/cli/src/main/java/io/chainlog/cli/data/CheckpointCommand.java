@@ -36,7 +36,9 @@ public final class CheckpointCommand {
     /** The log has lost the entry that the reader confirmed last. */
     HISTORY_CHANGED,
     /** The checkpoint's newest value was given up. */
-    LOST
+    LOST,
+    /** The reader is refused, because the log cannot compare the trimmed entry that it confirmed last. */
+    UNVERIFIABLE
   }
 
   /** {@code offset} is the first one that the reader has not confirmed, or null if it has none. */
@@ -154,6 +156,8 @@ public final class CheckpointCommand {
       state = State.LOST;
     } else if (status.hasHistoryChanged()) {
       state = State.HISTORY_CHANGED;
+    } else if (state == State.OK && status.isUnverifiable()) {
+      state = State.UNVERIFIABLE;
     }
     return new Checkpoint(
         name,
