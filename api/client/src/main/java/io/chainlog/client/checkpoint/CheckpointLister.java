@@ -116,12 +116,18 @@ final class CheckpointLister {
               for (CheckpointId id : records.keySet()) {
                 LogPosition saved = positions.get(id);
                 LogRange range = requireNonNull(ranges.get(id.log()));
-                ErrorCode code = saved == null ? null : requireNonNull(refusalCodes.get(saved)).orElse(null);
-                statuses.put(id, new CheckpointStatus(
-                    saved == null ? OptionalLong.empty() : OptionalLong.of(saved.position().offset()), range,
-                    /* hasHistoryChanged= */ code != null && code != ErrorCode.OFFSET_TRIMMED,
-                    /* isLost= */ saved == null,
-                    /* isUnverifiable= */ code == ErrorCode.OFFSET_TRIMMED));
+                ErrorCode code =
+                    saved == null ? null : requireNonNull(refusalCodes.get(saved)).orElse(null);
+                statuses.put(
+                    id,
+                    new CheckpointStatus(
+                        saved == null
+                            ? OptionalLong.empty()
+                            : OptionalLong.of(saved.position().offset()),
+                        range,
+                        /* hasHistoryChanged= */ code != null && code != ErrorCode.OFFSET_TRIMMED,
+                        /* isLost= */ saved == null,
+                        /* isUnverifiable= */ code == ErrorCode.OFFSET_TRIMMED));
               }
               return statuses;
             });

@@ -11,10 +11,15 @@ import java.util.OptionalLong;
  * @param hasHistoryChanged whether the log no longer holds the entry that the reader confirmed last
  * @param isLost whether the checkpoint's newest value was given up, so that loads fail until a
  *     reset
- * @param isUnverifiable whether the entry that the reader confirmed last was trimmed with its fingerprint, so that a subscription fails with {@code OFFSET_TRIMMED}
+ * @param isUnverifiable whether the entry that the reader confirmed last was trimmed with its
+ *     fingerprint, so that a subscription fails with {@code OFFSET_TRIMMED}
  */
 public record CheckpointStatus(
-    OptionalLong nextOffset, LogRange range, boolean hasHistoryChanged, boolean isLost, boolean isUnverifiable) {
+    OptionalLong nextOffset,
+    LogRange range,
+    boolean hasHistoryChanged,
+    boolean isLost,
+    boolean isUnverifiable) {
   public CheckpointStatus(OptionalLong nextOffset, LogRange range, boolean hasHistoryChanged) {
     this(nextOffset, range, hasHistoryChanged, false, false);
   }

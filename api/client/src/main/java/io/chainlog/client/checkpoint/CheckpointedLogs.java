@@ -1,6 +1,5 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Optional;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
@@ -10,6 +9,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,8 +133,12 @@ final class CheckpointedLogs {
             });
   }
 
-  /** Returns the code with which a reader at {@code position} is refused, or empty if it matches the log. */
-  CompletableFuture<Optional<ErrorCode>> findRefusalCode(LogName log, ReadPosition position, long epoch) {
+  /**
+   * Returns the code with which a reader at {@code position} is refused, or empty if it matches the
+   * log.
+   */
+  CompletableFuture<Optional<ErrorCode>> findRefusalCode(
+      LogName log, ReadPosition position, long epoch) {
     return compareWithLog(log, position, epoch)
         .thenApply(unused -> Optional.<ErrorCode>empty())
         .exceptionallyCompose(

@@ -394,7 +394,8 @@ class CheckpointStoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void listsPositionAtTrimmedStartAsUnverifiableWithoutItsFingerprint(boolean hasFingerprint) throws Exception {
+  void listsPositionAtTrimmedStartAsUnverifiableWithoutItsFingerprint(boolean hasFingerprint)
+      throws Exception {
     store.saveOffset("reader", LOG, 5).get();
     server.changeCluster(
         fake -> {

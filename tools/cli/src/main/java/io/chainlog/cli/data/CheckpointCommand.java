@@ -37,7 +37,10 @@ public final class CheckpointCommand {
     HISTORY_CHANGED,
     /** The checkpoint's newest value was given up. */
     LOST,
-    /** The reader is refused, because the log cannot compare the trimmed entry that it confirmed last. */
+    /**
+     * The reader is refused, because the log cannot compare the trimmed entry that it confirmed
+     * last.
+     */
     UNVERIFIABLE
   }
 
