@@ -1,7 +1,23 @@
-# K22 (open)
+# K22 (open): a backlog on saturated nodes does not drain
 
-- Found by: a model's runs of `storm.json`.
-- Symptom: After an outage and a reconnect of all clients on a saturated machine, some appends finished only when the load ended.
-- Attempt: The simulator separates the nodes from the load generator. With 250 clients at 70% and at 90% of a head's capacity, a head crash and an outage of 3 s, the backlog drained at the head's full capacity, apart from single seconds.
-- Lead: If peer messages wait in one queue with the clients' requests, nothing commits again, even at 40%: clients resend their windows, and heads change in turn. A node gives peer messages priority, but a machine without spare cores may undo that. This was not tested on real processes.
-- Test: That scenario took minutes and was not kept. No test shows the bug, which has only been seen on 32 saturated cores.
+- **Found by:** A model's runs of `storm.json`.
+- **Symptom:** After an outage and a reconnect of all clients on a saturated machine, some appends finish only when the load ends.
+- **Reproduction:** The faults of `storm.json`, with 2,500 clients, 8 logs and TLS. Four nodes were pinned to 2 cores, and the generators to others.
+  The machine was shared, at a load average of 30 to 60, and each row is one run unless it says otherwise.
+
+  | Generator threads | Offered/s | Result |
+  | --- | --- | --- |
+  | 1, two runs | 7,000 | Waits of 10 to 14 s, nearly all of it before the generator submitted the append |
+  | 6 | 5,000 | Each backlog drained within 7 s |
+  | 6, three runs | 9,000, about the nodes' capacity | 130 to 1,700 acknowledgements a second at the end; 345,000 to 496,000 appends unfinished |
+
+- **Cause:** A backlog adds work, so goodput falls below the steady rate.
+  1. Late clients make heads hand over, up to 31 times in a run. Each time they resend their windows, and the new head looks the ids up on disk.
+  2. Each waiting stream reports its lateness twice a second and pings the members, without a backoff. Those requests outnumbered the acknowledgements.
+  3. Clients replace connections that seem silent. In one profile, handshakes took as much CPU as the core threads.
+- **Attempt:** Two changes against the first loop. A reconnect storm lasted for as long as many clients were late, up to 60 s. A head told its followers that it
+  held appends, and then counted as unreachable only after 30 s. Both scenario tests below passed with them. On real processes, in two pairs of runs, handovers for
+  overload fell from 9 and 8 to 3 and 1, but those for unreachability rose from 2 and 13 to 5 and 18. Goodput was no better, with 394,000 unfinished appends
+  against 345,000 in the second pair, so the changes were not kept. The other two loops were not attempted.
+- **Test:** Expected to fail: `DetectionScenarioTest.keepsHeadUntilTheBacklogOfAReconnectStormHasDrained` and `keepsHeadThatLooksUpTheResentAppendsOfAReconnectStorm`
+  for the first loop, and `ReconnectStormTest.backsOffItsOtherRequestsWhileABacklogLasts` for the second.

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,7 +166,20 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(isListedAs(nodeC, ChainMember.State.SERVING)).isTrue();
   }
 
-  private byte[] createEntry(int payloadBytes) {
+  @RepeatedTest(1)
+@ExpectedFailure(bug = "t10-2", message = "append behind a large frame")
+void servesOtherLogsDuringALargeAppendIfAllLinksAreSlow() {
+cluster = new SimulatedCluster(loop, new ClusterShape(2, 3, 2, 2, 2, 200_000, 1_000_000));
+startCluster();
+warmUp();
+cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 400_000));
+sendLargeEntry(4 << 20);
+runFor(500);
+
+assertThat(appendWithin(1, 10, 4_500)).as("append behind a large frame").isTrue();
+}
+
+private byte[] createEntry(int payloadBytes) {
     return EntryFormat.encodeEntry(
         "large".getBytes(UTF_8), createRequestId(), new byte[payloadBytes]);
   }
