@@ -1,7 +1,5 @@
 package io.chainlog.client.core;
 
-import java.util.concurrent.CompletableFuture;
-import io.chainlog.testkit.ExpectedFailure;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -9,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.Request;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,26 +45,28 @@ class ReconnectStormTest {
   }
 
   /** Requests beside the appends take capacity from nodes that are already behind. */
-@Test
-@ExpectedFailure(bug = "K22", message = "reports and pings after a wait of 30 s")
-void backsOffItsOtherRequestsWhileABacklogLasts() {
-network.cluster.stallChain();
-var results = devices.stream().map(device -> appendText(device, 1, "p")).toList();
-network.scheduler.advanceMillis(2000);
-int earlyCount = countRequestsDuring(2000);
-network.scheduler.advanceMillis(26_000);
+  @Test
+  @ExpectedFailure(bug = "K22", message = "reports and pings after a wait of 30 s")
+  void backsOffItsOtherRequestsWhileABacklogLasts() {
+    network.cluster.stallChain();
+    var results = devices.stream().map(device -> appendText(device, 1, "p")).toList();
+    network.scheduler.advanceMillis(2000);
+    int earlyCount = countRequestsDuring(2000);
+    network.scheduler.advanceMillis(26_000);
 
-assertThat(results).noneMatch(CompletableFuture::isDone);
-assertThat(countRequestsDuring(2000)).as("reports and pings after a wait of 30 s").isLessThan(earlyCount / 2);
-}
+    assertThat(results).noneMatch(CompletableFuture::isDone);
+    assertThat(countRequestsDuring(2000))
+        .as("reports and pings after a wait of 30 s")
+        .isLessThan(earlyCount / 2);
+  }
 
-private int countRequestsDuring(long durationMs) {
-network.cluster.received.clear();
-network.scheduler.advanceMillis(durationMs);
-return network.cluster.received.size();
-}
+  private int countRequestsDuring(long durationMs) {
+    network.cluster.received.clear();
+    network.scheduler.advanceMillis(durationMs);
+    return network.cluster.received.size();
+  }
 
-@Test
+  @Test
   void spreadsStandbyConnectionsAfterSlowReconnections() {
     network.handshakeQueueNanos = MILLISECONDS.toNanos(1000);
     devices.forEach(ClientCore::dropConnections);

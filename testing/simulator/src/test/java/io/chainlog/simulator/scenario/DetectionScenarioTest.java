@@ -1,6 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.PeerMessage;
@@ -12,6 +11,7 @@ import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.FalseSuspicions;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.WireClient;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -325,38 +325,40 @@ class DetectionScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(1)
-@ExpectedFailure(bug = "K22", message = "epoch during the backlog")
-void keepsHeadUntilTheBacklogOfAReconnectStormHasDrained() {
-startBusyChain();
-reconnectClients();
-IntConsumer lateClients = createLateClients(10);
+  @ExpectedFailure(bug = "K22", message = "epoch during the backlog")
+  void keepsHeadUntilTheBacklogOfAReconnectStormHasDrained() {
+    startBusyChain();
+    reconnectClients();
+    IntConsumer lateClients = createLateClients(10);
 
-runLoad(12_000, lateClients);
-assertThat(getChain().epoch()).as("epoch during the backlog").isEqualTo(1);
+    runLoad(12_000, lateClients);
+    assertThat(getChain().epoch()).as("epoch during the backlog").isEqualTo(1);
 
-runFor(14_000);
-runLoad(1_500, lateClients);
-assertThat(getMembers()).containsExactly(nodeB, nodeC, nodeA);
-}
+    runFor(14_000);
+    runLoad(1_500, lateClients);
+    assertThat(getMembers()).containsExactly(nodeB, nodeC, nodeA);
+  }
 
-@RepeatedTest(1)
-@ExpectedFailure(bug = "K22", message = "epoch during the backlog")
-void keepsHeadThatLooksUpTheResentAppendsOfAReconnectStorm() {
-startBusyChain();
-reconnectClients();
-// Without a pending write, the stall delays only reads.
-runFor(3_000); nodeA.stallDisk();
-IntConsumer lateClients = createLateClients(10);
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "K22", message = "epoch during the backlog")
+  void keepsHeadThatLooksUpTheResentAppendsOfAReconnectStorm() {
+    startBusyChain();
+    reconnectClients();
+    // Without a pending write, the stall delays only reads.
+    runFor(3_000);
+    nodeA.stallDisk();
+    IntConsumer lateClients = createLateClients(10);
 
-for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs += 40) {
-sendAppend(nodeA, elapsedMs / 40);
-lateClients.accept(elapsedMs);
-runFor(40); }
+    for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs += 40) {
+      sendAppend(nodeA, elapsedMs / 40);
+      lateClients.accept(elapsedMs);
+      runFor(40);
+    }
 
-assertThat(getChain().epoch()).as("epoch during the backlog").isEqualTo(1);
-}
+    assertThat(getChain().epoch()).as("epoch during the backlog").isEqualTo(1);
+  }
 
-private void assertFewRecruitmentsWhileSuspicionFlaps(SimulatedNode suspect) {
+  private void assertFewRecruitmentsWhileSuspicionFlaps(SimulatedNode suspect) {
     runLoad(3_000);
     var suspicion =
         Suspicion.createSuspicion(

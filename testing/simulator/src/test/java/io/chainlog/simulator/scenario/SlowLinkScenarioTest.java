@@ -1,6 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -167,19 +167,19 @@ class SlowLinkScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(1)
-@ExpectedFailure(bug = "t10-2", message = "append behind a large frame")
-void servesOtherLogsDuringALargeAppendIfAllLinksAreSlow() {
-cluster = new SimulatedCluster(loop, new ClusterShape(2, 3, 2, 2, 2, 200_000, 1_000_000));
-startCluster();
-warmUp();
-cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 400_000));
-sendLargeEntry(4 << 20);
-runFor(500);
+  @ExpectedFailure(bug = "t10-2", message = "append behind a large frame")
+  void servesOtherLogsDuringALargeAppendIfAllLinksAreSlow() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(2, 3, 2, 2, 2, 200_000, 1_000_000));
+    startCluster();
+    warmUp();
+    cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 400_000));
+    sendLargeEntry(4 << 20);
+    runFor(500);
 
-assertThat(appendWithin(1, 10, 4_500)).as("append behind a large frame").isTrue();
-}
+    assertThat(appendWithin(1, 10, 4_500)).as("append behind a large frame").isTrue();
+  }
 
-private byte[] createEntry(int payloadBytes) {
+  private byte[] createEntry(int payloadBytes) {
     return EntryFormat.encodeEntry(
         "large".getBytes(UTF_8), createRequestId(), new byte[payloadBytes]);
   }
