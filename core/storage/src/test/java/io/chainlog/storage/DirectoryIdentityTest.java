@@ -112,6 +112,43 @@ final class DirectoryIdentityTest {
     assertThatThrownBy(() -> extractBackup(backup)).hasMessageContaining("storageIds=");
   }
 
+  @Test
+  void keepsCurrentStoreBesideBackupFromBeforeRollback() throws IOException {
+    MemoryDirectory backup = rollBackDisk();
+    getLog().appendBatch(RecordBatch.createMarker(2, 1));
+    fixture.appendUpTo(getLog(), 20);
+    extractBackup(backup);
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      assertThat(getLog().getEndOffset()).isEqualTo(20);
+      assertThat(getLog().hasDamagedSuffix()).isFalse();
+      fixture.runFor(30_000);
+      fixture.restartProcess();
+    }
+    assertThat(fixture.disk.listFiles()).contains(new StoredRecords(backup).findBatch(1, 5).name());
+  }
+
+  @Test
+  void refusesBackupFromBeforeRollbackThatIsAheadInOnlyOneLog() throws IOException {
+    MemoryDirectory backup = rollBackDisk();
+    fixture.appendUpTo(fixture.store.openLog(2), 5);
+
+    assertThatThrownBy(() -> extractBackup(backup)).hasMessageContaining("diverged checkpoints=");
+  }
+
+  /** Returns the disk before the rollback, which has more checkpoints. */
+  private MemoryDirectory rollBackDisk() throws IOException {
+    appendAndRestart(1, "first");
+    MemoryDirectory olderBackup = fixture.disk.copySyncedState();
+    for (int count = 2; count <= 9; count++) {
+      appendAndRestart(count, "first");
+    }
+    MemoryDirectory newerBackup = fixture.disk.copySyncedState();
+    fixture.disk.listFiles().forEach(fixture.disk::deleteFile);
+    extractBackup(olderBackup);
+    return newerBackup;
+  }
+
   /** Returns the earlier disk, which has more checkpoints than its replacement. */
   private MemoryDirectory replaceDisk(long epoch) {
     for (int count = 1; count <= 9; count++) {

@@ -34,16 +34,9 @@ final class CheckpointSelector {
    * @throws IOException if a read error hides a checkpoint, because an older one would lose entries
    */
   List<StoreState> readNewestStates(List<StoreFile> files) throws IOException {
-    List<StoreFile> checkpoints =
-        files.stream()
-            .filter(file -> file.kind() == Kind.CHECKPOINT || file.kind() == Kind.CHECKPOINT_MIRROR)
-            .map(file -> StoreFile.createIdentity(file.storageId(), Kind.CHECKPOINT, file.number()))
-            .distinct()
-            .sorted(Comparator.comparingLong(StoreFile::number).reversed())
-            .toList();
     var statesByStorageId = new LinkedHashMap<Long, StoreState>();
     var abandonedIds = new HashSet<Long>();
-    for (StoreFile checkpoint : checkpoints) {
+    for (StoreFile checkpoint : listCheckpoints(files)) {
       if (!statesByStorageId.containsKey(checkpoint.storageId())
           && !abandonedIds.contains(checkpoint.storageId())) {
         StoreState state = tryReadState(checkpoint);
@@ -57,7 +50,18 @@ final class CheckpointSelector {
     return List.copyOf(statesByStorageId.values());
   }
 
-  private @Nullable StoreState tryReadState(StoreFile checkpoint) throws IOException {
+  /** Returns the checkpoints of which a copy exists, from the highest number down. */
+  static List<StoreFile> listCheckpoints(List<StoreFile> files) {
+    return
+        files.stream()
+            .filter(file -> file.kind() == Kind.CHECKPOINT || file.kind() == Kind.CHECKPOINT_MIRROR)
+            .map(file -> StoreFile.createIdentity(file.storageId(), Kind.CHECKPOINT, file.number()))
+            .distinct()
+            .sorted(Comparator.comparingLong(StoreFile::number).reversed())
+            .toList();
+  }
+
+  @Nullable StoreState tryReadState(StoreFile checkpoint) throws IOException {
     List<String> names = List.of(checkpoint.name(), checkpoint.getCompanion().name());
     try {
       StoreState state = Checkpoint.readState(directory, checkpoint);

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import java.util.function.LongPredicate;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.RecordBatch;
@@ -39,6 +40,9 @@ final class Recovery {
   private final Set<String> fileNames;
   private final List<StoreFile> files;
 
+  /** See {@link DivergedCheckpoints#findSupersededFiles}. */
+  private final Set<StoreFile> supersededFiles = new HashSet<>();
+
   Recovery(ReadRetryDirectory directory) throws IOException {
     List<String> names = directory.listFiles();
     this.directory = directory;
@@ -54,7 +58,7 @@ final class Recovery {
    */
   StoreState recoverState(String nodeId, RandomGenerator random) throws IOException {
     directory.syncDirectory();
-    List<StoreState> states = new CheckpointSelector(directory).readNewestStates(files);
+    List<StoreState> states = readCurrentStates();
     if (states.isEmpty()) {
       return createStore(nodeId, random);
     }
@@ -71,7 +75,7 @@ final class Recovery {
     }
     var unusedFiles = new UnusedFiles(directory, state);
     replayStream(state);
-    List<StoreFile> copyFiles = unusedFiles.classifyFiles(files);
+    List<StoreFile> copyFiles = unusedFiles.classifyFiles(files, supersededFiles);
     state.logs.values().forEach(Recovery::discardDamagedSuffix);
     for (StoreFile file : copyFiles) {
       CopyReplay.replayFile(directory, state, file);
@@ -80,6 +84,21 @@ final class Recovery {
     state.startGeneration(random);
     migrateClientFiles(state);
     return state;
+  }
+
+  /** Returns the state in the current checkpoint of each storage id. */
+  private List<StoreState> readCurrentStates() throws IOException {
+    var selector = new CheckpointSelector(directory);
+    List<StoreState> states = selector.readNewestStates(files);
+    for (StoreState state : states) {
+      supersededFiles.addAll(
+          new DivergedCheckpoints(directory, listCurrentFiles(id -> id == state.storageId)).findSupersededFiles(this::replayStream));
+    }
+    return supersededFiles.isEmpty() ? states : selector.readNewestStates(listCurrentFiles(_ -> true));
+  }
+
+  private List<StoreFile> listCurrentFiles(LongPredicate storageIdFilter) {
+    return files.stream().filter(file -> storageIdFilter.test(file.storageId()) && !supersededFiles.contains(file)).toList();
   }
 
   /**
@@ -94,7 +113,7 @@ final class Recovery {
     // The comparison has replayed the streams, and recovery starts from the checkpoint.
     StoreState latest =
         new CheckpointSelector(directory)
-            .readNewestStates(files.stream().filter(file -> file.storageId() == storageId).toList())
+            .readNewestStates(listCurrentFiles(id -> id == storageId))
             .getFirst();
     for (StoreState state : states) {
       if (state.storageId != storageId) {

@@ -26,11 +26,21 @@ final class StoreOrder {
                     .toList()));
   }
 
+  /** Returns whether any log of {@code state} has an epoch that {@code other} has not reached. */
+  static boolean hasLaterLog(StoreState state, StoreState other) {
+    return state.logs.values().stream()
+        .anyMatch(
+            log -> {
+              LogState otherLog = other.logs.get(log.logId);
+              return log.history.getLastEpoch() > (otherLog == null ? 0 : otherLog.history.getLastEpoch());
+            });
+  }
+
   /**
    * A new disk's replica has a low epoch until it has joined, so a log that only {@code other} has
    * may be the newest.
    */
-  private static boolean isLater(StoreState state, StoreState other) {
+  static boolean isLater(StoreState state, StoreState other) {
     boolean hasHigherEpoch = false;
     for (LogState otherLog : other.logs.values()) {
       LogState log = state.logs.get(otherLog.logId);

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import java.util.Set;
 import io.chainlog.storage.format.FileNumbers;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
@@ -37,10 +38,11 @@ final class UnusedFiles {
   /**
    * Retires files, and moves the state's sequence numbers past those of all {@code files}.
    *
+   * @param supersededFiles foreign files that are known to be older than the state
    * @return the copy files that were written after the checkpoint
    * @throws IOException if a read error hides whether a later stream file has records
    */
-  List<StoreFile> classifyFiles(List<StoreFile> files) throws IOException {
+  List<StoreFile> classifyFiles(List<StoreFile> files, Set<StoreFile> supersededFiles) throws IOException {
     var copyFiles = new ArrayList<StoreFile>();
     state.obsoleteDataFiles.retainAll(new HashSet<>(files));
     var knownFiles = new HashSet<StoreFile>();
@@ -70,7 +72,7 @@ final class UnusedFiles {
         state.retiredDataFiles.add(new DataFile(file));
       } else {
         boolean mayBeNewer =
-            file.kind() == Kind.STREAM && sequence >= FileNumbers.getSequence(firstStreamNumber);
+            file.kind() == Kind.STREAM && sequence >= FileNumbers.getSequence(firstStreamNumber) && !supersededFiles.contains(file);
         if (mayBeNewer) {
           // An interrupted start leaves an empty one, which must not flag the logs as damaged.
           directory.checkReadsSucceeded(List.of(file.name()));
