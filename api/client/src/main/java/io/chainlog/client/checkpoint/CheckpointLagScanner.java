@@ -27,7 +27,7 @@ public final class CheckpointLagScanner {
 
   private final ChainlogClient client;
   private final long maxCheckpointCount;
-  private final Map<String, Long> offsetsByClientId = new HashMap<>();
+  private final Map<String, Optional<Long>> offsetsByClientId = new HashMap<>();
   private final Set<String> admittedClientIds = new HashSet<>();
   private long readEntryCount;
   private boolean isComplete = true;
@@ -48,13 +48,7 @@ public final class CheckpointLagScanner {
                     .orElse(0L),
             offset -> 0);
     try {
-      new CheckpointTopic(client, checkpointTopic)
-          .readRegisters(logIndexes, scan)
-          .join()
-          .forEach(
-              (clientId, stored) ->
-                  stored.ifPresentOrElse(
-                      offset -> offsetsByClientId.put(clientId, offset), () -> isComplete = false));
+      offsetsByClientId.putAll(new CheckpointTopic(client, checkpointTopic).readRegisters(logIndexes, scan).join());
     } finally {
       readEntryCount += scan.readEntryCount.get();
     }
@@ -70,11 +64,13 @@ public final class CheckpointLagScanner {
           requireNonNull(logEnds.computeIfAbsent(id.log(), this::findLogEnd))
               .filter(end -> id.formatClientId(end.logId()).equals(clientId))
               .ifPresent(
-                  end ->
-                      lags.merge(
-                          new Reader(id.name(), id.log().topic()),
-                          Math.max(0, end.latestOffset() - offset),
-                          Long::sum));
+                  end -> {
+                    if (offset.isEmpty()) {
+                      isComplete = false;
+                    } else {
+                      lags.merge(new Reader(id.name(), id.log().topic()), Math.max(0, end.latestOffset() - offset.get()), Long::sum);
+                    }
+                  });
         });
     return lags;
   }

@@ -456,6 +456,20 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void ignoresLostCheckpointOfDeletedTopicInLagScan() throws Exception {
+    store.saveOffset("reader", LOG, 5).get();
+    int logIndex = CheckpointTopic.selectLogIndex(new CheckpointId("reader", LOG).formatClientId(0), 3);
+    server.changeCluster(fake -> fake.getLog(CheckpointStore.DEFAULT_TOPIC, logIndex).lostOffset = 0);
+    server.changeCluster(fake -> fake.deleteTopic(LOG.topic()));
+    var scanner = new CheckpointLagScanner(client, 10);
+
+    scanner.scanLogs(CheckpointStore.DEFAULT_TOPIC, List.of(logIndex));
+
+    assertThat(scanner.computeLags()).isEmpty();
+    assertThat(scanner.isComplete()).isTrue();
+  }
+
+  @Test
   void listsCheckpointWhoseRegistrationIsLost() throws Exception {
     store.saveOffset("reader", LOG, 5).get();
     server.changeCluster(fake -> fake.getLog(CheckpointStore.DEFAULT_TOPIC, 0).lostOffset = 0);
