@@ -48,7 +48,8 @@ public final class CheckpointLagScanner {
                     .orElse(0L),
             offset -> 0);
     try {
-      offsetsByClientId.putAll(new CheckpointTopic(client, checkpointTopic).readRegisters(logIndexes, scan).join());
+      offsetsByClientId.putAll(
+          new CheckpointTopic(client, checkpointTopic).readRegisters(logIndexes, scan).join());
     } finally {
       readEntryCount += scan.readEntryCount.get();
     }
@@ -68,7 +69,10 @@ public final class CheckpointLagScanner {
                     if (offset.isEmpty()) {
                       isComplete = false;
                     } else {
-                      lags.merge(new Reader(id.name(), id.log().topic()), Math.max(0, end.latestOffset() - offset.get()), Long::sum);
+                      lags.merge(
+                          new Reader(id.name(), id.log().topic()),
+                          Math.max(0, end.latestOffset() - offset.get()),
+                          Long::sum);
                     }
                   });
         });

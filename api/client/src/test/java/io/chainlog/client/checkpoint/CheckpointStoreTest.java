@@ -458,8 +458,10 @@ class CheckpointStoreTest {
   @Test
   void ignoresLostCheckpointOfDeletedTopicInLagScan() throws Exception {
     store.saveOffset("reader", LOG, 5).get();
-    int logIndex = CheckpointTopic.selectLogIndex(new CheckpointId("reader", LOG).formatClientId(0), 3);
-    server.changeCluster(fake -> fake.getLog(CheckpointStore.DEFAULT_TOPIC, logIndex).lostOffset = 0);
+    int logIndex =
+        CheckpointTopic.selectLogIndex(new CheckpointId("reader", LOG).formatClientId(0), 3);
+    server.changeCluster(
+        fake -> fake.getLog(CheckpointStore.DEFAULT_TOPIC, logIndex).lostOffset = 0);
     server.changeCluster(fake -> fake.deleteTopic(LOG.topic()));
     var scanner = new CheckpointLagScanner(client, 10);
 

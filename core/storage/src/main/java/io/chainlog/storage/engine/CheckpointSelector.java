@@ -52,13 +52,12 @@ final class CheckpointSelector {
 
   /** Returns the checkpoints of which a copy exists, from the highest number down. */
   static List<StoreFile> listCheckpoints(List<StoreFile> files) {
-    return
-        files.stream()
-            .filter(file -> file.kind() == Kind.CHECKPOINT || file.kind() == Kind.CHECKPOINT_MIRROR)
-            .map(file -> StoreFile.createIdentity(file.storageId(), Kind.CHECKPOINT, file.number()))
-            .distinct()
-            .sorted(Comparator.comparingLong(StoreFile::number).reversed())
-            .toList();
+    return files.stream()
+        .filter(file -> file.kind() == Kind.CHECKPOINT || file.kind() == Kind.CHECKPOINT_MIRROR)
+        .map(file -> StoreFile.createIdentity(file.storageId(), Kind.CHECKPOINT, file.number()))
+        .distinct()
+        .sorted(Comparator.comparingLong(StoreFile::number).reversed())
+        .toList();
   }
 
   @Nullable StoreState tryReadState(StoreFile checkpoint) throws IOException {

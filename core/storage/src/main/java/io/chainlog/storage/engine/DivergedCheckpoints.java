@@ -44,7 +44,9 @@ final class DivergedCheckpoints {
       replayer.replayStream(candidate.state);
     }
     StoreState highest = candidates.getFirst().state;
-    candidates.subList(1, candidates.size()).removeIf(candidate -> !StoreOrder.hasLaterLog(candidate.state, highest));
+    candidates
+        .subList(1, candidates.size())
+        .removeIf(candidate -> !StoreOrder.hasLaterLog(candidate.state, highest));
     if (candidates.size() < 2) {
       return Set.of();
     }
@@ -59,7 +61,10 @@ final class DivergedCheckpoints {
     return supersededFiles;
   }
 
-  /** Returns the highest intact checkpoint, and then each other process's last one if it has diverged. */
+  /**
+   * Returns the highest intact checkpoint, and then each other process's last one if it has
+   * diverged.
+   */
   private List<Candidate> readCandidates() throws IOException {
     var candidates = new ArrayList<Candidate>();
     List<StoreFile> checkpoints = CheckpointSelector.listCheckpoints(files);
@@ -98,7 +103,10 @@ final class DivergedCheckpoints {
 
   private static Candidate selectLatest(List<Candidate> candidates) throws IOException {
     for (Candidate candidate : candidates) {
-      if (candidates.stream().allMatch(other -> other.equals(candidate) || StoreOrder.isLater(candidate.state, other.state))) {
+      if (candidates.stream()
+          .allMatch(
+              other ->
+                  other.equals(candidate) || StoreOrder.isLater(candidate.state, other.state))) {
         return candidate;
       }
     }

@@ -1,6 +1,5 @@
 package io.chainlog.storage.engine;
 
-import java.util.function.LongPredicate;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.RecordBatch;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,13 +92,18 @@ final class Recovery {
     List<StoreState> states = selector.readNewestStates(files);
     for (StoreState state : states) {
       supersededFiles.addAll(
-          new DivergedCheckpoints(directory, listCurrentFiles(id -> id == state.storageId)).findSupersededFiles(this::replayStream));
+          new DivergedCheckpoints(directory, listCurrentFiles(id -> id == state.storageId))
+              .findSupersededFiles(this::replayStream));
     }
-    return supersededFiles.isEmpty() ? states : selector.readNewestStates(listCurrentFiles(_ -> true));
+    return supersededFiles.isEmpty()
+        ? states
+        : selector.readNewestStates(listCurrentFiles(_ -> true));
   }
 
   private List<StoreFile> listCurrentFiles(LongPredicate storageIdFilter) {
-    return files.stream().filter(file -> storageIdFilter.test(file.storageId()) && !supersededFiles.contains(file)).toList();
+    return files.stream()
+        .filter(file -> storageIdFilter.test(file.storageId()) && !supersededFiles.contains(file))
+        .toList();
   }
 
   /**

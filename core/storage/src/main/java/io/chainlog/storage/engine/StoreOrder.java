@@ -32,7 +32,8 @@ final class StoreOrder {
         .anyMatch(
             log -> {
               LogState otherLog = other.logs.get(log.logId);
-              return log.history.getLastEpoch() > (otherLog == null ? 0 : otherLog.history.getLastEpoch());
+              return log.history.getLastEpoch()
+                  > (otherLog == null ? 0 : otherLog.history.getLastEpoch());
             });
   }
 

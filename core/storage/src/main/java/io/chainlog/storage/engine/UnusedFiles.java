@@ -1,6 +1,5 @@
 package io.chainlog.storage.engine;
 
-import java.util.Set;
 import io.chainlog.storage.format.FileNumbers;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.StoreFile.Kind;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +42,8 @@ final class UnusedFiles {
    * @return the copy files that were written after the checkpoint
    * @throws IOException if a read error hides whether a later stream file has records
    */
-  List<StoreFile> classifyFiles(List<StoreFile> files, Set<StoreFile> supersededFiles) throws IOException {
+  List<StoreFile> classifyFiles(List<StoreFile> files, Set<StoreFile> supersededFiles)
+      throws IOException {
     var copyFiles = new ArrayList<StoreFile>();
     state.obsoleteDataFiles.retainAll(new HashSet<>(files));
     var knownFiles = new HashSet<StoreFile>();
@@ -72,7 +73,9 @@ final class UnusedFiles {
         state.retiredDataFiles.add(new DataFile(file));
       } else {
         boolean mayBeNewer =
-            file.kind() == Kind.STREAM && sequence >= FileNumbers.getSequence(firstStreamNumber) && !supersededFiles.contains(file);
+            file.kind() == Kind.STREAM
+                && sequence >= FileNumbers.getSequence(firstStreamNumber)
+                && !supersededFiles.contains(file);
         if (mayBeNewer) {
           // An interrupted start leaves an empty one, which must not flag the logs as damaged.
           directory.checkReadsSucceeded(List.of(file.name()));
