@@ -1,5 +1,10 @@
 package io.chainlog.systemtest;
 
+import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import io.chainlog.systemtest.support.KafkaSocket;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.launcher.LocalCluster;
@@ -24,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A running consumer group during the outage of one of its logs. */
+/** A consumer group during the outage of one of its logs, or of the controllers. */
 final class KafkaGroupIT {
   private static final TopicPartition PARTITION = new TopicPartition("default", 0);
 
@@ -82,6 +87,37 @@ final class KafkaGroupIT {
       assertThat(consumer.committed(Set.of(PARTITION)))
           .extractingByKey(PARTITION)
           .returns(1L, OffsetAndMetadata::offset);
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  @Test
+  void startsAMemberWithoutTheControllersAndStoresItAfterwards() throws Exception {
+    cluster = LocalCluster.startCluster(Clusters.createOptions(directory, 1, 1).setControllerCount(1).setServesKafka(true).build());
+    produceRecord();
+    produceRecord();
+    try (var consumer = createConsumer()) {
+      consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1)), Clusters.TIMEOUT);
+    }
+    LocalProcess controller = cluster.getControllers().getFirst();
+    controller.killProcess();
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      socket.waitForControllerLoss();
+    }
+
+    var consumer = createConsumer();
+    try {
+      consumer.subscribe(List.of(PARTITION.topic()));
+      assertThat(consumer.poll(Clusters.TIMEOUT)).extracting(ConsumerRecord::offset).containsExactly(1L);
+      assertThatThrownBy(() -> consumer.commitSync(Duration.ofSeconds(1))).isInstanceOf(TimeoutException.class);
+      controller.startProcess();
+      consumer.commitSync(Clusters.TIMEOUT);
+
+      // The next coordinator accepts a commit only from a stored member.
+      cluster.getNodes().getFirst().killProcess();
+      cluster.getNodes().getFirst().startProcess();
+      consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(2)), Clusters.TIMEOUT);
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }

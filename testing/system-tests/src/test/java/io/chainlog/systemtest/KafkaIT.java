@@ -584,6 +584,21 @@ final class KafkaIT {
   }
 
   @Test
+  void returnsALeaderEpochForTheOffsetOfANativeSubscription() throws Exception {
+    startCluster(createOptions(directory, 1, 1));
+    produceRecord(Map.of(), "first");
+    try (var consumer = createConsumer(Map.of());
+        var client = ChainlogClient.connect(cluster.createClientOptions().build(), "reader")) {
+      consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(0)));
+      var log = new LogName(PARTITION.topic(), 0);
+      ReadPosition position = client.findEntry(log, 0).get().orElseThrow().getNextPosition();
+      new CheckpointStore(client).savePosition("billing", log, position).get();
+
+      assertThat(getCommittedOffset(consumer)).isEqualTo(new OffsetAndMetadata(1, fetchLeaderEpoch(), ""));
+    }
+  }
+
+  @Test
   void listsNoOffsetOfAnAbandonedHistory() throws Exception {
     startCluster(createOptions(directory, 1, 1));
     produceRecord(Map.of(), "first");
@@ -625,25 +640,7 @@ final class KafkaIT {
     produceRecord(Map.of(), "first");
     cluster.getControllers().getFirst().killProcess();
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
-      var request =
-          new ListOffsetsRequestData()
-              .setTopics(
-                  List.of(
-                      new ListOffsetsRequestData.ListOffsetsTopic()
-                          .setName("missing")
-                          .setPartitions(
-                              List.of(new ListOffsetsRequestData.ListOffsetsPartition()))));
-      Clusters.createWait("the gateway's loss of contact")
-          .until(
-              () ->
-                  socket
-                          .callApi(request, 1, new ListOffsetsResponseData())
-                          .topics()
-                          .getFirst()
-                          .partitions()
-                          .getFirst()
-                          .errorCode()
-                      == Errors.NOT_LEADER_OR_FOLLOWER.code());
+      socket.waitForControllerLoss();
     }
 
     try (var consumer =

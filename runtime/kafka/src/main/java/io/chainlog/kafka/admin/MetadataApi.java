@@ -1,5 +1,6 @@
 package io.chainlog.kafka.admin;
 
+import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
@@ -35,9 +36,6 @@ public final class MetadataApi {
   /** The highest version that kafkajs has. */
   private static final int KAFKA_JS_VERSION = 6;
 
-  private static final long CONFIRMATION_TIMEOUT_MS = 1000;
-  private static final int MAX_CONFIRMED_LOG_COUNT = 16;
-
   private final ClusterAccess cluster;
 
   public MetadataApi(ClusterAccess cluster) {
@@ -51,7 +49,7 @@ public final class MetadataApi {
   public CompletableFuture<MetadataResponseData> describeCluster(
       KafkaExchange exchange, MetadataRequestData request) {
     ClusterView view = exchange.getView();
-    return (view.isCurrent() ? CompletableFuture.completedFuture(true) : confirmChains(view))
+    return (view.isCurrent() ? CompletableFuture.completedFuture(true) : ChainConfirmation.confirmChains(cluster, view))
         .thenApply(
             isConfirmed -> {
               Broker localBroker = view.findLocalBroker();
@@ -60,28 +58,6 @@ public final class MetadataApi {
               }
               return createResponse(exchange, request, localBroker);
             });
-  }
-
-  /**
-   * Returns whether this node's replicas pass the read barrier. They do while the controllers are
-   * down, and not if the node is cut off and its chains have replaced it.
-   */
-  private CompletableFuture<Boolean> confirmChains(ClusterView view) {
-    var queries = new ArrayList<CompletableFuture<LogRange>>();
-    for (TopicDescriptor topic : view.getTopics()) {
-      for (int index = 0; index < topic.logIds().size(); index++) {
-        String address = view.findLocalSource(topic, index);
-        if (address != null && queries.size() < MAX_CONFIRMED_LOG_COUNT) {
-          queries.add(
-              cluster
-                  .getClient()
-                  .getOffsetRangeFromMember(address, new LogName(topic.name(), index)));
-        }
-      }
-    }
-    return Results.mapAll(queries, query -> query)
-        .handle((_, failure) -> failure == null && !queries.isEmpty())
-        .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
   private static MetadataResponseData createResponse(

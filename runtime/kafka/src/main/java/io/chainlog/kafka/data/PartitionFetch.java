@@ -1,5 +1,6 @@
 package io.chainlog.kafka.data;
 
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
@@ -35,6 +36,7 @@ final class PartitionFetch {
   private final FetchPartition request;
   private PartitionData response = new PartitionData();
   private long nextOffset;
+  private int logId;
 
   /** The end of the entries that {@link #watchLog} has seen. */
   private volatile long deliveredEndOffset;
@@ -87,8 +89,9 @@ final class PartitionFetch {
     return Results.callAsync(
             () -> {
               exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
-              localAddress =
-                  exchange.getView().findLocalSource(exchange.checkLeadership(log), log.index());
+              TopicDescriptor topic = exchange.checkLeadership(log);
+              logId = topic.logIds().get(log.index());
+              localAddress = exchange.getView().findLocalSource(topic, log.index());
               exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
               CompletableFuture<LogRange> range =
                   (localAddress == null
@@ -124,12 +127,15 @@ final class PartitionFetch {
   }
 
   void addEntries(List<LogEntry> entries, int maxBytes) {
-    // The entries are in the history of the request's epoch, unless a node with a later table has
-    // served them. A consumer would then move back to the end of this epoch without a data loss.
-    int leaderEpoch =
-        localAddress == null
-            ? LeaderEpochs.NO_EPOCH
-            : LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
+    int leaderEpoch = LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
+    if (leaderEpoch != LeaderEpochs.NO_EPOCH
+        && !entries.isEmpty()
+        && entries.getLast().getEpoch() > LeaderEpochs.toChainEpoch(logId, leaderEpoch)) {
+      // A node with a later table has served them. With the request's epoch, the consumer would
+      // move back to the end of that epoch without a data loss.
+      response.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      return;
+    }
     MemoryRecords records =
         RecordEncoder.encodeRecords(
             entries, leaderEpoch, Math.min(maxBytes, request.partitionMaxBytes()));

@@ -7,8 +7,8 @@ import java.util.SequencedMap;
 import java.util.function.ToLongFunction;
 
 /**
- * The id that each topic had when a running group was first assigned it. It outlasts the rebalances
- * that follow the topic's deletion, so that the group starts a re-created topic at offset 0.
+ * The id that each topic had when the group was first assigned it, so that the group starts a
+ * re-created topic at offset 0. It outlasts the members, because a removed one may still run.
  */
 final class ConsumedTopics {
   /** Bounds the names that no member is assigned any more. */
@@ -35,12 +35,5 @@ final class ConsumedTopics {
     while (firstIds.size() > assignedIds.size() + MAX_UNASSIGNED_COUNT) {
       firstIds.pollFirstEntry();
     }
-  }
-
-  /** A group without members applies {@code auto.offset.reset} to a topic that is deleted later. */
-  void retainDeletedTopics(ToLongFunction<String> topicIdFinder) {
-    firstIds
-        .entrySet()
-        .removeIf(topic -> topic.getValue() == topicIdFinder.applyAsLong(topic.getKey()));
   }
 }

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * No member learns an assignment before it is stored, so the next coordinator knows every owner.
+ * Only while the controllers are down does the {@link SnapshotWriter} defer that.
  */
 final class ConsumerGroup {
   private static final int MIN_SESSION_TIMEOUT_MS = 1000;
@@ -447,9 +448,6 @@ final class ConsumerGroup {
   /** Runs {@code callback} after the write, unless another rebalance has started by then. */
   private void writeSnapshot(State expectedState, Runnable callback) {
     consumedTopics.recordAssignments(members.values());
-    if (members.isEmpty()) {
-      consumedTopics.retainDeletedTopics(topicIdFinder);
-    }
     var snapshot =
         new GroupSnapshot(
             groupId,

@@ -1,5 +1,6 @@
 package io.chainlog.kafka.group;
 
+import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -97,6 +98,12 @@ public final class GroupCoordinator {
   private boolean isTickScheduled;
   private boolean hasEvictedSinceTick;
 
+  /** Whether the view of the last request or tick was current. */
+  private boolean hasControllers = true;
+
+  /** Whether the last poll found the controllers unreachable and this node's chains unchanged. */
+  private boolean areChainsConfirmed;
+
   /** The ids of the led checkpoint logs whose groups with members have been listed. */
   private List<Integer> restoredLogIds = List.of();
 
@@ -126,7 +133,8 @@ public final class GroupCoordinator {
         cluster
             .startTimer(LEADERSHIP_POLL_INTERVAL_MS)
             .thenCompose(_ -> cluster.getView())
-            .thenComposeAsync(this::restoreGroups, cluster.loop())
+            .thenComposeAsync(
+                view -> updateConfirmation(view).thenCompose(_ -> restoreGroups(view)), cluster.loop())
             .whenComplete((_, _) -> watchLeadership());
   }
 
@@ -201,6 +209,7 @@ public final class GroupCoordinator {
           checkCoordinator(exchange, groupId);
           Slot slot = getSlot(groupId);
           slot.restoredBytes = 0;
+          hasControllers = exchange.getView().isCurrent();
           return slot.group.thenCompose(
               group -> {
                 group.membership().applyTopicIds(exchange.getView()::findTopicId);
@@ -277,6 +286,11 @@ public final class GroupCoordinator {
     return Optional.ofNullable(slots.get(groupId)).flatMap(Slot::findMembership);
   }
 
+  private CompletableFuture<Void> updateConfirmation(ClusterView view) {
+    return (view.isCurrent() ? CompletableFuture.completedFuture(false) : ChainConfirmation.confirmChains(cluster, view))
+        .thenAcceptAsync(isConfirmed -> areChainsConfirmed = isConfirmed, cluster.loop());
+  }
+
   private CompletableFuture<Void> restoreGroups(ClusterView view) {
     List<Integer> logIds = view.isCurrent() ? listLedLogIds(view) : List.of();
     if (restoredLogIds.containsAll(logIds)) {
@@ -328,7 +342,7 @@ public final class GroupCoordinator {
             .toList();
   }
 
-  private static void checkCoordinator(KafkaExchange exchange, String groupId) {
+  private void checkCoordinator(KafkaExchange exchange, String groupId) {
     checkAccess(exchange, groupId);
     if (!isLocalCoordinator(exchange.getView(), groupId)) {
       throw Errors.NOT_COORDINATOR.exception();
@@ -356,9 +370,9 @@ public final class GroupCoordinator {
             && permissions.coversClientId(GroupNames.toRegister(groupId)));
   }
 
-  private static Optional<Broker> selectCoordinator(ClusterView view, String groupId) {
+  private Optional<Broker> selectCoordinator(ClusterView view, String groupId) {
     TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
-    if (topic == null || !view.isCurrent()) {
+    if (topic == null || !(view.isCurrent() || areChainsConfirmed)) {
       return Optional.empty();
     }
     return view
@@ -369,7 +383,7 @@ public final class GroupCoordinator {
         .findFirst();
   }
 
-  private static boolean isLocalCoordinator(ClusterView view, String groupId) {
+  private boolean isLocalCoordinator(ClusterView view, String groupId) {
     return selectCoordinator(view, groupId)
         .filter(broker -> broker.equals(view.findLocalBroker()))
         .isPresent();
@@ -415,6 +429,12 @@ public final class GroupCoordinator {
             slot.client, cluster, groupId, failure -> handleStoreFailure(groupId, slot, failure));
     ConsumerGroup.SnapshotWriter writer =
         (snapshot, callback) -> {
+          // The next coordinator makes an unstored member join again, but fences a static one.
+          if (!hasControllers && snapshot.members().stream().allMatch(member -> member.identity().instanceId() == null)) {
+            store.deferSnapshot(snapshot);
+            cluster.loop().execute(callback);
+            return;
+          }
           var _ =
               store.writeSnapshot(snapshot).thenRun(callback).thenRun(metrics::recordAssignment);
         };
@@ -480,6 +500,7 @@ public final class GroupCoordinator {
 
   private void handleTick(ClusterView view) {
     hasEvictedSinceTick = false;
+    hasControllers = view.isCurrent();
     estimatedBytes = 0;
     restoredBytes = 0;
     // The node replaces its client when the security files change.
@@ -497,6 +518,9 @@ public final class GroupCoordinator {
                 unloadGroup(groupId, slot, Errors.NOT_COORDINATOR);
               } else {
                 membership.ifPresent(ConsumerGroup::expireMembers);
+                if (hasControllers && membership.isPresent()) {
+                  slot.group.resultNow().store().writeDeferredSnapshot();
+                }
                 restoredBytes += slot.restoredBytes;
                 estimatedBytes +=
                     GROUP_OVERHEAD_BYTES + membership.map(ConsumerGroup::estimateBytes).orElse(0L);

@@ -74,6 +74,7 @@ final class GroupStore {
   private final Map<LogName, LogOffsets> offsetsByLog = new HashMap<>();
 
   private GroupSnapshot lastSnapshot;
+  private boolean isSnapshotDeferred;
   private long requestId = Request.NO_REQUEST_ID;
   private @Nullable CompletableFuture<Boolean> lastWrite;
 
@@ -100,11 +101,24 @@ final class GroupStore {
   /** Fails if another coordinator has written since the load, or if an earlier write has failed. */
   CompletableFuture<Boolean> writeSnapshot(GroupSnapshot snapshot) {
     lastSnapshot = snapshot;
+    isSnapshotDeferred = false;
     byte[] json = snapshot.encodeSnapshot(writerId);
     CompletableFuture<Boolean> write =
         lastWrite == null ? compareAndSet(json) : lastWrite.thenCompose(_ -> compareAndSet(json));
     lastWrite = write;
     return reportFailure(write);
+  }
+
+  /** Keeps {@code snapshot} while no log takes appends. It is written before the next commit. */
+  void deferSnapshot(GroupSnapshot snapshot) {
+    lastSnapshot = snapshot;
+    isSnapshotDeferred = true;
+  }
+
+  void writeDeferredSnapshot() {
+    if (isSnapshotDeferred) {
+      var _ = writeSnapshot(lastSnapshot);
+    }
   }
 
   /** Members repeat unchanged offsets every few seconds, and those commits are skipped. */
@@ -118,6 +132,7 @@ final class GroupStore {
         && !last.completion().isCompletedExceptionally()) {
       return last.completion();
     }
+    writeDeferredSnapshot();
     CompletableFuture<Boolean> takeover =
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
     CompletableFuture<Void> completion =

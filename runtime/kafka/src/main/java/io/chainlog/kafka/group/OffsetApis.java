@@ -1,5 +1,7 @@
 package io.chainlog.kafka.group;
 
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -65,6 +67,13 @@ public final class OffsetApis {
               group
                   .membership()
                   .checkCommit(request.memberId(), request.groupInstanceId(), generation);
+              if (!exchange.getView().isCurrent()) {
+                // Java's consumer would retry its commit instead of joining again.
+                throw (group.membership().getState() == ConsumerGroup.State.PREPARING
+                        ? Errors.REBALANCE_IN_PROGRESS
+                        : Errors.COORDINATOR_LOAD_IN_PROGRESS)
+                    .exception();
+              }
               return CompletableFuture.completedFuture(group.store());
             });
     return Results.mapAll(
@@ -202,6 +211,9 @@ public final class OffsetApis {
   private CompletableFuture<OffsetFetchResponsePartition> fetchPartition(
       KafkaExchange exchange, String groupId, GroupCoordinator.LoadedGroup group, LogName log) {
     Errors error = findPartitionError(exchange, log);
+    if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && !exchange.getView().isCurrent()) {
+      throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+    }
     if (error != Errors.NONE) {
       // Kafka reports a partition that does not exist as one without an offset.
       return CompletableFuture.completedFuture(
@@ -215,14 +227,12 @@ public final class OffsetApis {
         group
             .store()
             .loadOffset(log, getLogId(exchange, log))
-            .thenApply(
+            .thenCompose(
                 record ->
-                    record
-                        .map(present -> describeOffset(exchange, log, present))
-                        .orElseGet(
-                            () ->
-                                new OffsetFetchResponsePartition()
-                                    .setCommittedOffset(defaultOffset)))
+                    record.isPresent()
+                        ? addEpoch(log, record.get()).thenApply(present -> describeOffset(exchange, log, present))
+                        : CompletableFuture.completedFuture(
+                            new OffsetFetchResponsePartition().setCommittedOffset(defaultOffset)))
             .exceptionallyCompose(OffsetApis::describeAbandonedOffset);
     if (!exchange.getSoftware().validatesCommittedOffsets()) {
       return verified;
@@ -236,6 +246,26 @@ public final class OffsetApis {
                     .thenCompose(
                         offset -> offset.map(CompletableFuture::completedFuture).orElse(verified))
                 : verified);
+  }
+
+  /** Native subscriptions and earlier releases store no epoch with an offset. */
+  private CompletableFuture<CheckpointRecord> addEpoch(LogName log, CheckpointRecord record) {
+    ReadPosition position = record.position();
+    if (record.epoch() > 0 || position.offset() == 0) {
+      return CompletableFuture.completedFuture(record);
+    }
+    return cluster
+        .getClient()
+        .findEntry(log, position.offset() - 1)
+        .thenApply(
+            entry -> {
+              if (entry.isPresent() && position.hasFingerprint() && !entry.get().getNextPosition().equals(position)) {
+                // The entry was replaced after the verification, which fails in the retry.
+                throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+              }
+              return new CheckpointRecord(
+                  record.requestId(), position, record.generation(), record.metadata(), entry.map(LogEntry::getEpoch).orElse(0L));
+            });
   }
 
   /**

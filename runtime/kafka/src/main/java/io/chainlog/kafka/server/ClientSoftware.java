@@ -1,5 +1,6 @@
 package io.chainlog.kafka.server;
 
+import java.util.regex.Pattern;
 /**
  * What a connection's ApiVersions request shows of its client.
  *
@@ -8,6 +9,10 @@ package io.chainlog.kafka.server;
  */
 public record ClientSoftware(String name, String version, int requestVersion) {
   static final ClientSoftware UNKNOWN = new ClientSoftware("", "", -1);
+
+  /** Releases from 2.13, also as part of the version of confluent-kafka-python. */
+  private static final Pattern VALIDATING_LIBRDKAFKA =
+      Pattern.compile("rdkafka-v?(2\\.(1[3-9]|[2-9]\\d)|[3-9])\\.");
 
   /** kafkajs sends version 2 on its first connection, and no request on later ones. */
   public boolean mayBeKafkaJs() {
@@ -35,6 +40,9 @@ public record ClientSoftware(String name, String version, int requestVersion) {
    * Java's releases 2.4 to 2.7 name themselves, but get no leader epochs in their metadata.
    */
   public boolean validatesCommittedOffsets() {
-    return isJava() && !version.matches("2\\.[4-7]\\..*");
+    if (isJava()) {
+      return !version.matches("2\\.[4-7]\\..*");
+    }
+    return VALIDATING_LIBRDKAFKA.matcher(name + "-" + version).find();
   }
 }

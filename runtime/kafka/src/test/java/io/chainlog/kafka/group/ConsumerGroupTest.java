@@ -1,5 +1,7 @@
 package io.chainlog.kafka.group;
 
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -170,6 +172,28 @@ class ConsumerGroupTest {
     stored = GroupSnapshot.decodeSnapshot(json.getBytes(UTF_8));
 
     assertThat(loadGroup().getState()).isEqualTo(ConsumerGroup.State.STABLE);
+  }
+
+  @Test
+  void remembersItsOtherTopicsWhenARecreationRemovesEveryMember() {
+    group.applyTopicIds(_ -> 1);
+    JoinGroupResponseData member = joinGroup("", null).resultNow();
+    var assignment = new Assignment(List.of(new TopicPartition("parcels", 0), new TopicPartition("invoices", 0)));
+    var _ =
+        group.syncGroup(
+            new SyncGroupRequestData()
+                .setMemberId(member.memberId())
+                .setGenerationId(member.generationId())
+                .setAssignments(List.of(new SyncGroupRequestAssignment().setMemberId(member.memberId())
+                   .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(assignment))))));
+
+    group.applyTopicIds(topic -> topic.equals("parcels") ? 2 : 1);
+    completeWrites();
+    group = loadGroup();
+    assertThat(group.getState()).isEqualTo(ConsumerGroup.State.EMPTY);
+    group.applyTopicIds(_ -> 2);
+
+    assertThat(group.isRecreated("invoices")).isTrue();
   }
 
   private ConsumerGroup loadGroup() {

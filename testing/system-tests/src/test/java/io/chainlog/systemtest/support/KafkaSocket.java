@@ -1,5 +1,9 @@
 package io.chainlog.systemtest.support;
 
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.List;
 import io.chainlog.transport.HostPort;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -46,6 +50,28 @@ public final class KafkaSocket implements AutoCloseable {
     ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
     response.read(new ByteBufferAccessor(frame.position(Integer.BYTES)), (short) version);
     return response;
+  }
+
+  /** Returns once the gateway knows that it has no contact with the controllers. */
+  public void waitForControllerLoss() {
+      var request =
+          new ListOffsetsRequestData()
+              .setTopics(
+                  List.of(
+                      new ListOffsetsRequestData.ListOffsetsTopic()
+                          .setName("missing")
+                          .setPartitions(
+                              List.of(new ListOffsetsRequestData.ListOffsetsPartition()))));
+      Clusters.createWait("the gateway's loss of contact")
+          .until(
+              () ->
+                  callApi(request, 1, new ListOffsetsResponseData())
+                          .topics()
+                          .getFirst()
+                          .partitions()
+                          .getFirst()
+                          .errorCode()
+                      == Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Override
