@@ -1,5 +1,8 @@
 package io.chainlog.systemtest;
 
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -92,8 +95,7 @@ final class KafkaGroupIT {
     }
   }
 
-  @Test
-  void startsAMemberWithoutTheControllersAndStoresItAfterwards() throws Exception {
+  private LocalProcess commitAndKillController() throws Exception {
     cluster = LocalCluster.startCluster(Clusters.createOptions(directory, 1, 1).setControllerCount(1).setServesKafka(true).build());
     produceRecord();
     produceRecord();
@@ -105,7 +107,23 @@ final class KafkaGroupIT {
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
       socket.waitForControllerLoss();
     }
+    return controller;
+  }
 
+  @Test
+  @ExpectedFailure(bug = "groups-without-controllers", message = "error of FindCoordinator")
+  void findsACoordinatorAsSoonAsTheControllersAreDown() throws Exception {
+    var _ = commitAndKillController();
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      var request = new FindCoordinatorRequestData().setKey("billing");
+      assertThat(socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode()).as("error of FindCoordinator").isZero();
+    }
+  }
+
+  @Test
+  void startsAMemberWithoutTheControllersAndStoresItAfterwards() throws Exception {
+    LocalProcess controller = commitAndKillController();
     var consumer = createConsumer();
     try {
       consumer.subscribe(List.of(PARTITION.topic()));

@@ -1,5 +1,7 @@
 package io.chainlog.systemtest;
 
+import org.apache.kafka.common.message.FetchResponseData;
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -367,6 +369,27 @@ final class KafkaProtocolIT {
     var _ = produceValue(0, 1, "invoice");
 
     assertThat(readValues()).as("records after a new epoch").containsOnlyOnce("invoice");
+  }
+
+  @Test
+  void givesALeaderEpochToRecordsThatAnotherNodeHasServed() throws Exception {
+    startCluster(2, 1);
+    topic = "parcels";
+    runCommand("topic create parcels --logs 1 --chain-length 1 --min-chain-length 1");
+    Cli.createCli(cluster).runCommand("append --topic parcels --log 0", "scan\n").assertSuccess();
+    var log = cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream().filter(each -> each.topic().equals(topic)).findAny().orElseThrow();
+    int leaderEpoch = LeaderEpochs.toLeaderEpoch(log.logId(), log.epoch());
+    var partition = new FetchRequestData.FetchPartition().setCurrentLeaderEpoch(leaderEpoch).setPartitionMaxBytes(1000);
+    var fetch = new FetchRequestData().setTopics(List.of(new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
+    socket = openSocket(1 - cluster.getNodes().indexOf(cluster.getProcess(log.members().getFirst().node())));
+
+    var response =
+        Clusters.createWait("the record")
+            .until(
+                () -> socket.callApi(fetch, 11, new FetchResponseData()).responses().getFirst().partitions().getFirst(),
+                fetched -> fetched.errorCode() == 0);
+
+    assertThat(((MemoryRecords) response.records()).firstBatch().partitionLeaderEpoch()).isEqualTo(leaderEpoch);
   }
 
   @Test

@@ -216,7 +216,7 @@ final class Query<T extends Response> extends PendingOperation {
     }
   }
 
-  /** One node's certificate or credential keys may be wrong, so others are asked first. */
+  /** One node's certificate, credential keys or release may be wrong, so others are asked first. */
   private void handleConnectFailure(
       EndpointSession session, ChainlogException failure, long nowNanos) {
     CachedRoute log = target.log();
@@ -229,7 +229,7 @@ final class Query<T extends Response> extends PendingOperation {
       }
       return;
     }
-    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
+    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED || failure.getErrorCode() == ErrorCode.UNSUPPORTED_VERSION) {
       authenticationFailure = failure;
     } else if (!failure.getErrorCode().isRetryable()) {
       failQuery(failure);

@@ -197,6 +197,21 @@ class RejectedCredentialTest {
     return offset;
   }
 
+  @Test
+  void asksAnotherBootstrapNodeAfterOneOfAnEarlierRelease() {
+    // In one of the two orders, the client starts at the outdated node.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      cluster.script =
+          request ->
+              cluster.received.get(cluster.received.size() - 1).address().equals(MIDDLE)
+                  ? refuseRequest(request, ErrorCode.UNSUPPORTED_VERSION)
+                  : null;
+      ClientCore client = createClient(attempt % 2 == 0 ? MIDDLE + "," + HEAD : HEAD + "," + MIDDLE);
+
+      assertThat(network.awaitResult(client.getRoutes(LOG.topic()))).isNotEmpty();
+    }
+  }
+
   private ClientCore createClient(String bootstrap) {
     return network.createGroup(ClientOptions.builder(bootstrap), 1).createClient("truck", "new");
   }

@@ -51,6 +51,12 @@ public final class GroupCoordinator {
   private static final long LEADERSHIP_POLL_INTERVAL_MS = 1000;
   private static final long IDLE_TIMEOUT_MS = 60_000;
 
+  /**
+   * How long groups have no coordinator once the controllers are down. By default librdkafka defers
+   * a commit for this long without a coordinator, and fails it at once if one refuses it.
+   */
+  private static final long CONTROLLER_TIMEOUT_MS = 45_000;
+
   /** Instances that start together need one rebalance, and not a heartbeat interval for each. */
   private static final long JOIN_DELAY_MS = 500;
 
@@ -101,8 +107,10 @@ public final class GroupCoordinator {
   /** Whether the view of the last request or tick was current. */
   private boolean hasControllers = true;
 
-  /** Whether the last poll found the controllers unreachable and this node's chains unchanged. */
+  /** Whether the last poll found the controllers timed out and this node's chains unchanged. */
   private boolean areChainsConfirmed;
+
+  private long controllerContactMs = getNowMs();
 
   /** The ids of the led checkpoint logs whose groups with members have been listed. */
   private List<Integer> restoredLogIds = List.of();
@@ -287,7 +295,10 @@ public final class GroupCoordinator {
   }
 
   private CompletableFuture<Void> updateConfirmation(ClusterView view) {
-    return (view.isCurrent() ? CompletableFuture.completedFuture(false) : ChainConfirmation.confirmChains(cluster, view))
+    if (view.isCurrent()) {
+      controllerContactMs = getNowMs();
+    }
+    return (getNowMs() - controllerContactMs < CONTROLLER_TIMEOUT_MS ? CompletableFuture.completedFuture(false) : ChainConfirmation.confirmChains(cluster, view))
         .thenAcceptAsync(isConfirmed -> areChainsConfirmed = isConfirmed, cluster.loop());
   }
 
