@@ -6,4 +6,4 @@
 - **Fix:** The defect needs two brokers in one call. Metadata of version 6, the highest of kafkajs, therefore names one leader for all partitions, and any node serves a connection that may be kafkajs's. Each node picks the same leader, because a consumer asks any of them. No error code could help: the broker that has answered gets no further request.
 - **Test:** `KafkaJsIT`, with kafkajs 2.2.4. Seen to fail without the fix.
 - **Rerun:** The script passes: 0 of 16,304 acknowledged records were missing or duplicated, and no send failed. In a variant with a kafkajs consumer, that read all 17,760 records; the previous build lost 7 of 6,144.
-- **Cost:** One more hop for most partitions. All such clients with one `clientId` and the same topics use one node, and wait in all partitions if no chain can replace it. One call is one request, of at most 9 MiB. Their admin API shows that leader. A node that does not hold the log reports no append time. Clients that send ApiVersions 2 or none get no `NOT_LEADER_OR_FOLLOWER` from a former leader, which relays until their next Metadata request.
+- **Cost:** One more hop for most partitions. All such clients with one `clientId` use one node, and wait in all partitions if no chain can replace it. One call is one request, of at most 9 MiB. Their admin API shows that leader. A node that does not hold the log reports no append time. Clients that send ApiVersions 2 or none get no `NOT_LEADER_OR_FOLLOWER` from a former leader, which relays until their next Metadata request.

@@ -186,6 +186,7 @@ final class KafkaProtocolIT {
   @Test
   void givesNoRecordOfATrimmedBatchAValidOffset() throws Exception {
     startCluster(1, 1);
+    socket.callApi(new ApiVersionsRequestData(), 0, new ApiVersionsResponseData());
     produceUntilStored(0, 0, "first");
     produceUntilStored(0, 1, "second");
     runCommand("log trim --log 0 --before 1 --yes");
@@ -207,10 +208,8 @@ final class KafkaProtocolIT {
       assertThat(produceBatch(0, 0, "first").baseOffset())
           .isEqualTo(name.equals("librdkafka") ? Integer.MIN_VALUE : -1);
     }
-    socket.callApi(
-        new ApiVersionsRequestData().setClientSoftwareName("kafka-python"),
-        3,
-        new ApiVersionsResponseData());
+    // kafka-python sends ApiVersions only on its bootstrap connection.
+    socket = openSocket(0);
     assertThat(produceValue(0, 0, "first")).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
@@ -341,6 +340,7 @@ final class KafkaProtocolIT {
   @Test
   void refusesRenumberedBatchesThatMayBeTrimmed() throws Exception {
     startCluster(1, 1);
+    socket.callApi(new ApiVersionsRequestData(), 0, new ApiVersionsResponseData());
     assertThat(sendBatch(createRequest(0, 0, "a", "b")).errorCode()).isZero();
     produceUntilStored(0, 2, "c");
     runCommand("log trim --log 0 --before 2 --yes");
@@ -393,6 +393,34 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  void keepsTheLeaderOfKafkaJsWhenItUsesANewTopic() throws Exception {
+    startCluster(3, 1);
+    // Single replicas on all nodes, each of which could be the leader of its own request.
+    for (String name : List.of("parcels", "invoices", "scans")) {
+      runCommand("topic create " + name + " --logs 1 --chain-length 1 --min-chain-length 1");
+      Clusters.createWait("the topic").until(() -> !listLeaderIds(name).isEmpty());
+
+      assertThat(listLeaderIds(name)).isEqualTo(listLeaderIds(topic));
+    }
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeForAnInvalidBatchThatMayRepeatRecords() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+    var request =
+        createRequest(
+            MemoryRecords.withIdempotentRecords(
+                Compression.NONE, PRODUCER_ID, (short) 1, 0,
+                new SimpleRecord("first".getBytes(UTF_8)),
+                new SimpleRecord(/* key= */ new byte[65_000], new byte[1])));
+    assertThat(sendBatch(request).errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+
+    socket = openSocket(0);
+    assertThat(sendBatch(request).errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+  }
+
+  @Test
   void reportsTheAppendTime() throws Exception {
     startCluster(1, 1);
     produceUntilStored(0, 0, "first");
@@ -423,6 +451,14 @@ final class KafkaProtocolIT {
   private KafkaSocket openSocket(int nodeIndex) throws IOException {
     sockets.add(new KafkaSocket(cluster.getKafkaBootstrap().get(nodeIndex)));
     return sockets.getLast();
+  }
+
+  private List<Integer> listLeaderIds(String name) throws IOException {
+    var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(name)));
+    return socket.callApi(request, 6, new MetadataResponseData()).topics().find(name).partitions().stream()
+        .map(MetadataResponseData.MetadataResponsePartition::leaderId)
+        .filter(leaderId -> leaderId >= 0)
+        .toList();
   }
 
   private void runCommand(String command) {

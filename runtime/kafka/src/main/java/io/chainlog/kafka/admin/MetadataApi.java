@@ -98,33 +98,41 @@ public final class MetadataApi {
       response.topics().forEach(topic -> addLeaderEpochs(view, topic));
     }
     if (exchange.getVersion() == KAFKA_JS_VERSION && exchange.getSoftware().mayBeKafkaJs()) {
-      assignSingleLeader(response, exchange.getClientId());
+      assignSingleLeader(response, view, exchange.getClientId());
     }
     return response;
   }
 
   /**
    * When kafkajs retries a call, it omits each broker that has answered, and so the records of a
-   * partition that has moved to such a broker. With one leader, it repeats the whole call. Every
-   * node makes the same choice, or a consumer would fetch from two. A longest chain is the most
-   * likely to replace a failed leader.
+   * partition that has moved to such a broker. With one leader, it repeats the whole call.
+   *
+   * <p>A change of that leader reorders concurrent calls, so it depends neither on the requested
+   * topics nor on the answering node. It leads a log of the oldest replicated topic, whose chain
+   * replaces it if it fails.
    */
-  private static void assignSingleLeader(MetadataResponseData response, String clientId) {
-    List<MetadataResponsePartition> partitions =
-        response.topics().stream()
-            .flatMap(topic -> topic.partitions().stream())
-            .filter(partition -> !partition.replicaNodes().isEmpty())
-            .toList();
-    partitions.stream()
-        .max(
-            Comparator.<MetadataResponsePartition>comparingInt(
-                    partition -> partition.replicaNodes().size())
-                .thenComparing(
-                    partition ->
-                        UUID.nameUUIDFromBytes(
-                            (clientId + partition.leaderId()).getBytes(StandardCharsets.UTF_8))))
-        .map(MetadataResponsePartition::leaderId)
-        .ifPresent(leaderId -> partitions.forEach(partition -> partition.setLeaderId(leaderId)));
+  private static void assignSingleLeader(MetadataResponseData response, ClusterView view, String clientId) {
+    record Candidate(boolean isSoleReplica, int firstLogId, int brokerId) {}
+    var candidates = new ArrayList<Candidate>();
+    for (TopicDescriptor topic : view.getTopics()) {
+      for (int index = 0; index < topic.logIds().size(); index++) {
+        List<Broker> replicas = view.listReplicas(topic, index);
+        if (!replicas.isEmpty()) {
+          candidates.add(new Candidate(replicas.size() == 1, topic.logIds().getFirst(), replicas.getFirst().id()));
+        }
+      }
+    }
+    candidates.stream()
+        .min(
+            Comparator.comparing(Candidate::isSoleReplica)
+                .thenComparingInt(Candidate::firstLogId)
+                .thenComparing(candidate -> UUID.nameUUIDFromBytes((clientId + candidate.brokerId()).getBytes(StandardCharsets.UTF_8))))
+        .ifPresent(
+            leader ->
+                response.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .filter(partition -> !partition.replicaNodes().isEmpty())
+                    .forEach(partition -> partition.setLeaderId(leader.brokerId())));
   }
 
   private static void addLeaderEpochs(ClusterView view, MetadataResponseTopic topic) {

@@ -134,7 +134,7 @@ public final class ProduceApi {
                 throw error.exception();
               }
               if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
-                  && exchange.getSoftware().isKafkaPython()) {
+                  && exchange.getSoftware().mayBeKafkaPython(exchange.getVersion())) {
                 // It fails the batch after either code, and would reuse its sequence for ever.
                 error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
               }
@@ -188,7 +188,7 @@ public final class ProduceApi {
       return stream
           .getOrder()
           .submitBatch(
-              header, isOldest -> stream.appendBatch(epoch, sequence, converter.get(), isOldest));
+              header, isOldest -> stream.convertAndAppend(epoch, sequence, converter, isOldest));
     }
     byte[] entries = converter.get();
     // A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream.

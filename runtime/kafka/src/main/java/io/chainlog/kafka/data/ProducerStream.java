@@ -1,5 +1,6 @@
 package io.chainlog.kafka.data;
 
+import org.apache.kafka.common.errors.ApiException;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogException;
@@ -70,6 +71,18 @@ final class ProducerStream {
     int sequence = nextSequence;
     nextSequence = (sequence + recordCount) & Integer.MAX_VALUE;
     return sequence;
+  }
+
+  /** A renumbered batch can combine an invalid record with stored ones. */
+  CompletableFuture<Long> convertAndAppend(short epoch, int sequence, Supplier<byte[]> converter, boolean isOldest) {
+    try {
+      return appendBatch(epoch, sequence, converter.get(), isOldest);
+    } catch (ApiException refusal) {
+      if (renumbersBatches && epoch > 0 && (sequence == 0 || isOldest) && ProduceErrors.isPermanent(refusal)) {
+        return guard.refuseBatch(epoch, refusal);
+      }
+      throw refusal;
+    }
   }
 
   /**

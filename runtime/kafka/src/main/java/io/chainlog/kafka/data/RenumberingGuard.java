@@ -1,5 +1,6 @@
 package io.chainlog.kafka.data;
 
+import org.apache.kafka.common.errors.ApiException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.ChainlogException;
@@ -73,7 +74,7 @@ final class RenumberingGuard {
         .getHighestRequestId(log, clientId)
         .thenComposeAsync(
             highestId ->
-                highestId == acknowledgedId || !SequenceNumbers.precedesEpoch(highestId, epoch)
+                !mayBeUnresolved(highestId, epoch)
                     ? CompletableFuture.completedFuture(highestId)
                     : compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT)
                         .thenAcceptAsync(
@@ -81,6 +82,24 @@ final class RenumberingGuard {
                             cluster.loop())
                         .thenApply(_ -> highestId),
             cluster.loop());
+  }
+
+  /** Fails with {@code refusal}, or with an unknown outcome if the batch may repeat records. */
+  CompletableFuture<Long> refuseBatch(short epoch, ApiException refusal) {
+    return cluster
+        .getClient()
+        .getHighestRequestId(log, clientId)
+        .thenApplyAsync(
+            highestId -> {
+              throw mayBeUnresolved(highestId, epoch)
+                  ? Errors.UNKNOWN_SERVER_ERROR.exception("the batch may repeat stored records, and is refused: " + refusal.getMessage())
+                  : refusal;
+            },
+            cluster.loop());
+  }
+
+  private boolean mayBeUnresolved(long highestId, short epoch) {
+    return highestId != acknowledgedId && SequenceNumbers.precedesEpoch(highestId, epoch);
   }
 
   private void checkComparison(Comparison comparison, long highestId, byte[] entries) {

@@ -27,8 +27,9 @@ public record ClientSoftware(String name, String version, int requestVersion) {
     return isJava() || requestVersion == 1 || requestVersion == 2;
   }
 
-  public boolean isKafkaPython() {
-    return name.equals("kafka-python");
+  /** It names itself only on its first connection. Unlike kafkajs, it has Produce version 8. */
+  public boolean mayBeKafkaPython(short produceVersion) {
+    return name.equals("kafka-python") || (equals(UNKNOWN) && produceVersion >= 8);
   }
 
   public boolean isJava() {
