@@ -1,33 +1,33 @@
 package io.chainlog.systemtest;
 
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import io.chainlog.testkit.ExpectedFailure;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import io.chainlog.systemtest.support.KafkaSocket;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.KafkaSocket;
+import io.chainlog.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,7 +96,12 @@ final class KafkaGroupIT {
   }
 
   private LocalProcess commitAndKillController() throws Exception {
-    cluster = LocalCluster.startCluster(Clusters.createOptions(directory, 1, 1).setControllerCount(1).setServesKafka(true).build());
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 1, 1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
     produceRecord();
     produceRecord();
     try (var consumer = createConsumer()) {
@@ -117,7 +122,9 @@ final class KafkaGroupIT {
 
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
       var request = new FindCoordinatorRequestData().setKey("billing");
-      assertThat(socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode()).as("error of FindCoordinator").isZero();
+      assertThat(socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode())
+          .as("error of FindCoordinator")
+          .isZero();
     }
   }
 
@@ -127,8 +134,11 @@ final class KafkaGroupIT {
     var consumer = createConsumer();
     try {
       consumer.subscribe(List.of(PARTITION.topic()));
-      assertThat(consumer.poll(Clusters.TIMEOUT)).extracting(ConsumerRecord::offset).containsExactly(1L);
-      assertThatThrownBy(() -> consumer.commitSync(Duration.ofSeconds(1))).isInstanceOf(TimeoutException.class);
+      assertThat(consumer.poll(Clusters.TIMEOUT))
+          .extracting(ConsumerRecord::offset)
+          .containsExactly(1L);
+      assertThatThrownBy(() -> consumer.commitSync(Duration.ofSeconds(1)))
+          .isInstanceOf(TimeoutException.class);
       controller.startProcess();
       consumer.commitSync(Clusters.TIMEOUT);
 

@@ -55,9 +55,6 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -594,7 +591,8 @@ final class KafkaIT {
       ReadPosition position = client.findEntry(log, 0).get().orElseThrow().getNextPosition();
       new CheckpointStore(client).savePosition("billing", log, position).get();
 
-      assertThat(getCommittedOffset(consumer)).isEqualTo(new OffsetAndMetadata(1, fetchLeaderEpoch(), ""));
+      assertThat(getCommittedOffset(consumer))
+          .isEqualTo(new OffsetAndMetadata(1, fetchLeaderEpoch(), ""));
     }
   }
 

@@ -1,10 +1,9 @@
 package io.chainlog.systemtest;
 
-import org.apache.kafka.common.message.FetchResponseData;
-import io.chainlog.kafka.cluster.LeaderEpochs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.launcher.Ports;
@@ -26,6 +25,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -377,19 +377,41 @@ final class KafkaProtocolIT {
     topic = "parcels";
     runCommand("topic create parcels --logs 1 --chain-length 1 --min-chain-length 1");
     Cli.createCli(cluster).runCommand("append --topic parcels --log 0", "scan\n").assertSuccess();
-    var log = cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream().filter(each -> each.topic().equals(topic)).findAny().orElseThrow();
+    var log =
+        cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream()
+            .filter(each -> each.topic().equals(topic))
+            .findAny()
+            .orElseThrow();
     int leaderEpoch = LeaderEpochs.toLeaderEpoch(log.logId(), log.epoch());
-    var partition = new FetchRequestData.FetchPartition().setCurrentLeaderEpoch(leaderEpoch).setPartitionMaxBytes(1000);
-    var fetch = new FetchRequestData().setTopics(List.of(new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
-    socket = openSocket(1 - cluster.getNodes().indexOf(cluster.getProcess(log.members().getFirst().node())));
+    var partition =
+        new FetchRequestData.FetchPartition()
+            .setCurrentLeaderEpoch(leaderEpoch)
+            .setPartitionMaxBytes(1000);
+    var fetch =
+        new FetchRequestData()
+            .setTopics(
+                List.of(
+                    new FetchRequestData.FetchTopic()
+                        .setTopic(topic)
+                        .setPartitions(List.of(partition))));
+    socket =
+        openSocket(
+            1 - cluster.getNodes().indexOf(cluster.getProcess(log.members().getFirst().node())));
 
     var response =
         Clusters.createWait("the record")
             .until(
-                () -> socket.callApi(fetch, 11, new FetchResponseData()).responses().getFirst().partitions().getFirst(),
+                () ->
+                    socket
+                        .callApi(fetch, 11, new FetchResponseData())
+                        .responses()
+                        .getFirst()
+                        .partitions()
+                        .getFirst(),
                 fetched -> fetched.errorCode() == 0);
 
-    assertThat(((MemoryRecords) response.records()).firstBatch().partitionLeaderEpoch()).isEqualTo(leaderEpoch);
+    assertThat(((MemoryRecords) response.records()).firstBatch().partitionLeaderEpoch())
+        .isEqualTo(leaderEpoch);
   }
 
   @Test
@@ -411,7 +433,10 @@ final class KafkaProtocolIT {
     var request =
         createRequest(
             MemoryRecords.withIdempotentRecords(
-                Compression.NONE, PRODUCER_ID, (short) 1, 0,
+                Compression.NONE,
+                PRODUCER_ID,
+                (short) 1,
+                0,
                 new SimpleRecord("first".getBytes(UTF_8)),
                 new SimpleRecord(/* key= */ new byte[65_000], new byte[1])));
     assertThat(sendBatch(request).errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
@@ -454,8 +479,15 @@ final class KafkaProtocolIT {
   }
 
   private List<Integer> listLeaderIds(String name) throws IOException {
-    var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(name)));
-    return socket.callApi(request, 6, new MetadataResponseData()).topics().find(name).partitions().stream()
+    var request =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(name)));
+    return socket
+        .callApi(request, 6, new MetadataResponseData())
+        .topics()
+        .find(name)
+        .partitions()
+        .stream()
         .map(MetadataResponseData.MetadataResponsePartition::leaderId)
         .filter(leaderId -> leaderId >= 0)
         .toList();

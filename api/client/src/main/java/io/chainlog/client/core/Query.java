@@ -229,7 +229,8 @@ final class Query<T extends Response> extends PendingOperation {
       }
       return;
     }
-    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED || failure.getErrorCode() == ErrorCode.UNSUPPORTED_VERSION) {
+    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED
+        || failure.getErrorCode() == ErrorCode.UNSUPPORTED_VERSION) {
       authenticationFailure = failure;
     } else if (!failure.getErrorCode().isRetryable()) {
       failQuery(failure);

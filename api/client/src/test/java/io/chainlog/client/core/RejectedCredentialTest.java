@@ -206,7 +206,8 @@ class RejectedCredentialTest {
               cluster.received.get(cluster.received.size() - 1).address().equals(MIDDLE)
                   ? refuseRequest(request, ErrorCode.UNSUPPORTED_VERSION)
                   : null;
-      ClientCore client = createClient(attempt % 2 == 0 ? MIDDLE + "," + HEAD : HEAD + "," + MIDDLE);
+      ClientCore client =
+          createClient(attempt % 2 == 0 ? MIDDLE + "," + HEAD : HEAD + "," + MIDDLE);
 
       assertThat(network.awaitResult(client.getRoutes(LOG.topic()))).isNotEmpty();
     }

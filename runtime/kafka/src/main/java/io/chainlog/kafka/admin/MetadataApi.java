@@ -1,14 +1,12 @@
 package io.chainlog.kafka.admin;
 
-import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.client.LogName;
-import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.Broker;
+import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
-import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -49,7 +46,9 @@ public final class MetadataApi {
   public CompletableFuture<MetadataResponseData> describeCluster(
       KafkaExchange exchange, MetadataRequestData request) {
     ClusterView view = exchange.getView();
-    return (view.isCurrent() ? CompletableFuture.completedFuture(true) : ChainConfirmation.confirmChains(cluster, view))
+    return (view.isCurrent()
+            ? CompletableFuture.completedFuture(true)
+            : ChainConfirmation.confirmChains(cluster, view))
         .thenApply(
             isConfirmed -> {
               Broker localBroker = view.findLocalBroker();
@@ -111,14 +110,17 @@ public final class MetadataApi {
    * topics nor on the answering node. It leads a log of the oldest replicated topic, whose chain
    * replaces it if it fails.
    */
-  private static void assignSingleLeader(MetadataResponseData response, ClusterView view, String clientId) {
+  private static void assignSingleLeader(
+      MetadataResponseData response, ClusterView view, String clientId) {
     record Candidate(boolean isSoleReplica, int firstLogId, int brokerId) {}
     var candidates = new ArrayList<Candidate>();
     for (TopicDescriptor topic : view.getTopics()) {
       for (int index = 0; index < topic.logIds().size(); index++) {
         List<Broker> replicas = view.listReplicas(topic, index);
         if (!replicas.isEmpty()) {
-          candidates.add(new Candidate(replicas.size() == 1, topic.logIds().getFirst(), replicas.getFirst().id()));
+          candidates.add(
+              new Candidate(
+                  replicas.size() == 1, topic.logIds().getFirst(), replicas.getFirst().id()));
         }
       }
     }
@@ -126,7 +128,10 @@ public final class MetadataApi {
         .min(
             Comparator.comparing(Candidate::isSoleReplica)
                 .thenComparingInt(Candidate::firstLogId)
-                .thenComparing(candidate -> UUID.nameUUIDFromBytes((clientId + candidate.brokerId()).getBytes(StandardCharsets.UTF_8))))
+                .thenComparing(
+                    candidate ->
+                        UUID.nameUUIDFromBytes(
+                            (clientId + candidate.brokerId()).getBytes(StandardCharsets.UTF_8))))
         .ifPresent(
             leader ->
                 response.topics().stream()

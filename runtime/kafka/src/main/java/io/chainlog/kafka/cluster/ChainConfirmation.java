@@ -35,5 +35,4 @@ public final class ChainConfirmation {
         .handle((_, failure) -> failure == null && !queries.isEmpty())
         .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
-
 }

@@ -1,6 +1,5 @@
 package io.chainlog.kafka.data;
 
-import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
@@ -10,6 +9,7 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;

@@ -1,6 +1,5 @@
 package io.chainlog.kafka.data;
 
-import org.apache.kafka.common.errors.ApiException;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogException;
@@ -12,6 +11,7 @@ import io.chainlog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.kafka.common.errors.ApiException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,11 +74,15 @@ final class ProducerStream {
   }
 
   /** A renumbered batch can combine an invalid record with stored ones. */
-  CompletableFuture<Long> convertAndAppend(short epoch, int sequence, Supplier<byte[]> converter, boolean isOldest) {
+  CompletableFuture<Long> convertAndAppend(
+      short epoch, int sequence, Supplier<byte[]> converter, boolean isOldest) {
     try {
       return appendBatch(epoch, sequence, converter.get(), isOldest);
     } catch (ApiException refusal) {
-      if (renumbersBatches && epoch > 0 && (sequence == 0 || isOldest) && ProduceErrors.isPermanent(refusal)) {
+      if (renumbersBatches
+          && epoch > 0
+          && (sequence == 0 || isOldest)
+          && ProduceErrors.isPermanent(refusal)) {
         return guard.refuseBatch(epoch, refusal);
       }
       throw refusal;

@@ -1,6 +1,5 @@
 package io.chainlog.kafka.data;
 
-import org.apache.kafka.common.errors.ApiException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.ChainlogException;
@@ -14,6 +13,7 @@ import io.chainlog.protocol.Request;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -92,7 +92,9 @@ final class RenumberingGuard {
         .thenApplyAsync(
             highestId -> {
               throw mayBeUnresolved(highestId, epoch)
-                  ? Errors.UNKNOWN_SERVER_ERROR.exception("the batch may repeat stored records, and is refused: " + refusal.getMessage())
+                  ? Errors.UNKNOWN_SERVER_ERROR.exception(
+                      "the batch may repeat stored records, and is refused: "
+                          + refusal.getMessage())
                   : refusal;
             },
             cluster.loop());

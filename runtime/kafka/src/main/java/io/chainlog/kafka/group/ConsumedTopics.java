@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.ToLongFunction;
 
 /**
  * The id that each topic had when the group was first assigned it, so that the group starts a

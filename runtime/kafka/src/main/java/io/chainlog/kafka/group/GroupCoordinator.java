@@ -1,6 +1,5 @@
 package io.chainlog.kafka.group;
 
-import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -9,6 +8,7 @@ import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.admin.TopicAdmin;
 import io.chainlog.kafka.cluster.Broker;
+import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
@@ -142,7 +142,8 @@ public final class GroupCoordinator {
             .startTimer(LEADERSHIP_POLL_INTERVAL_MS)
             .thenCompose(_ -> cluster.getView())
             .thenComposeAsync(
-                view -> updateConfirmation(view).thenCompose(_ -> restoreGroups(view)), cluster.loop())
+                view -> updateConfirmation(view).thenCompose(_ -> restoreGroups(view)),
+                cluster.loop())
             .whenComplete((_, _) -> watchLeadership());
   }
 
@@ -298,7 +299,9 @@ public final class GroupCoordinator {
     if (view.isCurrent()) {
       controllerContactMs = getNowMs();
     }
-    return (getNowMs() - controllerContactMs < CONTROLLER_TIMEOUT_MS ? CompletableFuture.completedFuture(false) : ChainConfirmation.confirmChains(cluster, view))
+    return (getNowMs() - controllerContactMs < CONTROLLER_TIMEOUT_MS
+            ? CompletableFuture.completedFuture(false)
+            : ChainConfirmation.confirmChains(cluster, view))
         .thenAcceptAsync(isConfirmed -> areChainsConfirmed = isConfirmed, cluster.loop());
   }
 
@@ -441,7 +444,9 @@ public final class GroupCoordinator {
     ConsumerGroup.SnapshotWriter writer =
         (snapshot, callback) -> {
           // The next coordinator makes an unstored member join again, but fences a static one.
-          if (!hasControllers && snapshot.members().stream().allMatch(member -> member.identity().instanceId() == null)) {
+          if (!hasControllers
+              && snapshot.members().stream()
+                  .allMatch(member -> member.identity().instanceId() == null)) {
             store.deferSnapshot(snapshot);
             cluster.loop().execute(callback);
             return;

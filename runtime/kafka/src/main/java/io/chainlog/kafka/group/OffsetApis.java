@@ -1,9 +1,9 @@
 package io.chainlog.kafka.group;
 
-import io.chainlog.client.LogEntry;
-import io.chainlog.client.ReadPosition;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
@@ -230,7 +230,8 @@ public final class OffsetApis {
             .thenCompose(
                 record ->
                     record.isPresent()
-                        ? addEpoch(log, record.get()).thenApply(present -> describeOffset(exchange, log, present))
+                        ? addEpoch(log, record.get())
+                            .thenApply(present -> describeOffset(exchange, log, present))
                         : CompletableFuture.completedFuture(
                             new OffsetFetchResponsePartition().setCommittedOffset(defaultOffset)))
             .exceptionallyCompose(OffsetApis::describeAbandonedOffset);
@@ -259,12 +260,18 @@ public final class OffsetApis {
         .findEntry(log, position.offset() - 1)
         .thenApply(
             entry -> {
-              if (entry.isPresent() && position.hasFingerprint() && !entry.get().getNextPosition().equals(position)) {
+              if (entry.isPresent()
+                  && position.hasFingerprint()
+                  && !entry.get().getNextPosition().equals(position)) {
                 // The entry was replaced after the verification, which fails in the retry.
                 throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
               }
               return new CheckpointRecord(
-                  record.requestId(), position, record.generation(), record.metadata(), entry.map(LogEntry::getEpoch).orElse(0L));
+                  record.requestId(),
+                  position,
+                  record.generation(),
+                  record.metadata(),
+                  entry.map(LogEntry::getEpoch).orElse(0L));
             });
   }
 

@@ -1,6 +1,7 @@
 package io.chainlog.kafka.server;
 
 import java.util.regex.Pattern;
+
 /**
  * What a connection's ApiVersions request shows of its client.
  *

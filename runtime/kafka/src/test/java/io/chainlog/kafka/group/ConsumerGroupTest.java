@@ -1,7 +1,5 @@
 package io.chainlog.kafka.group;
 
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -178,14 +178,20 @@ class ConsumerGroupTest {
   void remembersItsOtherTopicsWhenARecreationRemovesEveryMember() {
     group.applyTopicIds(_ -> 1);
     JoinGroupResponseData member = joinGroup("", null).resultNow();
-    var assignment = new Assignment(List.of(new TopicPartition("parcels", 0), new TopicPartition("invoices", 0)));
+    var assignment =
+        new Assignment(
+            List.of(new TopicPartition("parcels", 0), new TopicPartition("invoices", 0)));
     var _ =
         group.syncGroup(
             new SyncGroupRequestData()
                 .setMemberId(member.memberId())
                 .setGenerationId(member.generationId())
-                .setAssignments(List.of(new SyncGroupRequestAssignment().setMemberId(member.memberId())
-                   .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(assignment))))));
+                .setAssignments(
+                    List.of(
+                        new SyncGroupRequestAssignment()
+                            .setMemberId(member.memberId())
+                            .setAssignment(
+                                Utils.toArray(ConsumerProtocol.serializeAssignment(assignment))))));
 
     group.applyTopicIds(topic -> topic.equals("parcels") ? 2 : 1);
     completeWrites();

@@ -17,7 +17,9 @@ class ClientSoftwareTest {
     "apache-kafka-java, 2.7.2, false",
     "apache-kafka-java, 4.4.0, true"
   })
-  void recognizesClientsThatValidateCommittedOffsets(String name, String version, boolean expected) {
-    assertThat(new ClientSoftware(name, version, 3).validatesCommittedOffsets()).isEqualTo(expected);
+  void recognizesClientsThatValidateCommittedOffsets(
+      String name, String version, boolean expected) {
+    assertThat(new ClientSoftware(name, version, 3).validatesCommittedOffsets())
+        .isEqualTo(expected);
   }
 }

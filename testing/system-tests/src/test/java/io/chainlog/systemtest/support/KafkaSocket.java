@@ -1,18 +1,18 @@
 package io.chainlog.systemtest.support;
 
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.List;
 import io.chainlog.transport.HostPort;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
@@ -54,24 +54,24 @@ public final class KafkaSocket implements AutoCloseable {
 
   /** Returns once the gateway knows that it has no contact with the controllers. */
   public void waitForControllerLoss() {
-      var request =
-          new ListOffsetsRequestData()
-              .setTopics(
-                  List.of(
-                      new ListOffsetsRequestData.ListOffsetsTopic()
-                          .setName("missing")
-                          .setPartitions(
-                              List.of(new ListOffsetsRequestData.ListOffsetsPartition()))));
-      Clusters.createWait("the gateway's loss of contact")
-          .until(
-              () ->
-                  callApi(request, 1, new ListOffsetsResponseData())
-                          .topics()
-                          .getFirst()
-                          .partitions()
-                          .getFirst()
-                          .errorCode()
-                      == Errors.NOT_LEADER_OR_FOLLOWER.code());
+    var request =
+        new ListOffsetsRequestData()
+            .setTopics(
+                List.of(
+                    new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName("missing")
+                        .setPartitions(
+                            List.of(new ListOffsetsRequestData.ListOffsetsPartition()))));
+    Clusters.createWait("the gateway's loss of contact")
+        .until(
+            () ->
+                callApi(request, 1, new ListOffsetsResponseData())
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()
+                        .errorCode()
+                    == Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Override
