@@ -5,7 +5,8 @@ import java.io.IOException;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,12 +38,31 @@ final class JoinWatch {
   }
 
   /**
+   * Ends the state in which Ratis refuses every vote, if {@code term} is later than its own. Only a
+   * leader's heartbeat does that, so the caller must then pass {@code term} to Ratis, which clears that leader's id.
+   */
+  static void enableVotes(LocalVoter voter, long term) throws IOException {
+    RaftServer.Division division = voter.getDivision();
+    long currentTerm = division.getInfo().getCurrentTerm();
+    if (!voter.isInitializing() || term <= currentTerm) {
+      return;
+    }
+    RaftPeerId leaderId = Objects.requireNonNullElse(division.getInfo().getLeaderId(), voter.getListedId());
+    var heartbeat =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(LocalVoter.createHeader(leaderId, division.getId()))
+            .setLeaderTerm(currentTerm)
+            .setLeaderCommit(-1);
+    var _ = division.getRaftServer().appendEntries(heartbeat.build());
+  }
+
+  /**
    * A vote request of the present term resets the timer, even if its log is too short. Ratis
    * ignores it unless it names the leader and the recipient of the vote, as far as those exist.
    */
   private static void resetElectionTimer(LocalVoter voter) {
     var info = voter.getDivision().getInfo();
-    if (info.getLifeCycleState() != LifeCycle.State.RUNNING
+    if (voter.isInitializing()
         || voter.getLastEntry().equals(EntryId.NONE)) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import org.apache.ratis.util.LifeCycle;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
@@ -237,6 +238,16 @@ final class LocalVoter {
             null,
             RaftSettings.REQUEST_TIMEOUT_MS);
     var _ = division.getRaftServer().transferLeadershipAsync(request);
+  }
+
+  /** Returns whether Ratis has started as no full member, and no leader has contacted it since. */
+  boolean isInitializing() {
+    return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+  }
+
+  /** Returns this controller's id if its member list has it, or else another id of that list. */
+  RaftPeerId getListedId() {
+    return isMember() ? division.getId() : RaftPeerId.valueOf(getMembership().listIds().getFirst());
   }
 
   boolean isMember() {

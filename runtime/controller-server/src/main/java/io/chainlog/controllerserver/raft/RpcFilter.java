@@ -198,8 +198,11 @@ final class RpcFilter {
     boolean isCandidateAhead = voter.getLastEntry().isBefore(getCandidateLastEntry(request));
     if (!request.getPreVote()) {
       voter.awaitTermWrite(request.getCandidateTerm());
-    } else if (isCandidateAhead && !voter.isMember()) {
-      // To Ratis, the resets of the JoinWatch look like a working leader.
+      if (isCandidateAhead) {
+ JoinWatch.enableVotes(voter, request.getCandidateTerm());
+}
+    } else if (isCandidateAhead && (!voter.isMember() || voter.isInitializing())) {
+      // Ratis would refuse while it initializes, or take the JoinWatch for a working leader.
       var grant = createRefusal(request).toBuilder();
       grant.getServerReplyBuilder().setSuccess(true);
       return grant.build();
@@ -208,9 +211,7 @@ final class RpcFilter {
         !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8())
             && isCandidateAhead;
     RequestVoteReplyProto reply =
-        isFromNewMember
-            ? nonMemberVotes.requestVote(voter.getDivision(), request)
-            : getServer(voter).requestVote(request);
+        nonMemberVotes.requestVote(voter, request, isFromNewMember);
     if (!request.getPreVote()) {
       voter.getStateMachine().getSyncer().syncVote(reply.getTerm());
     }
@@ -371,7 +372,8 @@ final class RpcFilter {
       } else if (info.isLeader() && appender != null) {
         appender.rewindFollower(sender.lastEntry());
       } else if (info.getLeaderId() == null && info.getCurrentTerm() < query.fenceTerm()) {
-        advanceTerm(voter, RaftPeerId.valueOf(sender.id()), query.fenceTerm());
+        JoinWatch.enableVotes(voter, query.fenceTerm());
+        advanceTerm(voter, voter.isMember() ? RaftPeerId.valueOf(sender.id()) : voter.getListedId(), query.fenceTerm());
       }
     }
   }
@@ -461,7 +463,7 @@ final class RpcFilter {
     return filter -> filter.allowsVote(lastEntry, request.getCandidateTerm(), request.getPreVote());
   }
 
-  private static RequestVoteReplyProto createRefusal(RequestVoteRequestProto request) {
+  static RequestVoteReplyProto createRefusal(RequestVoteRequestProto request) {
     RaftRpcRequestProto header = request.getServerRequest();
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(

@@ -233,12 +233,7 @@ class RpcFilterTest {
   @Test
   void keepsRunningAndVotesWhileItsLogPredatesItsAddition() throws Exception {
     replica.replica.joinGroup();
-    var members = createMemberEntry(0, 4).toBuilder();
-    members.getConfigurationEntryBuilder().removePeers(0);
-    filter
-        .handleAppend(
-            server::appendEntriesAsync, createHeartbeat(1).toBuilder().addEntries(members).build())
-        .get();
+    appendMemberListWithoutLocalId();
 
     TestGroup.createWait()
         .during(Duration.ofMillis(2 * RaftSettings.REQUEST_TIMEOUT_MS))
@@ -251,6 +246,30 @@ class RpcFilterTest {
             .setCandidateLastEntry(TermIndex.valueOf(1, 5).toProto());
     assertThat(filter.handleVoteRequest(preVote.build()).getServerReply().getSuccess()).isTrue();
     assertThat(requestVoteWithLongerLog("c2", 2)).isTrue();
+  }
+
+  /** The stored member list has c1 to c3. */
+  @ParameterizedTest
+  @ValueSource(strings = {"c2", "c4"})
+  void votesOnceAfterRestartWithLogThatPredatesItsAddition(String candidateId) throws Exception {
+    appendMemberListWithoutLocalId();
+    replica.close();
+    openFilter();
+
+    assertThat(requestVoteWithLongerLog(candidateId, 2)).isTrue();
+
+    for (String id : List.of("c1", "c2", "c3", "c4")) {
+      assertThat(requestVoteWithLongerLog(id, 2)).as(id).isEqualTo(id.equals(candidateId));
+    }
+  }
+
+  private void appendMemberListWithoutLocalId() throws Exception {
+    var members = createMemberEntry(0, 4).toBuilder();
+    members.getConfigurationEntryBuilder().removePeers(0);
+    filter
+        .handleAppend(
+            server::appendEntriesAsync, createHeartbeat(1).toBuilder().addEntries(members).build())
+        .get();
   }
 
   private AppendEntriesRequestProto createAppendWithMemberChange(int changeIndex) {
