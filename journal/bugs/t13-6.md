@@ -8,4 +8,4 @@
   listed id, and every other candidate of that term is refused. After a restart, the startup filter refuses the whole term.
 - **Test:** Both cases of `RpcFilterTest.votesOnceAfterRestartWithLogThatPredatesItsAddition` failed without the fix.
 - **Rerun:** Its script passes since the fix of the exit. A copy that kills all three controllers failed before this fix and passed after it.
-- **Cost:** That first vote writes the term twice.
+- **Cost:** None known.

@@ -451,6 +451,17 @@ class RecoveryTest {
   }
 
   @Test
+  void previewsUnknownEntryCountOfTopicWhoseMembersAreCutOff() {
+    var preview = new AdminRequest.DeleteTopic(ModelCluster.TOPIC, true);
+    assertThat(cluster.sendAdmin(preview).toString()).doesNotContain("may have more");
+
+    cluster.nodes.forEach(node -> node.cutOffFromController = true);
+    cluster.runFor(2000);
+
+    assertThat(cluster.sendAdmin(preview).toString()).contains("may have more");
+  }
+
+  @Test
   void givesUpNoRangeOfRunningHolderThatHeadHasNotReached() {
     List.of(head, middle, tail).forEach(node -> node.copyBlocker = CopyProgress.Blocker.NO_SOURCE);
     cluster.isolateFromNodes(spare);

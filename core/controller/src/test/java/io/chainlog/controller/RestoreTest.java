@@ -661,6 +661,22 @@ class RestoreTest {
   }
 
   @Test
+  void stillRequiresAdoptionAfterRestartDuringHalt() {
+    List.of(head, middle).forEach(ModelNode::killProcess);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(3000);
+    declareDownNodesLost();
+    assertThat(cluster.getStatus().halt()).contains("adopt-node-state");
+
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(3000);
+
+    assertThat(cluster.getStatus().halt()).contains("adopt-node-state");
+    declareDownNodesLost();
+    assertThat(cluster.sendAdmin(ADOPT)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
   void suspendsAgeLimitAfterLongHalt() {
     cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
     spare.killProcess();

@@ -234,16 +234,22 @@ final class NodeObservations {
   private List<NodeRecord> listWitnesses() {
     return state.getNodes().stream()
         .filter(node -> !node.joining())
-        .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostInHalt(node))
+        .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostWitness(node))
         .toList();
   }
 
   private boolean canTestify(NodeRecord node, boolean requiresCatalog) {
     Observation observation = observations.get(node.getIdentity().nodeId());
     return observation == null
-        ? !isLostInHalt(node)
+        ? !isLostWitness(node)
         : EpochRecord.isSameStorage(node.getIdentity(), observation.poll().node().identity())
             && (observation.hasStamp() || !requiresCatalog);
+  }
+
+  private boolean isLostWitness(NodeRecord node) {
+    return isLostInHalt(node)
+        || (node.presence() == NodeRecord.Presence.LOST
+            && state.getSettings().restore().lostWitnessIds().contains(node.getIdentity().nodeId()));
   }
 
   private boolean isLostInHalt(NodeRecord node) {

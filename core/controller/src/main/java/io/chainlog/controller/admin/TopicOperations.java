@@ -150,13 +150,15 @@ public final class TopicOperations {
         preview,
         List.of(new Change.DeleteTopic(topic)),
         List.of(
-            "Topic %s is deleted for good, with %d logs, %d entries and %d bytes on each of %d replicas."
+            "Topic %s is deleted for good, with %d logs, %d entries and %d bytes on each of %d replicas.%s"
                 .formatted(
                     topic.name(),
                     views.size(),
                     entryCount,
                     views.stream().mapToLong(ChainView::getLogBytes).sum(),
-                    topic.chainLength()),
+                    topic.chainLength(),
+                    views.stream().anyMatch(view -> view.countLiveMembers() == 0)
+                        ? " It may have more, because no member of some logs polls the controllers." : ""),
             topic.name().equals(TopicNames.CHECKPOINTS)
                 ? "Every reader of every topic loses its checkpoint."
                 : "Its running clients fail, and its checkpoints apply to no new topic of that name."));

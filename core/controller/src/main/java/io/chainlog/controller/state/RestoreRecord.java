@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  *     returned in a lost decision.
  * @param minAdminRevision the cluster time at the end of the last halt. Later admin changes get no
  *     lower revision: lost decisions have used fewer than one for each millisecond.
+ * @param lostWitnessIds like {@code lostNodeIds}, but not cleared by a restart of the controllers.
+ *     Their catalogs count as missing until the halt ends.
  */
 public record RestoreRecord(
     long restoreId,
@@ -29,8 +31,9 @@ public record RestoreRecord(
     @JsonProperty(defaultValue = "0") int minLogId,
     @JsonProperty(defaultValue = "false") boolean awaitsNodes,
     @JsonProperty(defaultValue = "[]") List<String> lostNodeIds,
-    @JsonProperty(defaultValue = "0") long minAdminRevision) {
-  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0);
+    @JsonProperty(defaultValue = "0") long minAdminRevision,
+    @JsonProperty(defaultValue = "[]") List<String> lostWitnessIds) {
+  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of());
 
   public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long clusterTimeMs) {
     return new RestoreRecord(
@@ -41,7 +44,7 @@ public record RestoreRecord(
         nextLogId,
         false,
         List.of(),
-        clusterTimeMs);
+        clusterTimeMs, List.of());
   }
 
   public RestoreRecord withBaseEpoch(long value) {
@@ -53,7 +56,7 @@ public record RestoreRecord(
         minLogId,
         awaitsNodes,
         lostNodeIds,
-        minAdminRevision);
+        minAdminRevision, lostWitnessIds);
   }
 
   RestoreRecord awaitNodes() {
@@ -65,7 +68,7 @@ public record RestoreRecord(
         minLogId,
         true,
         List.of(),
-        minAdminRevision);
+        minAdminRevision, lostWitnessIds);
   }
 
   public RestoreRecord addLostNode(String nodeId) {
@@ -76,8 +79,11 @@ public record RestoreRecord(
         baseEpoch,
         minLogId,
         awaitsNodes,
-        Stream.concat(lostNodeIds.stream(), Stream.of(nodeId)).distinct().toList(),
-        minAdminRevision);
+        addId(lostNodeIds, nodeId), minAdminRevision, addId(lostWitnessIds, nodeId));
+  }
+
+  private static List<String> addId(List<String> nodeIds, String nodeId) {
+    return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).distinct().toList();
   }
 
   public RestoreRecord withNewerState(String value) {
@@ -89,6 +95,6 @@ public record RestoreRecord(
         minLogId,
         awaitsNodes,
         lostNodeIds,
-        minAdminRevision);
+        minAdminRevision, lostWitnessIds);
   }
 }

@@ -69,6 +69,7 @@ public final class NodeCore {
   private boolean stopping;
   private boolean warmingUp;
   private boolean catalogRequested;
+  private boolean leaderHalted;
   private long haltedClusterId;
   private String relayOnlyReason = "";
   private long shutdownStartNanos;
@@ -200,6 +201,7 @@ public final class NodeCore {
       case PollReply.Elected _ -> poller.handleElection(controllerAddress);
       case PollReply.Halted halted -> {
         catalogRequested = halted.needsCatalog();
+        leaderHalted = true;
         haltedClusterId = halted.clusterId();
         poller.handleConfirmation(controllerAddress, 0);
       }
@@ -286,6 +288,9 @@ public final class NodeCore {
   public String findWaitReason() {
     if (!relayOnlyReason.isEmpty()) {
       return relayOnlyReason;
+    }
+    if (!isReady() && leaderHalted && poller.hasLeaderContact()) {
+      return "the controller leader has stopped deciding; see chainlog cluster status";
     }
     if (!isReady()) {
       return "the node is stopping, or has no contact with a majority of the controllers";
@@ -429,6 +434,7 @@ public final class NodeCore {
       return;
     }
     catalogRequested = false;
+    leaderHalted = false;
     poller.handleConfirmation(controllerAddress, reply.confirmedSequence());
     if (reply.confirmedSequence() > 0
         && reply.confirmedSequence() == poller.getConfirmedSequence()) {

@@ -144,6 +144,7 @@ public final class Operator {
   /** Sends a call whose trims, if it causes any, fail the run. */
   public void sendCall(AdminCall call, Consumer<AdminResponse> callback) {
     EventLoop loop = cluster.getLoop();
+    cluster.getChecker().recordAdminRequest(call.request(), cluster.getChains());
     drainCount += call.request() instanceof AdminRequest.DrainNode ? 1 : 0;
     cluster
         .getConsensus()

@@ -23,7 +23,11 @@ final class CommitRequiresQuorum extends Invariant {
   private final EventLoop loop;
   private final Map<SyncKey, Long> durableOffsets = new HashMap<>();
   private final Map<AppendKey, Long> firstSendNanos = new HashMap<>();
+  private final Map<Integer, Integer> minChainLengthsByLogId = new HashMap<>();
+
+  /** Applies to logs that are created later. */
   private int minChainLength;
+
   private long lastMajorityNanos;
 
   CommitRequiresQuorum(EventLoop loop, int minChainLength) {
@@ -34,6 +38,14 @@ final class CommitRequiresQuorum extends Invariant {
 
   void setMinChainLength(int value) {
     minChainLength = value;
+  }
+
+  void recordLog(int logId) {
+    minChainLengthsByLogId.putIfAbsent(logId, minChainLength);
+  }
+
+  void lowerMinChainLengthOfLogs(int value) {
+    minChainLengthsByLogId.replaceAll((_, previous) -> Math.min(previous, value));
   }
 
   void recordControllerMajority() {
@@ -65,7 +77,7 @@ final class CommitRequiresQuorum extends Invariant {
   }
 
   private boolean isSyncedByChain(ChainConfiguration chain, CommittedEntry entry) {
-    if (chain.epoch() < entry.batch().getEpoch() || chain.members().size() < minChainLength) {
+    if (chain.epoch() < entry.batch().getEpoch() || chain.members().size() < minChainLengthsByLogId.getOrDefault(chain.logId(), minChainLength)) {
       return false;
     }
     for (ChainMember member : chain.members()) {

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.invariant;
 
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.TableUpdate;
@@ -79,6 +80,15 @@ public final class InvariantChecker {
     };
   }
 
+  /** Permits the effects of a request to the only topic, whose logs have {@code chains}. */
+  public void recordAdminRequest(AdminRequest request, List<ChainConfiguration> chains) {
+    if (request instanceof AdminRequest.DeleteTopic delete && !delete.preview()) {
+      chains.forEach(chain -> getLog(chain.logId()).recordDeletionRequest());
+    } else if (request instanceof AdminRequest.SetChainLength change && !change.preview()) {
+      quorum.lowerMinChainLengthOfLogs(change.minChainLength());
+    }
+  }
+
   public void recordTableUpdate(TableUpdate update) {
     fixedPoint.checkUpdate(update);
     if (update.catalog() != null) {
@@ -91,6 +101,7 @@ public final class InvariantChecker {
       catchUp.checkConfiguration(log, chain);
       rareStates.countConfiguration(chain);
       log.addConfiguration(chain);
+      quorum.recordLog(chain.logId());
     }
   }
 

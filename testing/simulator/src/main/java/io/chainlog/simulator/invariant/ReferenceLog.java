@@ -27,6 +27,7 @@ public final class ReferenceLog {
   private long trimOffset;
   private List<OffsetRange> destroyedRanges = List.of();
   private List<OffsetRange> lostRanges = List.of();
+  private boolean deletionRequested;
   private boolean deleted;
 
   ReferenceLog(int logId) {
@@ -161,7 +162,14 @@ public final class ReferenceLog {
     entriesByKey.put(entry.key(), entry);
   }
 
+  void recordDeletionRequest() {
+    deletionRequested = true;
+  }
+
   void recordDeletion() {
+    if (!deletionRequested) {
+      throw new PromiseViolationError("P1", "no request justifies the deletion of logId=" + getLogId());
+    }
     deleted = true;
   }
 

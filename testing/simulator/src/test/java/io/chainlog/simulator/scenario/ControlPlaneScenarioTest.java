@@ -98,6 +98,18 @@ class ControlPlaneScenarioTest extends Scenario {
    * The controllers cannot tell the snapshot from a power loss, and the former members are stale.
    */
   @RepeatedTest(SEED_COUNT)
+  void namesHaltInWaitReasonOfNode() {
+    startChain(3);
+    operator.setAdoptsNodeState(true);
+    nodeC.crashProcess();
+
+    cluster.getConsensus().rollBackLog(cluster.getConsensus().getCommandCount());
+    runFor(5_000);
+
+    assertThat(nodeA.getProcess().getCore().findWaitReason()).contains("has stopped deciding");
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void assignsNoOffsetAgainAfterUnannouncedRollbackOfControllers() {
     startChain(2);
     List<SimulatedNode> spares = List.of(cluster.addNode(), cluster.addNode());
