@@ -6,5 +6,5 @@
 - **Cause:** Each restart clears the declarations of the halt ([leads-3](leads-3.md)), and those nodes then no longer counted as missing catalogs.
 - **Fix:** `RestoreRecord.lostWitnessIds` keeps them until the halt ends.
 - **Test:** `RestoreTest.stillRequiresAdoptionAfterRestartDuringHalt` failed without the fix.
-- **Rerun:** RERUN
+- **Rerun:** A new script failed before the fix and passed after it, in one run each.
 - **Cost:** A new field in the settings. After such a restart, the nodes must be declared lost again.

@@ -174,6 +174,28 @@ class AdminConditionTest {
   }
 
   @Test
+  void keepsRevisionsAscendingWhenAdoptionOutdatesSeveralPreviews() {
+    var wiped = ModelCluster.startCluster(3, 2, 0);
+    wiped.nodes.forEach(ModelNode::killProcess);
+    wiped.nodes.forEach(node -> node.replicas.clear());
+    wiped.nodes.forEach(ModelNode::startProcess);
+    wiped.runFor(3000);
+    for (int logIndex = 0; logIndex < 2; logIndex++) {
+      assertThat(wiped.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, logIndex, 0, 0, true)))
+          .isInstanceOf(AdminResponse.Result.class);
+    }
+    wiped.restoreId++;
+    wiped.replaceLeader(wiped.core.createSnapshot());
+    wiped.nodes.forEach(ModelNode::startProcess);
+    wiped.runFor(3000);
+
+    wiped.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false));
+
+    var history = (AdminResponse.History) wiped.sendAdmin(new AdminRequest.GetHistory());
+    assertThat(history.changes()).extracting(AdminChange::revision).hasSize(4).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
   void refusesFractionInPlaceOfInteger() {
     String json =
         AdminJson.encodeJson(new AdminRequest.TrimLog("events", 0, 3, false))

@@ -183,7 +183,11 @@ public final class ClusterState {
       case Change.StartLeadership(long leadershipId) ->
           lineage = lineage.addLeaderships(List.of(new TableStamp(version, leadershipId)));
       case Change.RecordAdminChange(AdminChange adminChange) -> {
-        addAdminChange(adminChange);
+        // Earlier changes of this command may have taken revisions for outdated previews.
+        addAdminChange(
+            new AdminChange(
+                Math.max(adminChange.revision(), getAdminRevision() + 1),
+                adminChange.timeMs(), adminChange.requestId(), adminChange.credentialId(), adminChange.subject(), adminChange.request(), adminChange.effects()));
         return false;
       }
       case Change.DeleteTopic(TopicDescriptor topic) -> {

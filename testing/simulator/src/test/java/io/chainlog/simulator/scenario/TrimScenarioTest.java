@@ -129,6 +129,26 @@ class TrimScenarioTest extends Scenario {
         .isEqualTo(EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(2)));
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void awaitsFingerprintOfLastTrimmedEntryAfterRestart() {
+    startChain(2);
+    runFor(3000);
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      RecordDamage.damageEntry(node.getDirectory(), LOG_ID, 2, loop.getRandom());
+      node.recordEntryDamage();
+      restartNode(node);
+    }
+    trimLog(3);
+    runFor(70_000);
+    assertThat(getReplica(nodeA).getTrimBoundary().hasFingerprint()).isFalse();
+
+    restartNode(nodeA);
+    runFor(3000);
+
+    assertThat(getReplica(nodeA).isTrimBoundaryPending()).isTrue();
+    waitUntil("the wait has ended", () -> !getReplica(nodeA).isTrimBoundaryPending());
+  }
+
   private void trimLog(long offset) {
     runFor(1000);
     operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, offset, false));
