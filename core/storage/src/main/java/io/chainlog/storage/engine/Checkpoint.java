@@ -294,6 +294,7 @@ record Checkpoint(
             return log;
           });
     }
+    log.resumesBoundaryWait = state.recoveredFormatVersion > 2 && log.startOffset > 0;
     if (state.recoveredFormatVersion < 3) {
       log.trimBoundary = log.trimBoundary.limitTimestamp(lastTimestampMs);
     }

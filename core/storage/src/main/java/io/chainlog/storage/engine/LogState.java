@@ -44,6 +44,10 @@ final class LogState {
   long endOffset;
   long lastTimestampMs;
   TrimBoundary trimBoundary = TrimBoundary.UNKNOWN;
+
+  /** Whether the previous process may have been waiting for the fingerprint of the boundary. */
+  boolean resumesBoundaryWait;
+
   long uncommittedBytes;
   boolean damagedSuffix;
   boolean tornSuffix;
