@@ -181,7 +181,9 @@ class AdminConditionTest {
     wiped.nodes.forEach(ModelNode::startProcess);
     wiped.runFor(3000);
     for (int logIndex = 0; logIndex < 2; logIndex++) {
-      assertThat(wiped.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, logIndex, 0, 0, true)))
+      assertThat(
+              wiped.sendAdmin(
+                  new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, logIndex, 0, 0, true)))
           .isInstanceOf(AdminResponse.Result.class);
     }
     wiped.restoreId++;
@@ -192,7 +194,11 @@ class AdminConditionTest {
     wiped.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false));
 
     var history = (AdminResponse.History) wiped.sendAdmin(new AdminRequest.GetHistory());
-    assertThat(history.changes()).extracting(AdminChange::revision).hasSize(4).isSorted().doesNotHaveDuplicates();
+    assertThat(history.changes())
+        .extracting(AdminChange::revision)
+        .hasSize(4)
+        .isSorted()
+        .doesNotHaveDuplicates();
   }
 
   @Test

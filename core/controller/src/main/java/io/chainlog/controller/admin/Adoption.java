@@ -177,7 +177,9 @@ public final class Adoption {
             knownEpoch + SKIPPED_NUMBER_COUNT,
             minLogId,
             /* awaitsNodes= */ false,
-            List.of(), clusterTimeMs, List.of());
+            List.of(),
+            clusterTimeMs,
+            List.of());
     changes.add(new Change.PutSettings(settings.withClusterId(clusterId).withRestore(restore)));
   }
 

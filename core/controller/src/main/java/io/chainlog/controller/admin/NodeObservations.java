@@ -249,7 +249,11 @@ final class NodeObservations {
   private boolean isLostWitness(NodeRecord node) {
     return isLostInHalt(node)
         || (node.presence() == NodeRecord.Presence.LOST
-            && state.getSettings().restore().lostWitnessIds().contains(node.getIdentity().nodeId()));
+            && state
+                .getSettings()
+                .restore()
+                .lostWitnessIds()
+                .contains(node.getIdentity().nodeId()));
   }
 
   private boolean isLostInHalt(NodeRecord node) {

@@ -158,7 +158,8 @@ public final class TopicOperations {
                     views.stream().mapToLong(ChainView::getLogBytes).sum(),
                     topic.chainLength(),
                     views.stream().anyMatch(view -> view.countLiveMembers() == 0)
-                        ? " It may have more, because no member of some logs polls the controllers." : ""),
+                        ? " It may have more, because no member of some logs polls the controllers."
+                        : ""),
             topic.name().equals(TopicNames.CHECKPOINTS)
                 ? "Every reader of every topic loses its checkpoint."
                 : "Its running clients fail, and its checkpoints apply to no new topic of that name."));

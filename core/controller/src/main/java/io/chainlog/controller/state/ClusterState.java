@@ -187,7 +187,12 @@ public final class ClusterState {
         addAdminChange(
             new AdminChange(
                 Math.max(adminChange.revision(), getAdminRevision() + 1),
-                adminChange.timeMs(), adminChange.requestId(), adminChange.credentialId(), adminChange.subject(), adminChange.request(), adminChange.effects()));
+                adminChange.timeMs(),
+                adminChange.requestId(),
+                adminChange.credentialId(),
+                adminChange.subject(),
+                adminChange.request(),
+                adminChange.effects()));
         return false;
       }
       case Change.DeleteTopic(TopicDescriptor topic) -> {

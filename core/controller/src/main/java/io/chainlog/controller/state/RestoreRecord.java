@@ -33,7 +33,8 @@ public record RestoreRecord(
     @JsonProperty(defaultValue = "[]") List<String> lostNodeIds,
     @JsonProperty(defaultValue = "0") long minAdminRevision,
     @JsonProperty(defaultValue = "[]") List<String> lostWitnessIds) {
-  public static final RestoreRecord NONE = new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of());
+  public static final RestoreRecord NONE =
+      new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of());
 
   public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long clusterTimeMs) {
     return new RestoreRecord(
@@ -44,7 +45,8 @@ public record RestoreRecord(
         nextLogId,
         false,
         List.of(),
-        clusterTimeMs, List.of());
+        clusterTimeMs,
+        List.of());
   }
 
   public RestoreRecord withBaseEpoch(long value) {
@@ -56,7 +58,8 @@ public record RestoreRecord(
         minLogId,
         awaitsNodes,
         lostNodeIds,
-        minAdminRevision, lostWitnessIds);
+        minAdminRevision,
+        lostWitnessIds);
   }
 
   RestoreRecord awaitNodes() {
@@ -68,7 +71,8 @@ public record RestoreRecord(
         minLogId,
         true,
         List.of(),
-        minAdminRevision, lostWitnessIds);
+        minAdminRevision,
+        lostWitnessIds);
   }
 
   public RestoreRecord addLostNode(String nodeId) {
@@ -79,7 +83,9 @@ public record RestoreRecord(
         baseEpoch,
         minLogId,
         awaitsNodes,
-        addId(lostNodeIds, nodeId), minAdminRevision, addId(lostWitnessIds, nodeId));
+        addId(lostNodeIds, nodeId),
+        minAdminRevision,
+        addId(lostWitnessIds, nodeId));
   }
 
   private static List<String> addId(List<String> nodeIds, String nodeId) {
@@ -95,6 +101,7 @@ public record RestoreRecord(
         minLogId,
         awaitsNodes,
         lostNodeIds,
-        minAdminRevision, lostWitnessIds);
+        minAdminRevision,
+        lostWitnessIds);
   }
 }

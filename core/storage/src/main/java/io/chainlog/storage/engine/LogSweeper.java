@@ -38,7 +38,9 @@ final class LogSweeper {
     this.checkpoints = checkpoints;
     this.log = log;
     this.state = state;
-    this.boundaryDeadlineNanos = runtime.scheduler().getMonotonicNanos() + (state.resumesBoundaryWait ? BOUNDARY_TIMEOUT_NANOS : 0);
+    this.boundaryDeadlineNanos =
+        runtime.scheduler().getMonotonicNanos()
+            + (state.resumesBoundaryWait ? BOUNDARY_TIMEOUT_NANOS : 0);
   }
 
   void trimTo(long offset) {

@@ -2,11 +2,11 @@ package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.filter.EntryId;
 import java.io.IOException;
+import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +39,8 @@ final class JoinWatch {
 
   /**
    * Ends the state in which Ratis refuses every vote, if {@code term} is later than its own. Only a
-   * leader's heartbeat does that, so the caller must then pass {@code term} to Ratis, which clears that leader's id.
+   * leader's heartbeat does that, so the caller must then pass {@code term} to Ratis, which clears
+   * that leader's id.
    */
   static void enableVotes(LocalVoter voter, long term) throws IOException {
     RaftServer.Division division = voter.getDivision();
@@ -47,7 +48,8 @@ final class JoinWatch {
     if (!voter.isInitializing() || term <= currentTerm) {
       return;
     }
-    RaftPeerId leaderId = Objects.requireNonNullElse(division.getInfo().getLeaderId(), voter.getListedId());
+    RaftPeerId leaderId =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), voter.getListedId());
     var heartbeat =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(LocalVoter.createHeader(leaderId, division.getId()))
@@ -62,8 +64,7 @@ final class JoinWatch {
    */
   private static void resetElectionTimer(LocalVoter voter) {
     var info = voter.getDivision().getInfo();
-    if (voter.isInitializing()
-        || voter.getLastEntry().equals(EntryId.NONE)) {
+    if (voter.isInitializing() || voter.getLastEntry().equals(EntryId.NONE)) {
       return;
     }
     try {

@@ -8,15 +8,17 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
  * Votes for a candidate whose addition this controller has missed. Raft requires that vote, and
- * Ratis refuses it. The request therefore reaches Ratis under this controller's own id, or a listed one if its own is missing too: Ratis
- * applies its other rules, ends its own candidacy, and stores the vote of the term as cast.
+ * Ratis refuses it. The request therefore reaches Ratis under this controller's own id, or a listed
+ * one if its own is missing too: Ratis applies its other rules, ends its own candidacy, and stores
+ * the vote of the term as cast.
  */
 final class NonMemberVotes {
   private long votedTerm = -1;
   private ByteString votedId = ByteString.EMPTY;
 
   synchronized RequestVoteReplyProto requestVote(
-      LocalVoter voter, RequestVoteRequestProto request, boolean isFromNewMember) throws IOException {
+      LocalVoter voter, RequestVoteRequestProto request, boolean isFromNewMember)
+      throws IOException {
     RaftServer.Division division = voter.getDivision();
     ByteString candidateId = request.getServerRequest().getRequestorId();
     long term = request.getCandidateTerm();

@@ -199,8 +199,8 @@ final class RpcFilter {
     if (!request.getPreVote()) {
       voter.awaitTermWrite(request.getCandidateTerm());
       if (isCandidateAhead) {
- JoinWatch.enableVotes(voter, request.getCandidateTerm());
-}
+        JoinWatch.enableVotes(voter, request.getCandidateTerm());
+      }
     } else if (isCandidateAhead && (!voter.isMember() || voter.isInitializing())) {
       // Ratis would refuse while it initializes, or take the JoinWatch for a working leader.
       var grant = createRefusal(request).toBuilder();
@@ -210,8 +210,7 @@ final class RpcFilter {
     boolean isFromNewMember =
         !voter.getMembership().listIds().contains(header.getRequestorId().toStringUtf8())
             && isCandidateAhead;
-    RequestVoteReplyProto reply =
-        nonMemberVotes.requestVote(voter, request, isFromNewMember);
+    RequestVoteReplyProto reply = nonMemberVotes.requestVote(voter, request, isFromNewMember);
     if (!request.getPreVote()) {
       voter.getStateMachine().getSyncer().syncVote(reply.getTerm());
     }
@@ -373,7 +372,10 @@ final class RpcFilter {
         appender.rewindFollower(sender.lastEntry());
       } else if (info.getLeaderId() == null && info.getCurrentTerm() < query.fenceTerm()) {
         JoinWatch.enableVotes(voter, query.fenceTerm());
-        advanceTerm(voter, voter.isMember() ? RaftPeerId.valueOf(sender.id()) : voter.getListedId(), query.fenceTerm());
+        advanceTerm(
+            voter,
+            voter.isMember() ? RaftPeerId.valueOf(sender.id()) : voter.getListedId(),
+            query.fenceTerm());
       }
     }
   }

@@ -77,7 +77,9 @@ final class CommitRequiresQuorum extends Invariant {
   }
 
   private boolean isSyncedByChain(ChainConfiguration chain, CommittedEntry entry) {
-    if (chain.epoch() < entry.batch().getEpoch() || chain.members().size() < minChainLengthsByLogId.getOrDefault(chain.logId(), minChainLength)) {
+    if (chain.epoch() < entry.batch().getEpoch()
+        || chain.members().size()
+            < minChainLengthsByLogId.getOrDefault(chain.logId(), minChainLength)) {
       return false;
     }
     for (ChainMember member : chain.members()) {

@@ -1,9 +1,9 @@
 package io.chainlog.simulator.invariant;
 
-import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.RecordBatch;

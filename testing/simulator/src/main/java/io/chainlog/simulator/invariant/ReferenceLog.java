@@ -168,7 +168,8 @@ public final class ReferenceLog {
 
   void recordDeletion() {
     if (!deletionRequested) {
-      throw new PromiseViolationError("P1", "no request justifies the deletion of logId=" + getLogId());
+      throw new PromiseViolationError(
+          "P1", "no request justifies the deletion of logId=" + getLogId());
     }
     deleted = true;
   }
