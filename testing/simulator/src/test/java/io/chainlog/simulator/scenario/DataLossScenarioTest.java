@@ -496,7 +496,7 @@ class DataLossScenarioTest extends Scenario {
   private Response readLostEntry(SimulatedNode member, long offset) {
     Response response = readEntries(member, offset);
     for (int count = 0;
-        count < 400
+        count < 320
             && response instanceof Response.Refused refused
             && refused.code() == ErrorCode.NOT_SERVING;
         count++) {
