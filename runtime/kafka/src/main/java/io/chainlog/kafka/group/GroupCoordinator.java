@@ -238,10 +238,10 @@ public final class GroupCoordinator {
       return CompletableFuture.completedFuture(loaded.get().describeGroup());
     }
     return scanner
-        .scanGroups()
+        .findGroup(GroupNames.toCheckpointName(groupId), exchange.getView().findTopicId(TopicNames.CHECKPOINTS))
         .thenCompose(
-            groups -> {
-              GroupSummary summary = groups.get(GroupNames.toCheckpointName(groupId));
+            stored -> {
+              GroupSummary summary = stored.orElse(null);
               if (summary == null || !summary.groupId().equals(groupId)) {
                 return CompletableFuture.completedFuture(
                     new DescribedGroup().setGroupState("Dead"));

@@ -21,6 +21,9 @@ import java.util.function.Supplier;
  * Reads the whole checkpoint topic once for all waiting requests. Confined to the gateway's loop.
  */
 final class GroupScanner {
+  /** Bounds the memory of the values. Further lookups share a scan. */
+  private static final int MAX_LOOKUP_COUNT = 4;
+
   /** A caller shares the next scan, because a running one may predate the caller's own write. */
   private final class SharedScan<V> {
     private CompletableFuture<Map<String, V>> lastScan =
@@ -49,6 +52,12 @@ final class GroupScanner {
   /** The checkpoint names for which the next scan of offsets was requested. */
   private final Set<String> requestedNames = new HashSet<>();
 
+  /** Names that have a register in the checkpoint topic {@code knownTopicId}. It never removes one. */
+  private Set<String> knownNames = Set.of();
+
+  private long knownTopicId;
+  private int lookupCount;
+
   GroupScanner(ClusterAccess cluster) {
     this.cluster = cluster;
   }
@@ -67,6 +76,42 @@ final class GroupScanner {
                         GroupScanner::decodeMembership,
                         summary -> summary.map(GroupSummary::estimateBytes).orElse(0L)))
                 .thenApply(GroupScanner::collectGroups));
+  }
+
+  /**
+   * Returns one group of {@link #scanGroups}, if possible without a scan, because librdkafka describes each group in a request of its own.
+   *
+   * @param topicId that of the checkpoint topic
+   */
+  CompletableFuture<Optional<GroupSummary>> findGroup(String name, long topicId) {
+    if (lookupCount == MAX_LOOKUP_COUNT) {
+      return scanForGroup(name, topicId);
+    }
+    var topic = new CheckpointTopic(cluster.getClient(), TopicNames.CHECKPOINTS);
+    lookupCount++;
+    return topic
+        .readRegister(CheckpointId.formatGroupClientId(name))
+        .exceptionallyCompose(failure -> CheckpointTopic.isValueLost(failure) ? CompletableFuture.completedFuture(Optional.empty()) : CompletableFuture.failedFuture(failure))
+        .whenCompleteAsync((_, _) -> lookupCount--, cluster.loop())
+        .thenCompose(
+            stored -> {
+              if (stored.isPresent()) {
+                return CompletableFuture.completedFuture(Optional.of(GroupSummary.decodeSummary(name, stored.get().payload())));
+              }
+              return topicId == knownTopicId && knownNames.contains(name)
+                  ? CompletableFuture.completedFuture(Optional.of(GroupSummary.createEmpty(name)))
+                  : scanForGroup(name, topicId);
+            });
+  }
+
+  private CompletableFuture<Optional<GroupSummary>> scanForGroup(String name, long topicId) {
+    return scanGroups()
+        .thenApply(
+            groups -> {
+              knownNames = groups.keySet();
+              knownTopicId = topicId;
+              return Optional.ofNullable(groups.get(name));
+            });
   }
 
   /** Returns the unverified checkpoints with the name {@code name}. A lost one is empty. */
