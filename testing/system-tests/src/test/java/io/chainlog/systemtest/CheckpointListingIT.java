@@ -1,6 +1,5 @@
 package io.chainlog.systemtest;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -199,18 +199,29 @@ final class CheckpointListingIT {
   @Test
   void describesGroupsWithoutAScanForEachRequest() throws IOException {
     // Each scan logs one warning for this value.
-    new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC).writeRegister("invalid:group", 0, new byte[1], List.of()).join();
+    new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC)
+        .writeRegister("invalid:group", 0, new byte[1], List.of())
+        .join();
     writeMembership("billing", "");
     new CheckpointStore(client).saveOffset("native", LOG, 1).join();
 
     for (int index = 0; index < 40; index++) {
-      var request = new DescribeGroupsRequestData().setGroups(List.of(index % 2 == 0 ? "billing" : "native"));
+      var request =
+          new DescribeGroupsRequestData().setGroups(List.of(index % 2 == 0 ? "billing" : "native"));
       String expectedState = index % 2 == 0 ? "Stable" : "Empty";
       Clusters.createWait("the description")
-          .until(() -> callApi(request, 0, new DescribeGroupsResponseData()).groups().getFirst().groupState().equals(expectedState));
+          .until(
+              () ->
+                  callApi(request, 0, new DescribeGroupsResponseData())
+                      .groups()
+                      .getFirst()
+                      .groupState()
+                      .equals(expectedState));
     }
 
-    assertThat(Files.readAllLines(node.getLogFile())).filteredOn(line -> line.contains("group invalid is malformed")).hasSizeLessThan(10);
+    assertThat(Files.readAllLines(node.getLogFile()))
+        .filteredOn(line -> line.contains("group invalid is malformed"))
+        .hasSizeLessThan(10);
   }
 
   private void writeMembership(String groupId, String base64Metadata) {

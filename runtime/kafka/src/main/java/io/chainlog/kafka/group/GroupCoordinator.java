@@ -238,7 +238,9 @@ public final class GroupCoordinator {
       return CompletableFuture.completedFuture(loaded.get().describeGroup());
     }
     return scanner
-        .findGroup(GroupNames.toCheckpointName(groupId), exchange.getView().findTopicId(TopicNames.CHECKPOINTS))
+        .findGroup(
+            GroupNames.toCheckpointName(groupId),
+            exchange.getView().findTopicId(TopicNames.CHECKPOINTS))
         .thenCompose(
             stored -> {
               GroupSummary summary = stored.orElse(null);

@@ -52,7 +52,9 @@ final class GroupScanner {
   /** The checkpoint names for which the next scan of offsets was requested. */
   private final Set<String> requestedNames = new HashSet<>();
 
-  /** Names that have a register in the checkpoint topic {@code knownTopicId}. It never removes one. */
+  /**
+   * Names that have a register in the checkpoint topic {@code knownTopicId}. It never removes one.
+   */
   private Set<String> knownNames = Set.of();
 
   private long knownTopicId;
@@ -79,7 +81,8 @@ final class GroupScanner {
   }
 
   /**
-   * Returns one group of {@link #scanGroups}, if possible without a scan, because librdkafka describes each group in a request of its own.
+   * Returns one group of {@link #scanGroups}, if possible without a scan, because librdkafka
+   * describes each group in a request of its own.
    *
    * @param topicId that of the checkpoint topic
    */
@@ -91,12 +94,17 @@ final class GroupScanner {
     lookupCount++;
     return topic
         .readRegister(CheckpointId.formatGroupClientId(name))
-        .exceptionallyCompose(failure -> CheckpointTopic.isValueLost(failure) ? CompletableFuture.completedFuture(Optional.empty()) : CompletableFuture.failedFuture(failure))
+        .exceptionallyCompose(
+            failure ->
+                CheckpointTopic.isValueLost(failure)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure))
         .whenCompleteAsync((_, _) -> lookupCount--, cluster.loop())
         .thenCompose(
             stored -> {
               if (stored.isPresent()) {
-                return CompletableFuture.completedFuture(Optional.of(GroupSummary.decodeSummary(name, stored.get().payload())));
+                return CompletableFuture.completedFuture(
+                    Optional.of(GroupSummary.decodeSummary(name, stored.get().payload())));
               }
               return topicId == knownTopicId && knownNames.contains(name)
                   ? CompletableFuture.completedFuture(Optional.of(GroupSummary.createEmpty(name)))
