@@ -154,7 +154,9 @@ final class RouteWatch {
 
   /** Tells a follower that {@code head} is late, and returns whether it did. */
   boolean reportHead(EndpointSession head, long waitedNanos) {
-    if (head.isRejected() && isRejectedByMajority()) {
+    // In a tie the head is only late, which moves none that serves other clients.
+int rejectionMargin = head.isRejected() ? computeRejectionMargin() : 0;
+if (rejectionMargin > 0) {
       return false;
     }
     EndpointSession follower = findWatchingFollower();
@@ -165,17 +167,16 @@ final class RouteWatch {
               log.getLogId(),
               head.getAddress(),
               (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
-              head.isReady(),
-              head.isRejected()));
+              head.isReady(), rejectionMargin < 0));
     }
     return follower != null;
   }
 
   /**
-   * Returns whether more nodes reject the credential than accept it. The accepting ones then have
+   * Returns how many more nodes reject the credential than accept it. A minority has
    * the outdated keys, and must not become head. A node outside the chain breaks a tie.
    */
-  private boolean isRejectedByMajority() {
+  private int computeRejectionMargin() {
     var addresses = new ArrayList<>(log.getAddresses());
     if (addresses.size() % 2 == 0) {
       log.listOutsideAddresses().stream().findFirst().ifPresent(addresses::add);
@@ -190,7 +191,7 @@ final class RouteWatch {
         rejectionMargin++;
       }
     }
-    return rejectionMargin > 0;
+    return rejectionMargin;
   }
 
   Request createRequest(int correlationId) {

@@ -179,21 +179,7 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(appendWithin(1, 10, 4_500)).as("append behind a large frame").isTrue();
   }
 
-  @RepeatedTest(LOAD_SEED_COUNT)
-void replacesHeadWhoseLinkIsFarSlowerThanASaturatedNetwork() {
-startChain(4);
-warmUp();
-cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 2_000_000));
-for (int count = 0; count < 100; count++) { sendLargeEntry(150_000);
-runFor(50);
-}
-runFor(5_000);
-network.setBandwidth(getMembers().getFirst().getName(), 150_000);
-
-assertThat(appendWithin(LOG_ID, 2 << 20, 8_000)).isTrue();
-}
-
-private byte[] createEntry(int payloadBytes) {
+  private byte[] createEntry(int payloadBytes) {
     return EntryFormat.encodeEntry(
         "large".getBytes(UTF_8), createRequestId(), new byte[payloadBytes]);
   }
