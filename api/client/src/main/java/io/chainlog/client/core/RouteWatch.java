@@ -155,8 +155,8 @@ final class RouteWatch {
   /** Tells a follower that {@code head} is late, and returns whether it did. */
   boolean reportHead(EndpointSession head, long waitedNanos) {
     // In a tie the head is only late, which moves none that serves other clients.
-int rejectionMargin = head.isRejected() ? computeRejectionMargin() : 0;
-if (rejectionMargin > 0) {
+    int rejectionMargin = head.isRejected() ? computeRejectionMargin() : 0;
+    if (rejectionMargin > 0) {
       return false;
     }
     EndpointSession follower = findWatchingFollower();
@@ -167,14 +167,15 @@ if (rejectionMargin > 0) {
               log.getLogId(),
               head.getAddress(),
               (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
-              head.isReady(), rejectionMargin < 0));
+              head.isReady(),
+              rejectionMargin < 0));
     }
     return follower != null;
   }
 
   /**
-   * Returns how many more nodes reject the credential than accept it. A minority has
-   * the outdated keys, and must not become head. A node outside the chain breaks a tie.
+   * Returns how many more nodes reject the credential than accept it. A minority has the outdated
+   * keys, and must not become head. A node outside the chain breaks a tie.
    */
   private int computeRejectionMargin() {
     var addresses = new ArrayList<>(log.getAddresses());

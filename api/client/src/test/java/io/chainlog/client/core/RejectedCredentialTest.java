@@ -99,19 +99,23 @@ class RejectedCredentialTest {
   }
 
   @Test
-void reportsOnlyLatenessIfAStoppedMemberLeavesATie() {
-network.crashNode(TAIL);
-rejectCredentialAt(Set.of(HEAD));
+  void reportsOnlyLatenessIfAStoppedMemberLeavesATie() {
+    network.crashNode(TAIL);
+    rejectCredentialAt(Set.of(HEAD));
 
-var result = appendText(createClient(MIDDLE), 1, "scanned");
-network.scheduler.advanceMillis(10_000);
+    var result = appendText(createClient(MIDDLE), 1, "scanned");
+    network.scheduler.advanceMillis(10_000);
 
-assertThat(result).isNotDone();
-assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isPositive();
-assertThat(cluster.received).noneMatch(received -> received.request() instanceof Request.ReportLateAppend report && report.isRejected());
-}
+    assertThat(result).isNotDone();
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isPositive();
+    assertThat(cluster.received)
+        .noneMatch(
+            received ->
+                received.request() instanceof Request.ReportLateAppend report
+                    && report.isRejected());
+  }
 
-@Test
+  @Test
   void doesNotCountAClosedConnectionAsARejection() {
     ClientCore client = createClient(TAIL);
     long requestId = 1;

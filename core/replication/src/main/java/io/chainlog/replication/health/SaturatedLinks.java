@@ -14,9 +14,9 @@ final class SaturatedLinks {
   static final int TLS_RECORD_BYTES = 16 << 10;
 
   /** Links of equal capacity differ by this much, because some share an interface. */
-private static final int COMPARABLE_RATE_FACTOR = 4;
+  private static final int COMPARABLE_RATE_FACTOR = 4;
 
-private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /**
    * A link that no chain uses cannot show that it has recovered, so it is retried with a backoff.
@@ -41,8 +41,12 @@ private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
     reports.put(new Link(sourceId, receiverId), new Report(bytesPerSecond, nowNanos));
     reports.values().removeIf(report -> nowNanos - report.timeNanos() > REPORT_LIFETIME_NANOS);
     long maxBytesPerSecond = COMPARABLE_RATE_FACTOR * bytesPerSecond;
-    if (!isEndOfAllLinks(sourceId, maxBytesPerSecond) && !isEndOfAllLinks(receiverId, maxBytesPerSecond)) {
-      networkBytesPerSecond = slowNetwork.isActive(nowNanos) ? Math.min(networkBytesPerSecond, bytesPerSecond) : bytesPerSecond;
+    if (!isEndOfAllLinks(sourceId, maxBytesPerSecond)
+        && !isEndOfAllLinks(receiverId, maxBytesPerSecond)) {
+      networkBytesPerSecond =
+          slowNetwork.isActive(nowNanos)
+              ? Math.min(networkBytesPerSecond, bytesPerSecond)
+              : bytesPerSecond;
       slowNetwork.recordFault(nowNanos);
     }
     if (isNetworkSlow(bytesPerSecond, nowNanos)) {

@@ -25,7 +25,8 @@ final class TransferMonitor {
   void recordRead(PeerSession source, int byteCount, int pendingFrameBytes, long nowNanos) {
     IncomingTransfer transfer = source.getIncomingTransfer();
     transfer.recordRead(byteCount, pendingFrameBytes, nowNanos);
-    boolean isTolerated = transfer.isTolerated(saturatedLinks.isNetworkSlow(transfer.getBytesPerSecond(), nowNanos));
+    boolean isTolerated =
+        transfer.isTolerated(saturatedLinks.isNetworkSlow(transfer.getBytesPerSecond(), nowNanos));
     if (!transfer.delaysProbes()
         || !(isTolerated || transfer.isSaturated())
         || !transfer.claimNotice(nowNanos)) {
