@@ -14,6 +14,7 @@ import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.CommandResult;
 import io.chainlog.systemtest.support.VerifiedLoad;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -122,8 +123,7 @@ final class FailoverIT {
   void losesNothingInRollingRestart() {
     Cli cli = Cli.createCli(cluster);
     for (LocalProcess node : cluster.getNodes()) {
-      cluster.waitUntilWhole(TIMEOUT);
-      cli.runCommand("node safe-to-stop " + node.getId()).assertSuccess();
+      createWait("a safe stop of " + node.getId()).until(() -> checkSafeToStop(cli, node));
       node.stopProcess();
       load.waitForProgress();
       node.startProcess();
@@ -135,6 +135,17 @@ final class FailoverIT {
     }
 
     load.verifyHistory();
+  }
+
+  /** Accepts a refusal only if the whole chain was reconfigured meanwhile, as on a busy machine. */
+  private boolean checkSafeToStop(Cli cli, LocalProcess node) {
+    long wholeEpoch = cluster.waitUntilWhole(TIMEOUT).logs().getFirst().epoch();
+    CommandResult result = cli.runCommand("node safe-to-stop " + node.getId());
+    if (result.status() != 0 && fetchFirstLog(cluster).epoch() != wholeEpoch) {
+      return false;
+    }
+    result.assertSuccess();
+    return true;
   }
 
   @Test
