@@ -232,7 +232,7 @@ class RecoveryTest {
     cluster.sendAdmin(ACCEPT_LOSS);
     assertThat(cluster.getLog().otherReplicas()).isEmpty();
     tail.startProcess();
-    cluster.runFor(2000);
+    assertWaiting("declare-lost");
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(spare.id, false));
     assertWaiting("delete-replica");
     cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
@@ -459,6 +459,20 @@ class RecoveryTest {
     cluster.runFor(2000);
 
     assertThat(cluster.sendAdmin(preview).toString()).contains("may have more");
+  }
+
+  @Test
+  void refusesRevisionOfLossPreviewThatRollbackHasErased() {
+    loseAllButShortMiddle();
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
+    var base = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+
+    cluster.restartControllers(snapshot);
+    cluster.runFor(5000);
+
+    cluster.assertRefusal(
+        cluster.sendAdmin(ACCEPT_LOSS, new AdminCondition(0, base.revision(), 0)), "is based on revision");
   }
 
   @Test

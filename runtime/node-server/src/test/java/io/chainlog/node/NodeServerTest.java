@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import java.time.Duration;
 import static io.chainlog.node.SocketTestClient.assertRefused;
 import static io.chainlog.node.SocketTestClient.createAppend;
 import static io.chainlog.node.TestController.LOG_ID;
@@ -181,6 +182,8 @@ class NodeServerTest {
 
       await().until(() -> http.sendGet("/metrics").contains("chainlog_node_ready 0.0"));
     }
+    long sequence = cluster.controller.getPolls().get("head").sequence();
+    await().during(Duration.ofSeconds(1)).until(() -> cluster.controller.getPolls().get("head").sequence() == sequence);
     String json = AdminJson.encodeJson(new AdminRequest.ListTopics());
     assertThat(client.exchangeRequest(new Request.Admin(3, json)))
         .isEqualTo(new Response.Admin(3, json));

@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.controller.state.LogRecord;
+import java.util.Optional;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.AdminCondition;
@@ -86,6 +88,23 @@ public final class AdminHistory {
                 json,
                 effects)));
     return new AdminOutcome(changes, outcome.response());
+  }
+
+  /**
+   * Ends a halt with a revision of all topics if a log is fenced: a rollback may have erased the
+   * record of a loss preview, and kept the revision that it printed.
+   */
+  Optional<Change> planPreviewExpiry(long timeMs) {
+    return state.getLogs().stream()
+        .filter(LogRecord::isFenced)
+        .findFirst()
+        .map(
+            log ->
+                new Change.RecordAdminChange(
+                    new AdminChange(
+                        timeMs, timeMs, 0, "", "topic/",
+                        AdminJson.encodeJson(new AdminRequest.AcceptDataLoss(log.topic(), log.index(), 0, 0, true)),
+                        List.of("The controllers have restarted during a recovery, so earlier previews are outdated."))));
   }
 
   private @Nullable String findConflict(

@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import java.util.ArrayList;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -180,9 +181,15 @@ public final class StaleStateGuard {
               observations.computeMinLogId(state.getNextLogId()),
               clusterTimeMs);
     }
-    return next.equals(restore)
-        ? List.of()
-        : List.of(new Change.PutSettings(state.getSettings().withRestore(next)));
+    if (next.equals(restore)) {
+      return List.of();
+    }
+    var changes = new ArrayList<Change>();
+    changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
+    if (newerState.isEmpty()) {
+      new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
+    }
+    return changes;
   }
 
   /**

@@ -117,7 +117,11 @@ public final class TablePropagation {
   }
 
   private List<NodeView> listWitnesses() {
-    return listExpectedNodes().stream().filter(node -> !node.node().joining()).toList();
+    return observer.viewNodes(nowMs).stream().filter(TablePropagation::isWitness).toList();
+  }
+
+  static boolean isWitness(NodeView node) {
+    return !node.isLost() && !node.node().joining();
   }
 
   private static long getSyncedVersion(NodeView node) {

@@ -65,6 +65,7 @@ class RpcFilterTest {
   private TestReplica replica;
   private LocalVoter voter;
   private RaftServer server;
+  private EntryId lastEntryOfPeers = EntryId.NONE;
 
   @BeforeEach
   void openFilter() throws IOException {
@@ -84,7 +85,7 @@ class RpcFilterTest {
             .map(
                 id ->
                     new PeerStatus(
-                        id, 0, 0, EntryId.NONE, false, true, false, voter.getMembership(), false))
+                        id, 0, 0, lastEntryOfPeers, false, true, false, voter.getMembership(), false))
             .toList();
     assertThat(voter.completeRound(replies)).isEmpty();
     filter.attachVoter(voter);
@@ -246,6 +247,22 @@ class RpcFilterTest {
             .setCandidateLastEntry(TermIndex.valueOf(1, 5).toProto());
     assertThat(filter.handleVoteRequest(preVote.build()).getServerReply().getSuccess()).isTrue();
     assertThat(requestVoteWithLongerLog("c2", 2)).isTrue();
+  }
+
+  @Test
+  void reportsCurrentStatusOnlyOnceCaughtUp() throws Exception {
+    replica.close();
+    lastEntryOfPeers = new EntryId(1, 5);
+    openFilter();
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 3)).get();
+    var commit = createHeartbeat(1).toBuilder().setLeaderCommit(2).setPreviousLog(TermIndex.valueOf(1, 2).toProto());
+    filter.handleAppend(server::appendEntriesAsync, commit.build()).get();
+    TestGroup.waitUntil(voter.getStateMachine()::hasFollowedLeader);
+    assertThat(voter.createStatus().current()).isFalse();
+
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 6)).get();
+
+    assertThat(voter.createStatus().current()).isTrue();
   }
 
   /** The stored member list has c1 to c3. */
