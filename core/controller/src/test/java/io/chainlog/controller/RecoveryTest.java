@@ -472,7 +472,8 @@ class RecoveryTest {
     cluster.runFor(5000);
 
     cluster.assertRefusal(
-        cluster.sendAdmin(ACCEPT_LOSS, new AdminCondition(0, base.revision(), 0)), "is based on revision");
+        cluster.sendAdmin(ACCEPT_LOSS, new AdminCondition(0, base.revision(), 0)),
+        "is based on revision");
   }
 
   @Test

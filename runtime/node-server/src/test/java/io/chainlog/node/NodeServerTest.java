@@ -1,6 +1,5 @@
 package io.chainlog.node;
 
-import java.time.Duration;
 import static io.chainlog.node.SocketTestClient.assertRefused;
 import static io.chainlog.node.SocketTestClient.createAppend;
 import static io.chainlog.node.TestController.LOG_ID;
@@ -26,6 +25,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,7 +183,9 @@ class NodeServerTest {
       await().until(() -> http.sendGet("/metrics").contains("chainlog_node_ready 0.0"));
     }
     long sequence = cluster.controller.getPolls().get("head").sequence();
-    await().during(Duration.ofSeconds(1)).until(() -> cluster.controller.getPolls().get("head").sequence() == sequence);
+    await()
+        .during(Duration.ofSeconds(1))
+        .until(() -> cluster.controller.getPolls().get("head").sequence() == sequence);
     String json = AdminJson.encodeJson(new AdminRequest.ListTopics());
     assertThat(client.exchangeRequest(new Request.Admin(3, json)))
         .isEqualTo(new Response.Admin(3, json));

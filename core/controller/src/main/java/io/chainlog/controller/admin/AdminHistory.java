@@ -1,7 +1,5 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.controller.state.LogRecord;
-import java.util.Optional;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.AdminCondition;
@@ -10,8 +8,10 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +102,15 @@ public final class AdminHistory {
             log ->
                 new Change.RecordAdminChange(
                     new AdminChange(
-                        timeMs, timeMs, 0, "", "topic/",
-                        AdminJson.encodeJson(new AdminRequest.AcceptDataLoss(log.topic(), log.index(), 0, 0, true)),
-                        List.of("The controllers have restarted during a recovery, so earlier previews are outdated."))));
+                        timeMs,
+                        timeMs,
+                        0,
+                        "",
+                        "topic/",
+                        AdminJson.encodeJson(
+                            new AdminRequest.AcceptDataLoss(log.topic(), log.index(), 0, 0, true)),
+                        List.of(
+                            "The controllers have restarted during a recovery, so earlier previews are outdated."))));
   }
 
   private @Nullable String findConflict(

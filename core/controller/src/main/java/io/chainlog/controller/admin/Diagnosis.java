@@ -29,12 +29,14 @@ record Diagnosis(State state, String reason, String resolution) {
   static Diagnosis diagnoseLog(ChainHealth health, Placement placement) {
     Diagnosis diagnosis = diagnoseChain(health);
     if (diagnosis.resolution.contains(ADD_NODE)) {
-      List<NodeView> witnesses = placement.getNodes().stream().filter(TablePropagation::isWitness).toList();
+      List<NodeView> witnesses =
+          placement.getNodes().stream().filter(TablePropagation::isWitness).toList();
       if (2 * witnesses.stream().filter(NodeView::isPolling).count() < witnesses.size()) {
         return new Diagnosis(
             diagnosis.state,
             diagnosis.reason,
-            "no new node joins while most are down, so first %s; then %s".formatted(formatRestartAdvice(witnesses), diagnosis.resolution));
+            "no new node joins while most are down, so first %s; then %s"
+                .formatted(formatRestartAdvice(witnesses), diagnosis.resolution));
       }
     }
     ChainView view = health.getView();

@@ -85,7 +85,15 @@ class RpcFilterTest {
             .map(
                 id ->
                     new PeerStatus(
-                        id, 0, 0, lastEntryOfPeers, false, true, false, voter.getMembership(), false))
+                        id,
+                        0,
+                        0,
+                        lastEntryOfPeers,
+                        false,
+                        true,
+                        false,
+                        voter.getMembership(),
+                        false))
             .toList();
     assertThat(voter.completeRound(replies)).isEmpty();
     filter.attachVoter(voter);
@@ -255,7 +263,10 @@ class RpcFilterTest {
     lastEntryOfPeers = new EntryId(1, 5);
     openFilter();
     filter.handleAppend(server::appendEntriesAsync, createAppend(1, 3)).get();
-    var commit = createHeartbeat(1).toBuilder().setLeaderCommit(2).setPreviousLog(TermIndex.valueOf(1, 2).toProto());
+    var commit =
+        createHeartbeat(1).toBuilder()
+            .setLeaderCommit(2)
+            .setPreviousLog(TermIndex.valueOf(1, 2).toProto());
     filter.handleAppend(server::appendEntriesAsync, commit.build()).get();
     TestGroup.waitUntil(voter.getStateMachine()::hasFollowedLeader);
     assertThat(voter.createStatus().current()).isFalse();
