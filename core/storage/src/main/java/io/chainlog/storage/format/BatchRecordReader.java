@@ -14,24 +14,31 @@ import org.jspecify.annotations.Nullable;
  * only the frame shows that the batch belongs to this log and this position.
  */
 public final class BatchRecordReader {
+  private record Location(int payloadPosition, int byteCount) {}
+
   private final StoreFile file;
   private final int logId;
 
-  /** The frame and then the payload of each record. */
-  private final List<FileRange> ranges = new ArrayList<>();
+  private final List<Location> locations = new ArrayList<>();
 
   public BatchRecordReader(StoreFile file, int logId) {
     this.file = file;
     this.logId = logId;
   }
 
+  /** Allocates no buffer, because the caller may still have to wait for the memory. */
   public void addBatch(int payloadPosition, int byteCount) {
-    ranges.add(new FileRange(payloadPosition - Frame.BYTES, Frame.BYTES));
-    ranges.add(new FileRange(payloadPosition, byteCount));
+    locations.add(new Location(payloadPosition, byteCount));
   }
 
   /** Returns the added batches in order, with null for each damaged or unreadable one. */
   public List<@Nullable RecordBatch> readBatches(FileSource directory) throws IOException {
+    // The frame and then the payload of each record.
+    var ranges = new ArrayList<FileRange>();
+    for (Location location : locations) {
+      ranges.add(new FileRange(location.payloadPosition - Frame.BYTES, Frame.BYTES));
+      ranges.add(new FileRange(location.payloadPosition, location.byteCount));
+    }
     file.readRanges(directory, ranges);
     var batches = new ArrayList<@Nullable RecordBatch>();
     for (int index = 0; index < ranges.size(); index += 2) {
