@@ -7,7 +7,7 @@
 - **Further fix:** A checkpoint of a native subscription or an earlier release gets the epoch of its previous entry when it is fetched. Records that another node serves, as for a leader that is still copying, carry the request's epoch; if they are of a later one, the consumer must refresh its metadata first.
 - **Still open:** The cases in `docs/kafka.md`.
   - *A position or commit without an epoch.* A Fetch names only an offset and the current leader epoch. `seek(partition, 2)` sends nothing, so a consumer that called it before a loss sends the same bytes as one that called it afterwards. Java's `OffsetFetcherUtils` also drops the epoch of a reset ("This will ensure we skip validation"). Refusing every such Fetch of a reused offset would last as long as the log, and `OFFSET_OUT_OF_RANGE` makes a default consumer skip to the end.
-  - *Clients that do not validate.* Giving kafka-python 2.3.0 leader epochs in Metadata version 8 was tried. It skipped the same records after a loss and after a re-creation, because it never sends OffsetForLeaderEpoch.
+  - *Clients that do not validate.* kafka-python 2.3.0 skips records after a loss and after a re-creation. Leader epochs in its Metadata cannot help: its consumer has no code that sends OffsetForLeaderEpoch.
   - *A replica that never had the consumer's epoch.* Whether the lost history kept or replaced that replica's last entries was recorded only on the lost disks. Both cases leave the same files and the same request.
   - *No member has a Kafka listener, or the epoch exceeds 31 bits.* No fix was attempted. The first needs a query for another node's epoch history, which the client protocol lacks.
 - **Test:** `KafkaIT.movesBackAConsumerThatHasOnlyLoadedItsOffset`, `acceptsOnlyCommitsOfTheNewHistoryAfterADataLoss`, `listsNoOffsetOfAnAbandonedHistory`, `refusesACommitWithAnEpochThatTheLogNeverHad`, `returnsALeaderEpochForTheOffsetOfANativeSubscription` and `KafkaProtocolIT.givesALeaderEpochToRecordsThatAnotherNodeHasServed`. Seen to fail without the fix. `KafkaIT.movesBackAConsumerWhosePositionHasNoLeaderEpoch` is expected to fail.

@@ -1,5 +1,6 @@
 package io.chainlog.systemtest;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -329,11 +330,13 @@ final class KafkaProtocolIT {
   void storesEqualRecordsOfANewEpochThatCannotBeRepetitions() throws Exception {
     startCluster(1, 1);
     produceUntilStored(0, 0, "ping");
-    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.NONE);
+    // With socket.max.fails=0, librdkafka ignores a late response and keeps its connection.
+    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(2, 0, "ping")).isEqualTo(Errors.NONE);
     socket = openSocket(0);
 
-    assertThat(produceValue(2, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
-    assertThat(produceValue(3, 0, "ping")).isEqualTo(Errors.NONE);
+    assertThat(produceValue(3, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(4, 0, "ping")).isEqualTo(Errors.NONE);
     assertThat(readValues()).hasSize(3);
   }
 
@@ -443,6 +446,24 @@ final class KafkaProtocolIT {
 
     socket = openSocket(0);
     assertThat(sendBatch(request).errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+  }
+
+  @Test
+  void storesAllBatchesOfAKafkaJsRequestThatExpandsPastTheLimit() throws Exception {
+    startCluster(1, 5);
+    var records = new SimpleRecord[6];
+    Arrays.fill(records, new SimpleRecord(new byte[1_000_000]));
+    MemoryRecords batch = MemoryRecords.withIdempotentRecords(Compression.gzip().build(), PRODUCER_ID, (short) 0, 0, records);
+    ProduceRequestData request = createRequest(batch);
+    request.topicData().iterator().next().setPartitionData(
+        IntStream.range(0, 5).mapToObj(index -> new ProduceRequestData.PartitionProduceData().setIndex(index).setRecords(batch)).toList());
+
+    // Like kafkajs, it repeats the whole request after any error.
+    Clusters.createWait("a response without an error")
+        .until(
+            () ->
+                socket.callApi(request, 7, new ProduceResponseData()).responses().iterator().next().partitionResponses().stream()
+                    .allMatch(partition -> partition.errorCode() == 0));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.chainlog.kafka.data;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.LogName;
@@ -66,6 +67,12 @@ public final class ProduceApi {
   /** The bytes of the request that is being converted, which happens in one call. */
   private long requestBytes;
 
+  /** Completes when all batches of that request so far have finished. */
+  private CompletableFuture<Void> earlierBatches = CompletableFuture.allOf();
+
+  /** The size of its batches that wait for {@code earlierBatches}. */
+  private long deferredBytes;
+
   public ProduceApi(ClusterAccess cluster, MemoryGate memory, ProducePolicy policy) {
     this.cluster = cluster;
     this.memory = memory;
@@ -85,12 +92,14 @@ public final class ProduceApi {
   public CompletableFuture<ProduceResponseData> produceRecords(
       KafkaExchange exchange, ProduceRequestData request) {
     requestBytes = 0;
+    deferredBytes = 0;
+    earlierBatches = CompletableFuture.allOf();
     var topics =
         Results.mapAll(
             request.topicData(), topic -> produceToTopic(exchange, topic, request.acks()));
     exchange.holdMemory(
         memory,
-        PARTITION_OVERHEAD_BYTES
+        deferredBytes + PARTITION_OVERHEAD_BYTES
             * request.topicData().stream().mapToLong(topic -> topic.partitionData().size()).sum());
     return topics.thenApply(
         results -> {
@@ -121,7 +130,12 @@ public final class ProduceApi {
     MemoryRecords records =
         partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
     var log = new LogName(topic, partition.index());
-    return Results.callAsync(() -> appendBatch(exchange, log, records, acks))
+    CompletableFuture<Long> result =
+        requestBytes > MAX_REQUEST_ENTRY_BYTES && exchange.getSoftware().mayBeKafkaJs()
+            ? deferBatch(exchange, log, records, acks)
+            : Results.callAsync(() -> appendBatch(exchange, log, records, acks));
+    earlierBatches = CompletableFuture.allOf(earlierBatches, result);
+    return result
         .thenCompose(
             offset ->
                 fetchAppendTime(exchange.getView(), log, offset)
@@ -146,6 +160,26 @@ public final class ProduceApi {
                   .setErrorCode(error.code())
                   .setErrorMessage(Results.unwrapFailure(failure).getMessage());
             });
+  }
+
+  /** kafkajs would repeat the whole request after a refusal, and reach the limit each time. */
+  private CompletableFuture<Long> deferBatch(KafkaExchange exchange, LogName log, MemoryRecords records, short acks) {
+    MemoryRecords copy = MemoryRecords.readableRecords(ByteBuffer.allocate(records.sizeInBytes()).put(records.buffer()).flip());
+    deferredBytes += copy.sizeInBytes();
+    return earlierBatches
+        .handle((_, _) -> copy)
+        .thenComposeAsync(
+            batch -> {
+              requestBytes = 0;
+              // A batch of a later request may have passed this one.
+              forgetLastBatches(exchange.getChannel());
+              return appendBatch(exchange, log, batch, acks);
+            },
+            cluster.loop());
+  }
+
+  private static void forgetLastBatches(Channel channel) {
+    getStreams(channel).values().forEach(stream -> stream.getOrder().forgetLastBatch());
   }
 
   private CompletableFuture<Long> appendBatch(
@@ -239,7 +273,7 @@ public final class ProduceApi {
     try {
       return ProducedBatch.parseBatch(records);
     } catch (CorruptRecordException e) {
-      getStreams(channel).values().forEach(stream -> stream.getOrder().forgetLastBatch());
+      forgetLastBatches(channel);
       throw e;
     }
   }

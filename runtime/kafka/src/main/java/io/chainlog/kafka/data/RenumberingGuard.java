@@ -42,7 +42,7 @@ final class RenumberingGuard {
   private final LogName log;
   private final String clientId;
 
-  /** The last id that this connection has acknowledged. The producer has seen that response. */
+  /** The last id that this connection has acknowledged. It only selects an error code, because a producer can ignore a late response. */
   private long acknowledgedId = Request.NO_REQUEST_ID;
 
   /** The producer's highest stored id during the refusals that the next two fields count. */
@@ -74,7 +74,7 @@ final class RenumberingGuard {
         .getHighestRequestId(log, clientId)
         .thenComposeAsync(
             highestId ->
-                !mayBeUnresolved(highestId, epoch)
+                !SequenceNumbers.precedesEpoch(highestId, epoch)
                     ? CompletableFuture.completedFuture(highestId)
                     : compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT)
                         .thenAcceptAsync(
@@ -91,17 +91,13 @@ final class RenumberingGuard {
         .getHighestRequestId(log, clientId)
         .thenApplyAsync(
             highestId -> {
-              throw mayBeUnresolved(highestId, epoch)
+              throw highestId != acknowledgedId && SequenceNumbers.precedesEpoch(highestId, epoch)
                   ? Errors.UNKNOWN_SERVER_ERROR.exception(
                       "the batch may repeat stored records, and is refused: "
                           + refusal.getMessage())
                   : refusal;
             },
             cluster.loop());
-  }
-
-  private boolean mayBeUnresolved(long highestId, short epoch) {
-    return highestId != acknowledgedId && SequenceNumbers.precedesEpoch(highestId, epoch);
   }
 
   private void checkComparison(Comparison comparison, long highestId, byte[] entries) {
