@@ -39,19 +39,20 @@ public final class AppendEndpoints {
   }
 
   public List<Route> createRoutes() {
+    var destinations = new DestinationNames(topic -> gateway.getClient().getTopicLayout(topic));
     return List.of(
         new Route(
             HttpMethod.POST,
             "/v1/topics/{topic}/append",
             List.of("client_id", "request_id", "log", "key", "header"),
             Route.Access.AUTHENTICATED,
-            this::appendEntry),
+            this::appendEntry, destinations::findName),
         new Route(
             HttpMethod.POST,
             "/v1/topics/{topic}/append-batch",
             List.of("client_id", "log", "key", "atomic"),
             Route.Access.AUTHENTICATED,
-            this::appendBatch));
+            this::appendBatch, destinations::findName));
   }
 
   private void appendEntry(HttpExchange exchange) {

@@ -322,12 +322,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void reserveMemory(int byteCount) {
-    Parameters parameters = Objects.requireNonNull(match).parameters();
-    String destination =
-        Stream.of("topic", "log")
-            .filter(parameters::hasParameter)
-            .map(name -> new String(parameters.getBytes(name), StandardCharsets.UTF_8))
-            .collect(Collectors.joining("/"));
+    Router.Match matched = Objects.requireNonNull(match);
+    String destination = matched.route().destinationFinder().apply(matched.parameters());
     BodyBudget.Reservation requested =
         handlerBudget.requestReservation(
             destination, byteCount, () -> channel.eventLoop().execute(this::dispatchRequest));

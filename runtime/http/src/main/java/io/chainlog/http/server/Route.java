@@ -1,5 +1,6 @@
 package io.chainlog.http.server;
 
+import java.util.function.Function;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,13 +10,19 @@ import java.util.function.Consumer;
  *
  * @param pathPattern a path in which each segment {@code {name}} is a parameter
  * @param queryParameters the names that a query may have; any other is refused
+ * @param destinationFinder names the share of the {@link BodyBudget} for a body, and never throws
  */
 public record Route(
     HttpMethod method,
     String pathPattern,
     List<String> queryParameters,
     Access access,
-    Consumer<HttpExchange> handler) {
+    Consumer<HttpExchange> handler,
+    Function<Parameters, String> destinationFinder) {
+
+  public Route(HttpMethod method, String pathPattern, List<String> queryParameters, Access access, Consumer<HttpExchange> handler) {
+    this(method, pathPattern, queryParameters, access, handler, _ -> "");
+  }
 
   /** Who may call a route when security is on. */
   public enum Access {
