@@ -23,13 +23,18 @@ final class HttpIsolationIT {
   private static final byte[] PAYLOAD = new byte[1_000_000];
 
   @TempDir Path directory;
-  private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private int clientCount;
 
   @Test
   void appendsByKeyWhileAnotherLogHoldsItsShareOfMemory() throws Exception {
     try (LocalCluster cluster =
-        LocalCluster.startCluster(Clusters.createOptions(directory, 2, 2).setChainLength(1).setControllerCount(1).build())) {
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 2, 2)
+                .setChainLength(1)
+                .setControllerCount(1)
+                .build())) {
       List<LocalProcess> heads =
           cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream()
               .map(log -> cluster.getProcess(log.members().getFirst().node()))
@@ -40,7 +45,8 @@ final class HttpIsolationIT {
       heads.getLast().killProcess();
 
       var stalled = IntStream.range(0, 12).mapToObj(_ -> appendByKey(node, 1)).toList();
-      Clusters.createWait("a refusal").until(() -> stalled.stream().anyMatch(CompletableFuture::isDone));
+      Clusters.createWait("a refusal")
+          .until(() -> stalled.stream().anyMatch(CompletableFuture::isDone));
 
       assertThat(appendByKey(node, 0).get()).isEqualTo(200);
     } finally {
@@ -53,12 +59,23 @@ final class HttpIsolationIT {
     String key =
         IntStream.range(0, 100)
             .mapToObj(index -> "parcel-" + index)
-            .filter(name -> Destination.ofKey("default", name.getBytes(StandardCharsets.UTF_8)).selectLogIndex(2) == logIndex)
+            .filter(
+                name ->
+                    Destination.ofKey("default", name.getBytes(StandardCharsets.UTF_8))
+                            .selectLogIndex(2)
+                        == logIndex)
             .findFirst()
             .orElseThrow();
-    URI uri = URI.create("http://%s/v1/topics/default/append?client_id=truck-%d&request_id=0&key=%s".formatted(node.getHttpAddress(), clientCount++, key));
+    URI uri =
+        URI.create(
+            "http://%s/v1/topics/default/append?client_id=truck-%d&request_id=0&key=%s"
+                .formatted(node.getHttpAddress(), clientCount++, key));
     return client
-        .sendAsync(HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofByteArray(PAYLOAD)).build(), HttpResponse.BodyHandlers.discarding())
+        .sendAsync(
+            HttpRequest.newBuilder(uri)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(PAYLOAD))
+                .build(),
+            HttpResponse.BodyHandlers.discarding())
         .thenApply(HttpResponse::statusCode);
   }
 }

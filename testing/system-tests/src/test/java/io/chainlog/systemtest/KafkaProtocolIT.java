@@ -1,6 +1,5 @@
 package io.chainlog.systemtest;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.chainlog.systemtest.support.KafkaSocket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -453,16 +453,34 @@ final class KafkaProtocolIT {
     startCluster(1, 5);
     var records = new SimpleRecord[6];
     Arrays.fill(records, new SimpleRecord(new byte[1_000_000]));
-    MemoryRecords batch = MemoryRecords.withIdempotentRecords(Compression.gzip().build(), PRODUCER_ID, (short) 0, 0, records);
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.gzip().build(), PRODUCER_ID, (short) 0, 0, records);
     ProduceRequestData request = createRequest(batch);
-    request.topicData().iterator().next().setPartitionData(
-        IntStream.range(0, 5).mapToObj(index -> new ProduceRequestData.PartitionProduceData().setIndex(index).setRecords(batch)).toList());
+    request
+        .topicData()
+        .iterator()
+        .next()
+        .setPartitionData(
+            IntStream.range(0, 5)
+                .mapToObj(
+                    index ->
+                        new ProduceRequestData.PartitionProduceData()
+                            .setIndex(index)
+                            .setRecords(batch))
+                .toList());
 
     // Like kafkajs, it repeats the whole request after any error.
     Clusters.createWait("a response without an error")
         .until(
             () ->
-                socket.callApi(request, 7, new ProduceResponseData()).responses().iterator().next().partitionResponses().stream()
+                socket
+                    .callApi(request, 7, new ProduceResponseData())
+                    .responses()
+                    .iterator()
+                    .next()
+                    .partitionResponses()
+                    .stream()
                     .allMatch(partition -> partition.errorCode() == 0));
   }
 

@@ -46,13 +46,15 @@ public final class AppendEndpoints {
             "/v1/topics/{topic}/append",
             List.of("client_id", "request_id", "log", "key", "header"),
             Route.Access.AUTHENTICATED,
-            this::appendEntry, destinations::findName),
+            this::appendEntry,
+            destinations::findName),
         new Route(
             HttpMethod.POST,
             "/v1/topics/{topic}/append-batch",
             List.of("client_id", "log", "key", "atomic"),
             Route.Access.AUTHENTICATED,
-            this::appendBatch, destinations::findName));
+            this::appendBatch,
+            destinations::findName));
   }
 
   private void appendEntry(HttpExchange exchange) {

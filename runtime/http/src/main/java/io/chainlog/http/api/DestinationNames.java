@@ -10,7 +10,8 @@ import java.util.function.Function;
 
 /**
  * Names an append's log without waiting, so that an unavailable log takes no memory of the others.
- * A key is mapped by the layout that an earlier request has loaded. An outdated one misroutes nothing.
+ * A key is mapped by the layout that an earlier request has loaded. An outdated one misroutes
+ * nothing.
  */
 final class DestinationNames {
   private static final int MAX_TOPIC_COUNT = 4096;
@@ -29,7 +30,9 @@ final class DestinationNames {
       if (parameters.hasParameter("log")) {
         return topic + "/" + parameters.getText("log");
       }
-      return parameters.hasParameter("key") ? findName(Destination.ofKey(topic, parameters.getBytes("key"))) : topic;
+      return parameters.hasParameter("key")
+          ? findName(Destination.ofKey(topic, parameters.getBytes("key")))
+          : topic;
     } catch (RuntimeException _) {
       // The handler meets the same failure, and reports it.
       return "";

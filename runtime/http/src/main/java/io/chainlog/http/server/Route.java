@@ -1,9 +1,9 @@
 package io.chainlog.http.server;
 
-import java.util.function.Function;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * An endpoint. Its handler runs on an event loop and may throw {@link HttpError}.
@@ -20,7 +20,12 @@ public record Route(
     Consumer<HttpExchange> handler,
     Function<Parameters, String> destinationFinder) {
 
-  public Route(HttpMethod method, String pathPattern, List<String> queryParameters, Access access, Consumer<HttpExchange> handler) {
+  public Route(
+      HttpMethod method,
+      String pathPattern,
+      List<String> queryParameters,
+      Access access,
+      Consumer<HttpExchange> handler) {
     this(method, pathPattern, queryParameters, access, handler, _ -> "");
   }
 

@@ -1,6 +1,5 @@
 package io.chainlog.kafka.data;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.LogName;
@@ -16,6 +15,7 @@ import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -99,8 +99,11 @@ public final class ProduceApi {
             request.topicData(), topic -> produceToTopic(exchange, topic, request.acks()));
     exchange.holdMemory(
         memory,
-        deferredBytes + PARTITION_OVERHEAD_BYTES
-            * request.topicData().stream().mapToLong(topic -> topic.partitionData().size()).sum());
+        deferredBytes
+            + PARTITION_OVERHEAD_BYTES
+                * request.topicData().stream()
+                    .mapToLong(topic -> topic.partitionData().size())
+                    .sum());
     return topics.thenApply(
         results -> {
           var response = new ProduceResponseData();
@@ -163,8 +166,11 @@ public final class ProduceApi {
   }
 
   /** kafkajs would repeat the whole request after a refusal, and reach the limit each time. */
-  private CompletableFuture<Long> deferBatch(KafkaExchange exchange, LogName log, MemoryRecords records, short acks) {
-    MemoryRecords copy = MemoryRecords.readableRecords(ByteBuffer.allocate(records.sizeInBytes()).put(records.buffer()).flip());
+  private CompletableFuture<Long> deferBatch(
+      KafkaExchange exchange, LogName log, MemoryRecords records, short acks) {
+    MemoryRecords copy =
+        MemoryRecords.readableRecords(
+            ByteBuffer.allocate(records.sizeInBytes()).put(records.buffer()).flip());
     deferredBytes += copy.sizeInBytes();
     return earlierBatches
         .handle((_, _) -> copy)

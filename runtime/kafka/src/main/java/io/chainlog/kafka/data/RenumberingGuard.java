@@ -42,7 +42,10 @@ final class RenumberingGuard {
   private final LogName log;
   private final String clientId;
 
-  /** The last id that this connection has acknowledged. It only selects an error code, because a producer can ignore a late response. */
+  /**
+   * The last id that this connection has acknowledged. It only selects an error code, because a
+   * producer can ignore a late response.
+   */
   private long acknowledgedId = Request.NO_REQUEST_ID;
 
   /** The producer's highest stored id during the refusals that the next two fields count. */
