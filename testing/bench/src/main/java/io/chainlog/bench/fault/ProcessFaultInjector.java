@@ -172,7 +172,7 @@ public final class ProcessFaultInjector implements AutoCloseable {
                 process.isController() && process.findPid().isPresent() && !process.isReady());
   }
 
-  /** Returns whether a fault has ended a process that it restarts, and that is not ready yet. */
+  /** Returns whether a fault has ended a process that it restarts, and that does not listen yet. */
   private boolean hasRestartingProcess() {
     List<String> ids =
         firedFaults.values().stream()
@@ -182,7 +182,7 @@ public final class ProcessFaultInjector implements AutoCloseable {
             .flatMap(fault -> fault.processIds().stream())
             .toList();
     return processes.stream()
-        .anyMatch(process -> ids.contains(process.getId()) && !process.isReady());
+        .anyMatch(process -> ids.contains(process.getId()) && !process.isListening());
   }
 
   private void runFault(int faultIndex) throws InterruptedException, ExecutionException {
