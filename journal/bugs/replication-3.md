@@ -7,4 +7,4 @@
 - Test: SlowLinkScenarioTest.keepsItsMembersDuringOneLargeAppend, FrameProgressTest.
 - Script: It passes.
 - Cost: A pause during such a frame is detected 50 to 200 ms later. One slow link above that rate no longer removes its member while it carries such frames. Other appends on the link wait for the frame. Below that rate the members are still removed in turn. Both runs of the script had one new epoch, and took 6 and 11 s.
-- Follow-up: t10-2 replaced this mechanism and its limits.
+- Follow-up: t10-2 extends this to smaller batches, and lists what stays open.

@@ -1,9 +1,9 @@
-# t18-2: a slow member stayed after a burst on healthy links
+# t18-2: slow members stayed on a healthy network (also t18-3)
 
-- **Found by:** A model tester, on real processes. The fix of t10-2 caused it.
-- **Symptom:** After a burst had saturated links of 100 Mbit/s, a member whose link fell to 1 Mbit/s stayed for 60 s.
-- **Cause:** The verdict that the network is slow ignored the rates.
-- **Fix:** Only links that are at most four times as fast support it, and it excuses only links of at least half that rate.
-- **Test:** `SaturatedLinksTest`. Seen to fail without the comparison of rates.
-- **Rerun:** Its script passed in one run.
-- **Cost:** A member at half of the saturated links' rate still stays while the verdict lasts.
+- **Found by:** A model tester, on real processes. An attempt at t10-2 caused it.
+- **Symptom:** After a burst had saturated healthy links, a member whose link fell to 1 Mbit/s stayed for 60 s. Two slow members stayed without a burst.
+- **Cause:** Saturated links without a common node counted as a slow network, in which all progress excused late probes.
+- **Fix:** That rule is undone. A comparison of rates fixed the first case, but cannot tell two slow nodes from a slow network.
+- **Test:** None of its own, because the code is removed. `SlowLinkScenarioTest.removesMemberWhoseLinkCannotCarryMediumAppends` covers the limit that now always applies.
+- **Rerun:** Both scripts passed in one run each.
+- **Cost:** See what stays open in t10-2.

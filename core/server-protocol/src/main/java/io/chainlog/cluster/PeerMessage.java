@@ -130,11 +130,10 @@ public sealed interface PeerMessage {
    * The sender is receiving frames from {@code sourceId}, behind which probes and later batches
    * wait. Tag 17 was an earlier form.
    *
-   * @param graceNanos for how long that excuses late probes, or 0
-   * @param saturatedBytesPerSecond the link's rate if it is saturated, or 0
+   * @param graceNanos for how long that excuses late probes
    */
   @Tag(18)
-  record TransferNotice(String sourceId, long graceNanos, long saturatedBytesPerSecond)
+  record TransferNotice(String sourceId, long graceNanos)
       implements NodeMessage {}
 
   /** The sender will never again act as head in this epoch or a lower one. */

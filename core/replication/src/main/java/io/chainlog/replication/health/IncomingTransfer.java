@@ -15,7 +15,7 @@ final class IncomingTransfer {
   private static final int LARGE_FRAME_BYTES = 2 * RecordBatch.TARGET_BYTES;
 
   private static final long MIN_BYTES_PER_SECOND = 256 << 10;
-  private static final long SLOW_NETWORK_MIN_BYTES_PER_SECOND = 8 << 10;
+  private static final int TLS_RECORD_BYTES = 16 << 10;
 
   private static final long MIN_GRACE_NANOS = FailureTimeouts.DEFAULT_MINIMUM_NANOS;
   private static final long LARGE_FRAME_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -23,7 +23,6 @@ final class IncomingTransfer {
 
   private static final long MAX_FIRST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long SATURATED_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long TOLERATED_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_BUSY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
@@ -88,26 +87,19 @@ final class IncomingTransfer {
   }
 
   /**
-   * Returns whether the progress excuses late probes. Unless the whole network is slow, that is
-   * limited, so that the chains of a slow link remove one of its ends.
+   * Returns whether the progress excuses late probes. For ordinary batches that is limited, so that
+   * the chains of a slow link remove one of its ends. A new epoch would only repeat a large one.
    */
-  boolean isTolerated(boolean isNetworkSlow) {
-    if (isNetworkSlow) {
-      return getBytesPerSecond() >= SLOW_NETWORK_MIN_BYTES_PER_SECOND;
-    }
-    return frameBytes > BULK_FRAME_BYTES
-        && !overloadProbation.isActive(lastReadNanos)
-        && getBytesPerSecond() >= MIN_BYTES_PER_SECOND;
-  }
-
-  boolean isSaturated() {
-    return busyNanos >= SATURATED_NANOS;
+  boolean isTolerated() {
+    return getBytesPerSecond() >= MIN_BYTES_PER_SECOND
+        && (frameBytes > LARGE_FRAME_BYTES
+            || (frameBytes > BULK_FRAME_BYTES && !overloadProbation.isActive(lastReadNanos)));
   }
 
   /** Returns a positive upper bound, which allows for a TLS record that is not decrypted yet. */
-  long getBytesPerSecond() {
+  private long getBytesPerSecond() {
     return Math.ceilDiv(
-        (sampleBytes + SaturatedLinks.TLS_RECORD_BYTES) * 1_000_000, sampleNanos / 1000 + 1);
+        (sampleBytes + TLS_RECORD_BYTES) * 1_000_000, sampleNanos / 1000 + 1);
   }
 
   /** Returns whether a notice to the source is due, and then counts it as sent. */

@@ -277,9 +277,7 @@ public final class PeerHealthMonitor {
             .toList();
     busyPeerCount = statistics.size();
     long peerTailNanos = computeLowerMedian(statistics, DelayStatistics::getTailNanos);
-    long localTailNanos =
-        Math.max(local.getTailNanos(), transfers.getUnreportedDelayNanos(runningNanos));
-    timeouts.updateTimeout(Math.max(localTailNanos, peerTailNanos), nowNanos);
+    timeouts.updateTimeout(Math.max(local.getTailNanos(), peerTailNanos), nowNanos);
     long peerMeanNanos = computeLowerMedian(statistics, DelayStatistics::getMeanNanos);
     slowThresholdNanos =
         timeouts.computeSlowThresholdNanos(Math.max(local.getMeanNanos(), peerMeanNanos));

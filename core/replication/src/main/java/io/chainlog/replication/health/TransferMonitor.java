@@ -12,7 +12,7 @@ final class TransferMonitor {
   private final String nodeId;
   private final PeerHealthMonitor.Environment environment;
   private final Map<String, MonitoredPeer> peers;
-  private final SaturatedLinks saturatedLinks = new SaturatedLinks();
+  
 
   /** {@code peers} is the caller's current map, by node id. */
   TransferMonitor(
@@ -25,18 +25,10 @@ final class TransferMonitor {
   void recordRead(PeerSession source, int byteCount, int pendingFrameBytes, long nowNanos) {
     IncomingTransfer transfer = source.getIncomingTransfer();
     transfer.recordRead(byteCount, pendingFrameBytes, nowNanos);
-    boolean isTolerated =
-        transfer.isTolerated(saturatedLinks.isNetworkSlow(transfer.getBytesPerSecond(), nowNanos));
-    if (!transfer.delaysProbes()
-        || !(isTolerated || transfer.isSaturated())
-        || !transfer.claimNotice(nowNanos)) {
+    if (!transfer.delaysProbes() || !transfer.isTolerated() || !transfer.claimNotice(nowNanos)) {
       return;
     }
-    var notice =
-        new PeerMessage.TransferNotice(
-            source.getPeer().nodeId(),
-            isTolerated ? transfer.computeGraceNanos() : 0,
-            transfer.isSaturated() ? transfer.getBytesPerSecond() : 0);
+    var notice = new PeerMessage.TransferNotice(source.getPeer().nodeId(), transfer.computeGraceNanos());
     applyNotice(nodeId, notice, nowNanos);
     if (transfer.claimBroadcast(nowNanos)) {
       peers.values().forEach(peer -> environment.sendMessage(peer.getSession().getPeer(), notice));
@@ -47,12 +39,6 @@ final class TransferMonitor {
 
   void applyNotice(String receiverId, PeerMessage.TransferNotice notice, long nowNanos) {
     String sourceId = notice.sourceId();
-    if (notice.saturatedBytesPerSecond() > 0) {
-      saturatedLinks.recordLink(sourceId, receiverId, notice.saturatedBytesPerSecond(), nowNanos);
-    }
-    if (notice.graceNanos() == 0) {
-      return;
-    }
     boolean isOwnLink = nodeId.equals(sourceId) || nodeId.equals(receiverId);
     peers.forEach(
         (peerId, peer) -> {
@@ -66,9 +52,5 @@ final class TransferMonitor {
             grace.recordSharedQueue(notice.graceNanos(), nowNanos);
           }
         });
-  }
-
-  long getUnreportedDelayNanos(long nowNanos) {
-    return saturatedLinks.getUnreportedDelayNanos(nowNanos);
   }
 }
