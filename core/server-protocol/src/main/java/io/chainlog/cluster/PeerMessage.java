@@ -133,8 +133,7 @@ public sealed interface PeerMessage {
    * @param graceNanos for how long that excuses late probes
    */
   @Tag(18)
-  record TransferNotice(String sourceId, long graceNanos)
-      implements NodeMessage {}
+  record TransferNotice(String sourceId, long graceNanos) implements NodeMessage {}
 
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)

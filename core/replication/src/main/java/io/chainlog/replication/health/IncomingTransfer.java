@@ -98,8 +98,7 @@ final class IncomingTransfer {
 
   /** Returns a positive upper bound, which allows for a TLS record that is not decrypted yet. */
   private long getBytesPerSecond() {
-    return Math.ceilDiv(
-        (sampleBytes + TLS_RECORD_BYTES) * 1_000_000, sampleNanos / 1000 + 1);
+    return Math.ceilDiv((sampleBytes + TLS_RECORD_BYTES) * 1_000_000, sampleNanos / 1000 + 1);
   }
 
   /** Returns whether a notice to the source is due, and then counts it as sent. */

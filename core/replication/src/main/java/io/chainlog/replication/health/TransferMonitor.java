@@ -12,7 +12,6 @@ final class TransferMonitor {
   private final String nodeId;
   private final PeerHealthMonitor.Environment environment;
   private final Map<String, MonitoredPeer> peers;
-  
 
   /** {@code peers} is the caller's current map, by node id. */
   TransferMonitor(
@@ -28,7 +27,8 @@ final class TransferMonitor {
     if (!transfer.delaysProbes() || !transfer.isTolerated() || !transfer.claimNotice(nowNanos)) {
       return;
     }
-    var notice = new PeerMessage.TransferNotice(source.getPeer().nodeId(), transfer.computeGraceNanos());
+    var notice =
+        new PeerMessage.TransferNotice(source.getPeer().nodeId(), transfer.computeGraceNanos());
     applyNotice(nodeId, notice, nowNanos);
     if (transfer.claimBroadcast(nowNanos)) {
       peers.values().forEach(peer -> environment.sendMessage(peer.getSession().getPeer(), notice));

@@ -1,7 +1,5 @@
 package io.chainlog.bench.chainlog;
 
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import io.chainlog.bench.system.TargetProcess;
 import io.chainlog.launcher.LocalProcess;
 import io.netty.handler.ssl.JdkSslContext;
@@ -10,7 +8,9 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -65,18 +65,18 @@ record ChainlogProcess(LocalProcess process, boolean isController, @Nullable Str
   }
 
   @Override
-@SuppressWarnings("AddressSelection") // A local process has one literal address.
-public boolean isListening() {
-URI address = URI.create("http://" + process.getHttpAddress());
-try (var socket = new Socket(Proxy.NO_PROXY)) {
-socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), READY_TIMEOUT_MS);
-return true;
-} catch (IOException notListening) {
-return false;
-}
-}
+  @SuppressWarnings("AddressSelection") // A local process has one literal address.
+  public boolean isListening() {
+    URI address = URI.create("http://" + process.getHttpAddress());
+    try (var socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), READY_TIMEOUT_MS);
+      return true;
+    } catch (IOException notListening) {
+      return false;
+    }
+  }
 
-@Override
+  @Override
   public Path getDirectory() {
     return process.getDirectory();
   }

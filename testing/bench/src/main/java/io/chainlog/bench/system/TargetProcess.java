@@ -14,8 +14,10 @@ public interface TargetProcess {
   /** Returns false while a restarted process is still catching up with its peers. */
   boolean isReady();
 
-/** Returns false until a restarted process accepts connections. */
-default boolean isListening() { return isReady(); }
+  /** Returns false until a restarted process accepts connections. */
+  default boolean isListening() {
+    return isReady();
+  }
 
   /** Returns the directory that holds the data directory and survives a wipe. */
   Path getDirectory();

@@ -79,8 +79,8 @@ class SlowLinkScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(1)
-@ExpectedFailure(bug = "t10-2", message = "logId=")
-void removesMemberWhoseSlowLinkBlocksAnotherLog() {
+  @ExpectedFailure(bug = "t10-2", message = "logId=")
+  void removesMemberWhoseSlowLinkBlocksAnotherLog() {
     cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 4, 3, 2, 200_000, 1_000_000));
     startCluster();
     warmUp();
@@ -122,8 +122,8 @@ void removesMemberWhoseSlowLinkBlocksAnotherLog() {
   }
 
   @RepeatedTest(1)
-@ExpectedFailure(bug = "t10-2", message = "append below the minimum rate")
-void commitsLargeAppendIfAllLinksAreBelowTheMinimumRate() {
+  @ExpectedFailure(bug = "t10-2", message = "append below the minimum rate")
+  void commitsLargeAppendIfAllLinksAreBelowTheMinimumRate() {
     startChain(3);
     cluster.addNode();
     cluster.addNode();
