@@ -234,6 +234,7 @@ class FaultInjector:
             case "corrupt_files":
                 details = victim.corrupt_files(self._generator)
         self._record_fault(f"  {victim.name} {kind} {details}")
+        self._session.damaged_nodes.add(victim.name)
         # The damaged process starts first, which gives it a chance to decide alone.
         victim.start_process()
         await self._sleep_up_to(2)

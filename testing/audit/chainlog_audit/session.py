@@ -24,6 +24,7 @@ class Session:
         self.addresses = addresses
         self.http_addresses: list[str] = []
         self.topic = topic
+        self.damaged_nodes: set[str] = set()
         self.history = History()
         self.routes: dict[int, Route] = {}
         self.is_stopping = False
@@ -182,6 +183,14 @@ class Session:
         )
         return answer is not None
 
+    async def _declare_damaged_directories_lost(self, logs: list[JsonObject]) -> None:
+        """Ends the wait of a restarted sole survivor, only for a directory that a fault damaged."""
+        for node in self.damaged_nodes:
+            advice = f"start {node} on the earlier data directory"
+            if any(advice in log["resolution"] for log in logs):
+                print(f"  declaring the earlier directory of {node} lost", flush=True)
+                await self.send_admin_request(type="DeclareNodeLost", node=node, preview=False)
+
     async def wait_until_whole(self, timeout_s: float, cause: str) -> bool:
         """Waits until all chains are whole and acknowledge appends; records a failure if not."""
         deadline = time.monotonic() + timeout_s
@@ -200,7 +209,9 @@ class Session:
                     and self.end_offsets[log["log"]] == initial_offsets[log["log"]]
                 ]
                 if logs and not reasons:
+                    self.damaged_nodes.clear()
                     return True
+                await self._declare_damaged_directories_lost(logs)
             await asyncio.sleep(0.1)
         self.record_failure("recovery", f"not whole {timeout_s} s after {cause}: {reasons}")
         return False
