@@ -7,4 +7,5 @@
 - **Test:** `RecoveryTest.refusesRevisionOfLossPreviewThatRollbackHasErased` failed without the fix.
 - **Rerun:** Its script passed in one run.
 - **Cost:** One entry in `cluster history`. Topic commands from before that halt must be repeated.
-- **Limit:** A confirmation without `--revision` names no preview, and passes if the table has none.
+- **Open:** A confirmation without `--revision` names no preview, and passes if the table has none. Requiring a stored preview was not tried.
+  `RecoveryTest.refusesLossWithoutRevisionAfterRollbackHasErasedItsPreview` is expected to fail.

@@ -10,6 +10,7 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -474,6 +475,21 @@ class RecoveryTest {
     cluster.assertRefusal(
         cluster.sendAdmin(ACCEPT_LOSS, new AdminCondition(0, base.revision(), 0)),
         "is based on revision");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t17-2", message = "confirmation of an erased preview")
+  void refusesLossWithoutRevisionAfterRollbackHasErasedItsPreview() {
+    loseAllButShortMiddle();
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
+
+    cluster.restartControllers(snapshot);
+    cluster.runFor(5000);
+
+    assertThat(cluster.sendAdmin(ACCEPT_LOSS))
+        .as("confirmation of an erased preview")
+        .isInstanceOf(AdminResponse.Failure.class);
   }
 
   @Test
