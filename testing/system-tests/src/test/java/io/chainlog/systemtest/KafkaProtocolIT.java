@@ -1,5 +1,7 @@
 package io.chainlog.systemtest;
 
+import io.chainlog.testkit.ExpectedFailure;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -482,6 +484,25 @@ final class KafkaProtocolIT {
                     .partitionResponses()
                     .stream()
                     .allMatch(partition -> partition.errorCode() == 0));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t16-6", message = "leader of the available topic")
+  void givesKafkaJsARunningLeaderWhileTheOldestTopicIsDown() throws Exception {
+    cluster = LocalCluster.startCluster(Clusters.createOptions(directory, 2, 1).setChainLength(1).setControllerCount(1).setServesKafka(true).build());
+    runCommand("topic create parcels --logs 1 --chain-length 1 --min-chain-length 1");
+    var heads =
+        cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream()
+            .sorted(Comparator.comparingInt(log -> log.logId()))
+            .map(log -> cluster.getProcess(log.members().getFirst().node()))
+            .toList();
+    assertThat(heads).hasSize(2).doesNotHaveDuplicates();
+    heads.getFirst().killProcess();
+    socket = openSocket(cluster.getNodes().indexOf(heads.getLast()));
+    Clusters.createWait("the topic").until(() -> !listLeaderIds("parcels").isEmpty());
+    int localId = socket.callApi(new MetadataRequestData(), 1, new MetadataResponseData()).controllerId();
+
+    assertThat(listLeaderIds("parcels")).as("leader of the available topic").containsExactly(localId);
   }
 
   @Test
