@@ -1,7 +1,5 @@
 package io.chainlog.systemtest;
 
-import io.chainlog.testkit.ExpectedFailure;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +10,12 @@ import io.chainlog.launcher.Ports;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -489,7 +489,13 @@ final class KafkaProtocolIT {
   @Test
   @ExpectedFailure(bug = "t16-6", message = "leader of the available topic")
   void givesKafkaJsARunningLeaderWhileTheOldestTopicIsDown() throws Exception {
-    cluster = LocalCluster.startCluster(Clusters.createOptions(directory, 2, 1).setChainLength(1).setControllerCount(1).setServesKafka(true).build());
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 2, 1)
+                .setChainLength(1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
     runCommand("topic create parcels --logs 1 --chain-length 1 --min-chain-length 1");
     var heads =
         cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream()
@@ -500,9 +506,12 @@ final class KafkaProtocolIT {
     heads.getFirst().killProcess();
     socket = openSocket(cluster.getNodes().indexOf(heads.getLast()));
     Clusters.createWait("the topic").until(() -> !listLeaderIds("parcels").isEmpty());
-    int localId = socket.callApi(new MetadataRequestData(), 1, new MetadataResponseData()).controllerId();
+    int localId =
+        socket.callApi(new MetadataRequestData(), 1, new MetadataResponseData()).controllerId();
 
-    assertThat(listLeaderIds("parcels")).as("leader of the available topic").containsExactly(localId);
+    assertThat(listLeaderIds("parcels"))
+        .as("leader of the available topic")
+        .containsExactly(localId);
   }
 
   @Test
