@@ -343,6 +343,18 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "t19-1", message = "equal record after a refusal")
+  void refusesEqualRecordsOnlyOnceAfterOneFailedRecord() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "ping");
+    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(2, 0, "ping")).isEqualTo(Errors.NONE);
+
+    // The same refusal in another partition raises librdkafka's epoch for this one too.
+    assertThat(produceValue(3, 0, "ping")).as("equal record after a refusal").isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void refusesRenumberedBatchesThatMayBeTrimmed() throws Exception {
     startCluster(1, 1);
     socket.callApi(new ApiVersionsRequestData(), 0, new ApiVersionsResponseData());
