@@ -351,7 +351,9 @@ final class KafkaProtocolIT {
     assertThat(produceValue(2, 0, "ping")).isEqualTo(Errors.NONE);
 
     // The same refusal in another partition raises librdkafka's epoch for this one too.
-    assertThat(produceValue(3, 0, "ping")).as("equal record after a refusal").isEqualTo(Errors.NONE);
+    assertThat(produceValue(3, 0, "ping"))
+        .as("equal record after a refusal")
+        .isEqualTo(Errors.NONE);
   }
 
   @Test
