@@ -6,7 +6,7 @@
   again what was still arriving, and a copy gave up any reply after 16 s.
 - **Fix:** A receiver measures its waits for the rest of any frame (`IncomingTransfer`). The grace grows with them, so it stays near 0 on a fast link. Batches from 32 to 512 KiB
   count until the link has been busy for 3 s longer than idle. A source repeats records only after its follower has seen a gap. A fetch waits while bytes arrive.
-- **Test:** `SlowLinkScenarioTest`, `FrameProgressTest`.
+- **Test:** `SlowLinkScenarioTest`, `FrameProgressTest`. The tests of the resend and of the copy were each seen to fail without its part of the fix.
 - **Rerun:** With HTB at 8 Mbit/s on four nodes and 448 kB a second for 40 s, epochs fell from 18 to 0, and acknowledged groups rose from 15 to 38, in one run each.
 - **Cost:** A pause during a slow transfer is detected up to 200 ms later. A member whose link cannot carry batches above 32 KiB is removed after 3 s instead of at once, and stays if
   they use less than half of the link.

@@ -16,6 +16,7 @@ import io.chainlog.simulator.runtime.Network;
 import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -103,13 +104,34 @@ class SlowLinkScenarioTest extends LoadScenario {
 
     long commitOffset = log.getCommitOffset();
 
-    for (int count = 0; count < 100; count++) {
-      sendLargeEntry(100_000);
-      runFor(50);
-    }
+    runBulkLoad(100_000);
 
-    // The slow link carries 50 of them in that time.
+    // The slow link carries 50 of the 100 entries in that time.
     assertThat(log.getCommitOffset() - commitOffset).isGreaterThan(70);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void removesSlowMemberAfterABurstHasSaturatedAllLinks() {
+    startChain(4);
+    warmUp();
+    cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 4_000_000));
+    runBulkLoad(230_000);
+    runFor(5_000);
+    assertThat(getMembers()).hasSizeGreaterThan(2);
+    SimulatedNode slowMember = getMembers().get(1);
+    network.setBandwidth(slowMember.getName(), 1_000_000);
+
+    assertThat(runBulkLoad(100_000)).as("removed members").contains(slowMember);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void removesTwoSlowMembersWhoseLinksShareNoNode() {
+    startChain(5);
+    warmUp();
+    List<SimulatedNode> slowMembers = List.of(nodeB, getMembers().get(3));
+    slowMembers.forEach(node -> network.setBandwidth(node.getName(), 1_000_000));
+
+    assertThat(runBulkLoad(100_000)).as("removed members").containsAll(slowMembers);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
@@ -135,21 +157,18 @@ class SlowLinkScenarioTest extends LoadScenario {
 
   @RepeatedTest(LOAD_SEED_COUNT)
   void sendsBatchOnceAlthoughItsFollowerRepeatsTheRequest() {
-    startChainWithLongestLease(3);
-    Network.Rule link = Network.matchLink(nodeA.getName(), nodeB.getName());
-    network.delayMessages(link, EventLoop.convertMillis(240));
-    Set<Object> batches = Collections.newSetFromMap(new IdentityHashMap<>());
-    network.dropMessages(
-        (from, to, message) -> {
-          if (link.matchesMessage(from, to, message) && message instanceof PeerMessage.Replicate) {
-            batches.add(message);
-          }
-          return false;
-        });
+    startChain(3);
+    warmUp();
+    runFor(100);
+    network.setBandwidth(nodeA.getName(), 400_000);
+    Set<Object> batches = recordMessages(nodeA, nodeB, PeerMessage.Replicate.class);
+    Set<Object> requests = recordMessages(nodeB, nodeA, PeerMessage.Follow.class);
 
-    appendEntries(10);
+    Response response = waitForResponse(sendEntry(nodeA, createEntry(1 << 20)));
 
-    assertThat(batches).hasSize(10);
+    assertThat(requests).as("Follow requests during the transfer").isNotEmpty();
+    assertThat(batches.size()).as("Replicate messages for one batch").isOne();
+    assertThat(response).isInstanceOf(Response.Acknowledged.class);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
@@ -181,6 +200,20 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(appendWithin(1, 10, 4_500)).as("append behind a large frame").isTrue();
   }
 
+  /** Returns a set that collects the later messages of {@code type} on one link, and drops none. */
+  private Set<Object> recordMessages(SimulatedNode source, SimulatedNode target, Class<?> type) {
+    Network.Rule link = Network.matchLink(source.getName(), target.getName());
+    Set<Object> messages = Collections.newSetFromMap(new IdentityHashMap<>());
+    network.dropMessages(
+        (from, to, message) -> {
+          if (link.matchesMessage(from, to, message) && type.isInstance(message)) {
+            messages.add(message);
+          }
+          return false;
+        });
+    return messages;
+  }
+
   private byte[] createEntry(int payloadBytes) {
     return EntryFormat.encodeEntry(
         "large".getBytes(UTF_8), createRequestId(), new byte[payloadBytes]);
@@ -188,6 +221,18 @@ class SlowLinkScenarioTest extends LoadScenario {
 
   private void sendLargeEntry(int payloadBytes) {
     sendEntry(getMembers().getFirst(), createEntry(payloadBytes));
+  }
+
+  /** Sends 100 entries in 5 s, and returns the initial members that an epoch removed meanwhile. */
+  private Set<SimulatedNode> runBulkLoad(int payloadBytes) {
+    List<SimulatedNode> initialMembers = getMembers();
+    var removedMembers = new HashSet<SimulatedNode>();
+    for (int count = 0; count < 100; count++) {
+      sendLargeEntry(payloadBytes);
+      runFor(50);
+      initialMembers.stream().filter(node -> !getMembers().contains(node)).forEach(removedMembers::add);
+    }
+    return removedMembers;
   }
 
   /** Sends one entry to the current head every 500 ms, and returns whether it was acknowledged. */
