@@ -230,7 +230,9 @@ class SlowLinkScenarioTest extends LoadScenario {
     for (int count = 0; count < 100; count++) {
       sendLargeEntry(payloadBytes);
       runFor(50);
-      initialMembers.stream().filter(node -> !getMembers().contains(node)).forEach(removedMembers::add);
+      initialMembers.stream()
+          .filter(node -> !getMembers().contains(node))
+          .forEach(removedMembers::add);
     }
     return removedMembers;
   }
