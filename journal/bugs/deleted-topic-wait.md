@@ -1,7 +1,9 @@
-# deleted-topic-wait (open): Appends to a deleted topic wait for a dead head
+# deleted-topic-wait: appends to a deleted topic waited for a dead head
 
-- **Found by:** simulator seed 11012891 at 3bb11848, the only failure among 20,000.
-- **Symptom:** A topic was deleted and created again, and the former head stayed down. Eleven appends still waited 110 s after the last fault. No answer was wrong.
-- **Cause:** In the trace, the other members refuse each `WatchRoute` with `UNKNOWN_TOPIC`, and the client does not resolve the topic again.
-- **Fix:** None was tried. `CachedRoute.learnRoute` already forgets a topic after that refusal of another request.
-- **Test:** `SimulationTest.endsAppendsToDeletedTopicWhoseHeadIsDown` replays the seed and is expected to fail. A change to the simulated code can shift the seed, so the fix needs a scenario.
+- **Found by:** Simulator seeds 11012891 and 13004860. A model developer repeated it on real processes.
+- **Symptom:** A topic was deleted, and its former head went down. The next append of a running client waited for its timeout.
+- **Cause:** The other members dropped the client's `WatchRoute` polls unanswered, and a client sends them no other request while they hold one.
+- **Fix:** A deletion refuses the polls with `UNKNOWN_TOPIC`, paced like a change of the head. The client does not renew the polls of a deleted log.
+- **Test:** `ControlPlaneScenarioTest.refusesHeldRoutePollsWhenTheirTopicIsDeleted`. Seen to fail without the fix.
+- **Rerun:** Both seeds pass. `chainlog append` gets `UNKNOWN_TOPIC` after 0.4 s instead of its timeout of 20 s.
+- **Cost:** A client that learns of the deletion while it is idle uses a new topic of that name without one refusal, as a new client does.

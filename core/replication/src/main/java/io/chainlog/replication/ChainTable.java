@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import java.util.function.ObjIntConsumer;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
@@ -26,7 +27,7 @@ public final class ChainTable {
   private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
   private final List<IntConsumer> routeListeners = new ArrayList<>();
-  private final List<IntConsumer> deletionListeners = new ArrayList<>();
+  private final List<ObjIntConsumer<TopicDescriptor>> deletionListeners = new ArrayList<>();
   private final Map<Integer, TopicDescriptor> deletedTopicsByLogId = new HashMap<>();
 
   /** The only field that other threads may read. */
@@ -93,7 +94,7 @@ public final class ChainTable {
     for (int logId : topic.logIds()) {
       deletedTopicsByLogId.put(logId, topic);
       if (chains.remove(logId) != null) {
-        deletionListeners.forEach(listener -> listener.accept(logId));
+        deletionListeners.forEach(listener -> listener.accept(topic, logId));
       }
       TopicDescriptor listed = topicsByLogId.remove(logId);
       if (listed != null) {
@@ -114,8 +115,8 @@ public final class ChainTable {
     routeListeners.add(listener);
   }
 
-  /** {@code listener} gets the id of each log whose chain leaves the table. */
-  public void addDeletionListener(IntConsumer listener) {
+  /** {@code listener} gets the topic and the id of each log whose chain leaves the table. */
+  public void addDeletionListener(ObjIntConsumer<TopicDescriptor> listener) {
     deletionListeners.add(listener);
   }
 

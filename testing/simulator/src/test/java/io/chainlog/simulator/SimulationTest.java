@@ -3,7 +3,6 @@ package io.chainlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.simulator.invariant.RareState;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -37,12 +36,6 @@ class SimulationTest {
     assertThat(summary.countSeedsInState(RareState.NODES_TRUSTED_IN_ADOPTION))
         .as("adoptions that named an original as a possible copy, about 1 in 30,000 seeds")
         .isLessThanOrEqualTo(SEED_COUNT / 1000);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "deleted-topic-wait", message = "clients still wait")
-  void endsAppendsToDeletedTopicWhoseHeadIsDown() {
-    assertThat(SeedSummary.runSeeds(11_012_891, 1, 1, 1, _ -> {}).getFailures()).isEmpty();
   }
 
   @Test

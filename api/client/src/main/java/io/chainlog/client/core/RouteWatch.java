@@ -270,7 +270,7 @@ final class RouteWatch {
 
   private void renewPolls() {
     isRenewalScheduled = false;
-    if (!isActive || pool.isClosed()) {
+    if (!isActive || pool.isClosed() || log.getFatalFailure() != null) {
       return;
     }
     long nowNanos = context.getNowNanos();

@@ -40,7 +40,7 @@ final class RequestRouter {
     this.routeWatchers =
         new RouteWatchers(node.getScheduler(), table::createRoute, this::isListedAsHead);
     table.addRouteListener(routeWatchers::handleChainChange);
-    table.addDeletionListener(routeWatchers::handleLogDeletion);
+    table.addDeletionListener((topic, logId) -> routeWatchers.handleLogDeletion(logId, formatDeletion(topic)));
   }
 
   void handleAppend(ClientConnection connection, AppendView append) {
@@ -171,10 +171,8 @@ final class RequestRouter {
       ClientConnection connection, int correlationId, int logId, ErrorCode code) {
     TopicDescriptor deleted = table.findDeletedTopic(logId);
     if (deleted != null) {
-      String message =
-          "topic=%s with topicId=%d was deleted".formatted(deleted.name(), deleted.topicId());
       connection.sendResponse(
-          new Response.Refused(correlationId, ErrorCode.UNKNOWN_TOPIC, message, null));
+          new Response.Refused(correlationId, ErrorCode.UNKNOWN_TOPIC, formatDeletion(deleted), null));
     } else if (table.findChain(logId) == null) {
       refuseUnknown(connection, correlationId, ErrorCode.UNKNOWN_LOG, "logId=" + logId);
     } else {
@@ -185,6 +183,10 @@ final class RequestRouter {
               "node " + node.getIdentity().nodeId() + " had no replica of logId=" + logId,
               table.createRoute(logId)));
     }
+  }
+
+  private static String formatDeletion(TopicDescriptor topic) {
+    return "topic=%s with topicId=%d was deleted".formatted(topic.name(), topic.topicId());
   }
 
   /** Only a node in contact with the controllers can tell that something does not exist. */

@@ -64,6 +64,9 @@ public final class RouteWatchers {
     /** Whether the paced answers announce a new head. */
     boolean isPacingHeadChange;
 
+    /** Set once the log is deleted. Its polls are then refused. */
+    @Nullable String deletionMessage;
+
     LogWatchers(LogRoute route) {
       this.route = route;
     }
@@ -161,18 +164,18 @@ public final class RouteWatchers {
       watchers.intervalNanos = hasOtherAnnouncer ? SLOW_INTERVAL_NANOS : FAST_INTERVAL_NANOS;
       watchers.isPacingHeadChange = true;
     }
-    watchers.dueSequence = watchers.nextSequence;
-    watchers.lastPacingNanos = scheduler.getMonotonicNanos();
-    sendPacedAnswers(watchers);
+    startPacedAnswers(watchers);
   }
 
-  /** Drops the log's polls unanswered. Its clients learn of the deletion at their next request. */
-  void handleLogDeletion(int logId) {
+  /** Refuses the log's polls, because a client whose head is down sends no other request. */
+  void handleLogDeletion(int logId, String message) {
     LogWatchers watchers = watchersByLogId.remove(logId);
     if (watchers != null) {
-      var connections = new ArrayList<>(watchers.urgentPolls.keySet());
-      connections.addAll(watchers.pacedPolls.keySet());
-      connections.forEach(connection -> removePoll(watchers, connection));
+      watchers.deletionMessage = message;
+      List.copyOf(watchers.urgentPolls.keySet())
+          .forEach(connection -> answerPoll(watchers, connection));
+      watchers.intervalNanos = FAST_INTERVAL_NANOS;
+      startPacedAnswers(watchers);
     }
   }
 
@@ -194,6 +197,12 @@ public final class RouteWatchers {
         });
     watchers.reportTimes.clear();
     connections.forEach(connection -> answerPoll(watchers, connection));
+  }
+
+  private void startPacedAnswers(LogWatchers watchers) {
+    watchers.dueSequence = watchers.nextSequence;
+    watchers.lastPacingNanos = scheduler.getMonotonicNanos();
+    sendPacedAnswers(watchers);
   }
 
   private void sendPacedAnswers(LogWatchers watchers) {
@@ -218,7 +227,11 @@ public final class RouteWatchers {
 
   private void answerPoll(LogWatchers watchers, ClientConnection connection) {
     Request.WatchRoute poll = Objects.requireNonNull(removePoll(watchers, connection));
-    connection.sendResponse(new Response.Route(poll.correlationId(), watchers.route));
+    connection.sendResponse(
+        watchers.deletionMessage == null
+            ? new Response.Route(poll.correlationId(), watchers.route)
+            : new Response.Refused(
+                poll.correlationId(), ErrorCode.UNKNOWN_TOPIC, watchers.deletionMessage, null));
   }
 
   private Request.@Nullable WatchRoute removePoll(

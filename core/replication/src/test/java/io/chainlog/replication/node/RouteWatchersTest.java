@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.LogRoute;
@@ -41,10 +42,15 @@ final class RouteWatchersTest implements Scheduler {
     addWatchers(50_000, 1, false);
     addWatchers(50_000, 1, true);
 
-    watchers.handleLogDeletion(0);
+    watchers.handleLogDeletion(0, "deleted");
+    while (!timers.isEmpty()) {
+      timers.remove().run();
+    }
     addWatchers(1, 1, false);
 
-    assertThat(responses).as("refusals at the node's limit").isEmpty();
+    assertThat(responses)
+        .hasSize(100_000)
+        .allMatch(new Response.Refused(1, ErrorCode.UNKNOWN_TOPIC, "deleted", null)::equals);
     assertThat(watchers.countWatchers(0)).isEqualTo(1);
   }
 

@@ -161,6 +161,24 @@ class ControlPlaneScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void refusesHeldRoutePollsWhenTheirTopicIsDeleted() {
+    startChain(3);
+    long epoch = getChain().epoch();
+    List<Response> producerResponses =
+        client.sendRequest(nodeB, id -> new Request.WatchRoute(id, LOG_ID, epoch, 3, false));
+    List<Response> readerResponses =
+        client.sendRequest(nodeC, id -> new Request.WatchRoute(id, LOG_ID, epoch, 3, true));
+    runFor(500);
+
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+
+    for (List<Response> responses : List.of(producerResponses, readerResponses)) {
+      var refusal = (Response.Refused) waitForResponse(responses);
+      assertThat(refusal.code()).isEqualTo(ErrorCode.UNKNOWN_TOPIC);
+    }
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void restartsEveryMemberInTurnAsSoonAsThePreviousIsReady() {
     startChain(3);
 
