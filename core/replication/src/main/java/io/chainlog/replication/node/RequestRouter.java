@@ -40,7 +40,8 @@ final class RequestRouter {
     this.routeWatchers =
         new RouteWatchers(node.getScheduler(), table::createRoute, this::isListedAsHead);
     table.addRouteListener(routeWatchers::handleChainChange);
-    table.addDeletionListener((topic, logId) -> routeWatchers.handleLogDeletion(logId, formatDeletion(topic)));
+    table.addDeletionListener(
+        (topic, logId) -> routeWatchers.handleLogDeletion(logId, formatDeletion(topic)));
   }
 
   void handleAppend(ClientConnection connection, AppendView append) {
@@ -172,7 +173,8 @@ final class RequestRouter {
     TopicDescriptor deleted = table.findDeletedTopic(logId);
     if (deleted != null) {
       connection.sendResponse(
-          new Response.Refused(correlationId, ErrorCode.UNKNOWN_TOPIC, formatDeletion(deleted), null));
+          new Response.Refused(
+              correlationId, ErrorCode.UNKNOWN_TOPIC, formatDeletion(deleted), null));
     } else if (table.findChain(logId) == null) {
       refuseUnknown(connection, correlationId, ErrorCode.UNKNOWN_LOG, "logId=" + logId);
     } else {

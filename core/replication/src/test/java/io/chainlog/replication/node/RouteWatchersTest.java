@@ -1,8 +1,8 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
