@@ -7,4 +7,9 @@
 - **Test:** `SilentNodeProbeTest.countsOtherProtocolAsStoppedNode` failed without the fix.
 - **Rerun:** A new script failed before the fix and passed after it, in one run each.
 - **Cost:** None.
-- **Limit:** A TLS server that fails the handshake or then sends nothing still counts, because an overloaded node does the same.
+- **Second fix:** A TLS server that sent nothing counted as an overloaded node. It now counts only if its certificate has a member's
+  subject, or an authority of the cluster as its issuer.
+  `SilentNodeProbeTest.countsSilentTlsServerAsNodeOnlyIfClusterAuthorityHasIssuedItsCertificate` failed without that. A new script
+  failed before the fix and passed after it.
+- **Limit:** In a cluster with TLS, a TLS server that never shows a certificate still counts, because a node's handshake can time out
+  too.

@@ -44,6 +44,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** An authority directory, which issues member certificates and client credentials. */
 public final class ClusterAuthority {
+  public static final X500Principal MEMBER_SUBJECT = new X500Principal("CN=chainlog member");
+
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final Duration CLOCK_SKEW = Duration.ofHours(1);
   private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9.-]{1,253}");
@@ -127,9 +129,8 @@ public final class ClusterAuthority {
       KeyPair keys = generateKeyPair();
       var purposes =
           new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-      var name = new X500Principal("CN=chainlog member");
       var builder =
-          startCertificate(authority.getSubjectX500Principal(), name, keys.getPublic(), validity)
+          startCertificate(authority.getSubjectX500Principal(), MEMBER_SUBJECT, keys.getPublic(), validity)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

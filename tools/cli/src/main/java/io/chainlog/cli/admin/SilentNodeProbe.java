@@ -1,5 +1,8 @@
 package io.chainlog.cli.admin;
 
+import javax.net.ssl.TrustManager;
+import java.util.Objects;
+import java.security.cert.X509Certificate;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -13,7 +16,6 @@ import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.transport.HostPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -50,6 +52,9 @@ final class SilentNodeProbe {
   /** Throws if a node that matches {@code filter} answers clients and does not poll. */
   static void checkNodesStopped(ConnectionOptions connection, Predicate<NodeStatus> filter) {
     ClusterStatus status = connection.fetchStatus();
+    List<X509Certificate> authorities =
+        Objects.requireNonNullElse(
+            connection.createClientOptions().build().getTrustedAuthorities(), List.of());
     // A node with a new id may have taken over the address of a dead one.
     List<String> pollingAddresses =
         status.nodes().stream().filter(node -> !isSilent(node)).map(NodeStatus::address).toList();
@@ -59,7 +64,7 @@ final class SilentNodeProbe {
         answers.put(
             node,
             CompletableFuture.supplyAsync(
-                () -> isNodeRunning(node.id(), node.address()), Thread::startVirtualThread));
+                () -> isNodeRunning(node.id(), node.address(), authorities), Thread::startVirtualThread));
       }
     }
     answers.forEach(
@@ -72,18 +77,20 @@ final class SilentNodeProbe {
         });
   }
 
-  static boolean isNodeRunning(String nodeId, String address) {
+  static boolean isNodeRunning(String nodeId, String address, List<X509Certificate> authorities) {
     ByteBuf hello = Unpooled.buffer();
     RequestCodec.encodeRequest(new Request.Hello(0, FrameFormat.PROTOCOL_VERSION, ""), hello);
     ByteBuf answer = exchangeBytes(SocketFactory.getDefault(), address, hello.copy());
     if (!mayBeNodeFrame(answer)) {
-      SSLContext tls = createTlsContext();
+      var classifier = new CertificateClassifier(authorities);
+      SSLContext tls = createTlsContext(classifier);
       answer = exchangeBytes(SocketFactory.getDefault(), address, createTlsHello(tls));
       if (answer.isReadable() && TLS_RECORD_TYPES.contains((int) answer.getByte(0))) {
         // A server of a text protocol answers only after the end of a line.
         hello.writeCharSequence("\r\n\r\n", StandardCharsets.US_ASCII);
         answer = exchangeBytes(tls.getSocketFactory(), address, hello);
-        return !answer.isReadable() || mayBeNodeFrame(answer);
+        // An overloaded node may not answer within the timeout.
+        return answer.isReadable() ? mayBeNodeFrame(answer) : classifier.mayBeNode();
       }
     }
     return mayBeNodeFrame(answer) && !isWelcomeOfOtherNode(answer, nodeId);
@@ -97,11 +104,10 @@ final class SilentNodeProbe {
             || ResponseCodec.isHandshakeType(answer.getUnsignedByte(FrameFormat.TYPE_INDEX)));
   }
 
-  /** Accepts any certificate, because the probe sends no secret and only classifies the answer. */
-  private static SSLContext createTlsContext() {
+  private static SSLContext createTlsContext(TrustManager trustManager) {
     try {
       SSLContext tls = SSLContext.getInstance("TLS");
-      tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+      tls.init(null, new TrustManager[] {trustManager}, null);
       return tls;
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("cannot create a TLS context", exception);

@@ -1,5 +1,11 @@
 package io.chainlog.cli.admin;
 
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.JdkSslContext;
+import java.nio.file.Files;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +40,7 @@ class SilentNodeProbeTest {
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var result =
           CompletableFuture.supplyAsync(
-              () -> SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + server.getLocalPort()));
+              () -> SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + server.getLocalPort(), List.of()));
       try (Socket socket = server.accept()) {
         ByteBuf frame = Unpooled.buffer();
         ResponseCodec.encodeResponse(response, frame);
@@ -53,7 +59,7 @@ class SilentNodeProbeTest {
   }
 
   /** Answers the first bytes of each connection with {@code answer}, and closes {@code server}. */
-  private static boolean probeService(ServerSocket server, byte[] answer) throws IOException {
+  private static boolean probeService(ServerSocket server, byte[] answer, X509Certificate... authorities) throws IOException {
     try (server) {
       Thread.startVirtualThread(
           () -> {
@@ -66,7 +72,7 @@ class SilentNodeProbeTest {
               }
             }
           });
-      return SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + server.getLocalPort());
+      return SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + server.getLocalPort(), List.of(authorities));
     }
   }
 
@@ -98,17 +104,42 @@ class SilentNodeProbeTest {
     }
   }
 
-  private static boolean probeTlsService(SSLContext tls, byte[] answer) throws IOException {
+  @Test
+  void countsSilentTlsServerAsNodeOnlyIfClusterAuthorityHasIssuedItsCertificate(@TempDir Path root)
+      throws Exception {
+    X509Certificate issuer = createAuthority(root);
+    X509Certificate otherAuthority = createAuthority(root.resolve("other"));
+    SSLContext tls =
+        ((JdkSslContext)
+                SslContextBuilder.forServer(
+                        root.resolve("ca.crt").toFile(), root.resolve("ca.key").toFile())
+                    .sslProvider(SslProvider.JDK)
+                    .build())
+            .context();
+
+    assertThat(probeTlsService(tls, new byte[0])).isFalse();
+    assertThat(probeTlsService(tls, new byte[0], otherAuthority)).isFalse();
+    assertThat(probeTlsService(tls, new byte[0], otherAuthority, issuer)).isTrue();
+  }
+
+  private static X509Certificate createAuthority(Path directory) throws Exception {
+    Path file = ClusterAuthority.createOrOpenAuthority(directory).getCaCertificateFile();
+    try (var input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  private static boolean probeTlsService(SSLContext tls, byte[] answer, X509Certificate... authorities) throws IOException {
     return probeService(
         tls.getServerSocketFactory().createServerSocket(0, 4, InetAddress.getLoopbackAddress()),
-        answer);
+        answer, authorities);
   }
 
   @Test
   void countsRefusedConnectionAsStoppedNode() throws IOException {
     try (var unlistened = new Socket()) {
       unlistened.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      assertThat(SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + unlistened.getLocalPort()))
+      assertThat(SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + unlistened.getLocalPort(), List.of()))
           .isFalse();
     }
   }
