@@ -1,5 +1,8 @@
 package io.chainlog.simulator.invariant;
 
+import io.chainlog.cluster.TopicDescriptor;
+import java.util.HashSet;
+import java.util.Set;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
@@ -24,6 +27,7 @@ final class CommitRequiresQuorum extends Invariant {
   private final Map<SyncKey, Long> durableOffsets = new HashMap<>();
   private final Map<AppendKey, Long> firstSendNanos = new HashMap<>();
   private final Map<Integer, Integer> minChainLengthsByLogId = new HashMap<>();
+  private final Set<Integer> requestedMinimums = new HashSet<>();
 
   /** Applies to logs that are created later. */
   private int minChainLength;
@@ -44,8 +48,17 @@ final class CommitRequiresQuorum extends Invariant {
     minChainLengthsByLogId.putIfAbsent(logId, minChainLength);
   }
 
-  void lowerMinChainLengthOfLogs(int value) {
-    minChainLengthsByLogId.replaceAll((_, previous) -> Math.min(previous, value));
+  void recordRequestedMinimum(int value) {
+    requestedMinimums.add(value);
+  }
+
+  /** A lower minimum counts once an operator has requested it and a leader has published it. */
+  void recordTopic(TopicDescriptor topic) {
+    if (requestedMinimums.contains(topic.minChainLength())) {
+      for (int logId : topic.logIds()) {
+        minChainLengthsByLogId.merge(logId, topic.minChainLength(), Math::min);
+      }
+    }
   }
 
   void recordControllerMajority() {

@@ -85,7 +85,7 @@ public final class InvariantChecker {
     if (request instanceof AdminRequest.DeleteTopic delete && !delete.preview()) {
       chains.forEach(chain -> getLog(chain.logId()).recordDeletionRequest());
     } else if (request instanceof AdminRequest.SetChainLength change && !change.preview()) {
-      quorum.lowerMinChainLengthOfLogs(change.minChainLength());
+      quorum.recordRequestedMinimum(change.minChainLength());
     }
   }
 
@@ -103,6 +103,7 @@ public final class InvariantChecker {
       log.addConfiguration(chain);
       quorum.recordLog(chain.logId());
     }
+    update.topics().forEach(quorum::recordTopic);
   }
 
   public void recordReplicatedBatch(int logId, RecordBatch batch) {

@@ -1,5 +1,12 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.AdminRequest;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.PeerMessage;
@@ -113,5 +120,22 @@ class ShortChainScenarioTest extends LoadScenario {
     network.dropMessages(
         (from, to, message) ->
             isolation.matchesMessage(from, to, message) && message instanceof PeerMessage);
+  }
+
+  /** The checker expects three members, so a commit by two stands for a fault of the controllers. */
+  @RepeatedTest(1)
+  void reportsCommitBelowMinimumAfterRefusedChangeOfChainLength() {
+    cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(3));
+    cluster.getChecker().setMinChainLength(3);
+    startCluster();
+    var responses = new ArrayList<AdminResponse>();
+    operator.sendRequest(
+        new AdminRequest.SetChainLength(Operator.TOPIC, 0, 1, false), responses::add);
+    waitUntil("the response has arrived", () -> !responses.isEmpty());
+    assertThat(responses.getFirst()).isInstanceOf(AdminResponse.Failure.class);
+
+    nodeC.crashProcess();
+
+    assertThatThrownBy(() -> appendEntries(1)).hasStackTraceContaining("committed before all members");
   }
 }
